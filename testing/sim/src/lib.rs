@@ -143,15 +143,19 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     }
 }
 
+fn cluster_for(scenario: Scenario, rng: SeededRng) -> Cluster {
+    match scenario {
+        Scenario::Shortages => shortages::limited_cluster(rng),
+        _ => Cluster::new(rng, Settings::small()),
+    }
+}
+
 fn simulate_random_faults(
     seed: u64,
     scenario: Scenario,
     mut splitter: Option<Splitter>,
 ) -> Result<Summary, String> {
-    let mut cluster = match scenario {
-        Scenario::Shortages => shortages::limited_cluster(SeededRng::new(&[seed, 0])),
-        _ => Cluster::new(SeededRng::new(&[seed, 0]), Settings::small()),
-    };
+    let mut cluster = cluster_for(scenario, SeededRng::new(&[seed, 0]));
     let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
     let mut growth =
         (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));
@@ -216,10 +220,6 @@ fn simulate_random_faults(
     drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     let record = clients.into_record();
     record.check()?;
-    Ok(Summary {
-        faults: faults.injected,
-        trace: cluster.network.trace,
-        split: Splitter::count_split(&cluster),
-        ..record.summary()
-    })
+    let split = Splitter::count_split(&cluster);
+    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split, ..record.summary() })
 }

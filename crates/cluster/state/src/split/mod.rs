@@ -181,7 +181,7 @@ impl Collection {
     /// The nodes on which shards that take no more writes may still hold purged documents. No purge reaches those.
     pub(crate) fn holders_beyond_purges(&self) -> impl Iterator<Item = NodeId> {
         let last_purge = self.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
-        let outgoing = self.outgoing_shards().filter(move |_| last_purge > Snapshot(0));
+        let outgoing = self.outgoing_shards().filter(move |(_, shard)| last_purge > shard.placed_at);
         let outgoing = outgoing.flat_map(|(_, shard)| shard.holders().map(|replica| replica.node));
         let former = self.splits.former_holders.keys().filter(move |_| last_purge > Snapshot(0));
         outgoing.chain(former.map(|&(node, _)| node))
