@@ -342,7 +342,7 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
     let options = Options::default();
     match request {
         Request::Begin(spec, origin) => {
-            node.begin_restore(spec, origin, Default::default()).await.map(|_| Reply::Done)
+            node.begin_restore(spec, origin, Default::default(), None).await.map(|_| Reply::Done)
         }
         Request::Restore(writes, chain) => {
             replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)

@@ -3,10 +3,12 @@
 
 use std::collections::BTreeMap;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{
     AccessFilter, Change, Digest, DocId, ErasedScope, Error, Filter, PatchGroup, Result, Schema, Snapshot,
-    Syntax, Write,
+    Syntax, Traces, Write,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
@@ -135,6 +137,13 @@ pub struct Seal {
     /// The digest of the list of an archive's files, once they have been written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub files: Option<String>,
+    /// The digest of `scope_chains`, if the collection's scopes have hash chains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scopes: Option<String>,
+    /// Those chains and the secret behind their salts, in base64. The signature stays valid without this, but a
+    /// restore needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope_chains: Option<String>,
     /// What a seal without a version has in place of `ends`, with a signature of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_ends: Option<SealedKeyEnds>,
@@ -193,25 +202,35 @@ pub struct Erased {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(max_items = 1)]
     pub scopes: Option<Vec<Attribute>>,
+    /// What it added to its scope's hash chains, in base64. It is left out if the collection had none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub traces: Option<String>,
 }
 object!(Erased);
 
 impl Erased {
-    fn new(id: DocId, content: Digest, scope: ErasedScope) -> Self {
+    fn new(id: DocId, content: Digest, scope: ErasedScope, traces: &Traces) -> Self {
         let scopes = match scope {
             ErasedScope::Unknown => None,
             ErasedScope::Known(value) => Some(value.into_iter().map(Attribute::from).collect()),
         };
-        Self { id, content: content.to_string(), scopes }
+        let traces = (!traces.is_empty()).then(|| BASE64_STANDARD.encode(traces.as_bytes()));
+        Self { id, content: content.to_string(), scopes, traces }
+    }
+
+    fn traces(&self) -> Result<Traces> {
+        let bytes = BASE64_STANDARD.decode(self.traces.as_deref().unwrap_or_default());
+        Ok(bytes.map_err(|_| Error::invalid("traces: must be base64"))?.into())
     }
 
     fn into_upsert(self) -> Result<Change> {
+        let traces = self.traces()?;
         let scope = match self.scopes {
             None => ErasedScope::Unknown,
             Some(mut values) if values.len() <= 1 => ErasedScope::Known(values.pop().map(Into::into)),
             Some(_) => return Err(Error::invalid("scopes: a version is in one scope at most")),
         };
-        Ok(Change::Erased { id: self.id, content: self.content.parse()?, scope })
+        Ok(Change::Erased { id: self.id, content: self.content.parse()?, scope, traces })
     }
 }
 
@@ -330,7 +349,7 @@ impl Seal {
     /// Verifies the signature, and returns the key that made it.
     pub fn check(&self) -> Result<PublicKey> {
         let has_foreign_fields = match self.version {
-            None => self.ends.is_some() || self.files.is_some(),
+            None => self.ends.is_some() || self.scopes.is_some() || self.files.is_some(),
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
             Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
         };
@@ -340,7 +359,31 @@ impl Seal {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("seal"))?;
         self.key_ends.iter().try_for_each(SealedKeyEnds::check)?;
+        self.scope_chains.iter().try_for_each(|_| self.check_scope_chains())?;
         Ok(signer)
+    }
+
+    pub fn with_scope_chains(self, chains: Option<&ScopeChains>) -> Self {
+        let scope_chains = chains.map(|chains| BASE64_STANDARD.encode(chains.to_bytes()));
+        Self {
+            scopes: scope_chains.as_ref().map(|text| Digest::of(text.as_bytes()).to_string()),
+            scope_chains,
+            ..self
+        }
+    }
+
+    /// Decodes `scope_chains`. It fails if the seal signs some, and doesn't hold them.
+    pub fn decode_scope_chains(&self) -> Result<Option<ScopeChains>> {
+        self.check_scope_chains()?;
+        let decode =
+            |text: &String| ScopeChains::from_bytes(&BASE64_STANDARD.decode(text).unwrap_or_default());
+        self.scope_chains.as_ref().map(decode).transpose()
+    }
+
+    fn check_scope_chains(&self) -> Result<()> {
+        let digest = self.scope_chains.as_ref().map(|text| Digest::of(text.as_bytes()).to_string());
+        let unsigned = || Error::invalid("seal: its scope_chains are missing, or not those that it signs");
+        (digest == self.scopes).then_some(()).ok_or_else(unsigned)
     }
 
     /// How far each key may have signed, if the seal says so. `key_ends` that were made for another seal
@@ -354,7 +397,8 @@ impl Seal {
     fn message(&self) -> Digest {
         let Some(version) = self.version else { return self.first_message() };
         let values = (version, self.settings.shards, self.settings.replicas, &self.ends, &self.files);
-        let values = serde_json::to_vec(&values).expect("plain data");
+        let mut values = serde_json::to_vec(&values).expect("plain data");
+        values.extend(self.scopes.iter().flat_map(|digest| format!("scopes={digest}").into_bytes()));
         Digest::of_fields([&b"tideline whole seal"[..], &self.first_message().0, &values])
     }
 
@@ -395,12 +439,12 @@ impl From<(Snapshot, Write)> for ArchivedWrite {
                 Change::Upsert(document) => archived.upsert.push(DocumentBody::new(document, Vector::Packed)),
                 Change::Delete(id) => archived.delete.push(id),
                 Change::Purge(id) => archived.purge.push(id),
-                Change::Erased { id, content, scope } => {
-                    archived.erased.push(Erased::new(id, content, scope))
+                Change::Erased { id, content, scope, traces } => {
+                    archived.erased.push(Erased::new(id, content, scope, &traces))
                 }
                 Change::Patch(_) => unreachable!("the patches were taken out"),
-                Change::ErasedPatch { id, content } => {
-                    archived.erased_patch.push(Erased::new(id, content, ErasedScope::Unknown))
+                Change::ErasedPatch { id, content, traces } => {
+                    archived.erased_patch.push(Erased::new(id, content, ErasedScope::Unknown, &traces))
                 }
             }
         }
@@ -419,8 +463,9 @@ impl ArchivedWrite {
         for alike in self.patch {
             changes.extend(alike.into_group()?.into_changes());
         }
-        for Erased { id, content, .. } in self.erased_patch {
-            changes.push(Change::ErasedPatch { id, content: content.parse()? });
+        for erased in self.erased_patch {
+            let (content, traces) = (erased.content.parse()?, erased.traces()?);
+            changes.push(Change::ErasedPatch { id: erased.id, content, traces });
         }
         let author = self.author.map(AuthorBody::into_author).transpose()?;
         Ok((self.number, Write { changes, author }))

@@ -66,7 +66,7 @@ pub use known_history::{KnownHistory, name_digest};
 pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
 pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
-pub use receipt::{Receipt, RerunRequest, StatisticsBody};
+pub use receipt::{Receipt, RerunRequest, ScopeRootBody, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use score_bits::ScoreBits;

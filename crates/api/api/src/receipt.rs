@@ -1,14 +1,16 @@
-//! Receipts, version 1. Every receipt that was ever issued must stay valid, so this format must
-//! never change.
+//! Receipts. Every receipt that was ever issued must stay valid, so no version of this format may
+//! ever change.
 //!
 //! The signature covers a digest of the values and not the JSON, so the order of keys and the
 //! spacing don't matter. Apart from `request`, which is one string, a receipt has no floats and no
 //! integer above 2^53, so it survives a round trip through any JSON library.
 //! `docs/reference/receipts.md` describes the digests.
 
+use std::borrow::Cow;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::ScopeRoot;
 use tideline_model::{
     Answer, Details, Digest, Error, Filter, RankKey, Report, ReportResult, Result, Search, Snapshot,
     StatedStatistics, Subject, Syntax, TokenRule,
@@ -21,6 +23,8 @@ use crate::report::ReceiptKind;
 use crate::{FilterBody, Findings, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
+/// The version of a receipt that has a `scope_root`.
+const WITH_SCOPE_ROOT: u32 = 2;
 /// The version of the `match` syntax in which new searches are read.
 const SYNTAX: u32 = 2;
 /// The same syntax, except that a `like` takes only `*` and `?` themselves for wildcards. A receipt
@@ -43,6 +47,10 @@ pub struct Receipt {
     pub snapshot: Snapshot,
     /// The hash chain of all the collection's writes up to the snapshot.
     pub chain: String,
+    /// Present if the request had a scope whose hash chains cover the snapshot. With it, the receipt can be checked
+    /// against a package of that scope alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scope_root: Option<ScopeRootBody>,
     /// The version of the scores. The formulas have never changed, so it is the number of the
     /// collection's token rule.
     pub scoring: u32,
@@ -71,6 +79,21 @@ pub struct Receipt {
     pub signature: String,
 }
 object!(Receipt);
+
+/// What a receipt says of the hash chains of its scope.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct ScopeRootBody {
+    pub root: String,
+    /// The root covers the scope's whole history up to this snapshot.
+    #[schema(value_type = u64)]
+    pub as_of: Snapshot,
+    /// What is signed in place of `chain` is its digest with this salt. A package leaves the salt out, and has that
+    /// digest as the `chain`, which could otherwise confirm a guess at another scope's writes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub salt: Option<String>,
+}
+object!(ScopeRootBody);
 
 /// The statistics that a search's text scores were computed from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -154,6 +177,37 @@ impl Receipt {
         }
     }
 
+    pub fn with_scope_root(self, root: Option<ScopeRoot>) -> Self {
+        let Some(ScopeRoot { root, as_of, salt }) = root else { return self };
+        let salt = Some(format!("{:032x}", u128::from_be_bytes(salt.0)));
+        Self {
+            version: WITH_SCOPE_ROOT,
+            scope_root: Some(ScopeRootBody { root: root.to_string(), as_of, salt }),
+            ..self
+        }
+    }
+
+    /// The receipt as a package holds it, which has the same signature. See [`ScopeRootBody::salt`].
+    pub fn without_chain(mut self) -> Self {
+        self.chain = self.signed_chain().into_owned();
+        self.scope_root.iter_mut().for_each(|root| root.salt = None);
+        self
+    }
+
+    /// Fails if this is a package's copy of a receipt.
+    pub fn require_chain(&self) -> Result<()> {
+        let is_whole = self.scope_root.as_ref().is_none_or(|root| root.salt.is_some());
+        let copy = || Error::invalid("receipt: it is a package's copy, which only that package can check");
+        is_whole.then_some(()).ok_or_else(copy)
+    }
+
+    fn signed_chain(&self) -> Cow<'_, str> {
+        match self.scope_root.as_ref().and_then(|root| root.salt.as_deref()) {
+            Some(salt) => Digest::of_fields([salt, &self.chain].map(str::as_bytes)).to_string().into(),
+            None => Cow::Borrowed(&self.chain),
+        }
+    }
+
     pub fn signed(mut self, key: &SecretKey) -> Self {
         self.signer = key.public().to_string();
         self.signature = key.sign(self.message());
@@ -165,8 +219,9 @@ impl Receipt {
     pub fn check(&self) -> Result<PublicKey> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
-        match (self.version, TokenRule::try_from(self.scoring), self.syntax) {
-            (VERSION, Ok(_), None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
+        let version = if self.scope_root.is_some() { WITH_SCOPE_ROOT } else { VERSION };
+        match (self.version == version, TokenRule::try_from(self.scoring), self.syntax) {
+            (true, Ok(_), None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }
     }
@@ -243,7 +298,7 @@ impl Receipt {
             &self.collection,
             &self.request,
             &self.snapshot.to_string(),
-            &self.chain,
+            &self.signed_chain(),
             &self.scoring.to_string(),
             &optional(sums),
             &self.hits.to_string(),
@@ -256,9 +311,15 @@ impl Receipt {
         // These fields were added later. They come last, and only when present, so that older
         // signatures stay valid.
         let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
+        let root = self.scope_root.as_ref().map(|it| format!("scope_root={} {}", it.root, it.as_of));
         let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
         Digest::of_fields(
-            fields.into_iter().chain(syntax.as_deref()).chain(kind.as_deref()).map(str::as_bytes),
+            fields
+                .into_iter()
+                .chain(syntax.as_deref())
+                .chain(kind.as_deref())
+                .chain(root.as_deref())
+                .map(str::as_bytes),
         )
     }
 }

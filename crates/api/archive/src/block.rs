@@ -141,13 +141,17 @@ impl OpenBlock {
                     self.weight += edit.bytes() as u64;
                 }
             }
-            Change::Erased { content, scope, .. } => {
+            Change::Erased { content, scope, traces, .. } => {
                 write_scope(heads.byte(ERASED_UPSERT).bytes(id).raw(&content.0), scope);
+                heads.bytes(traces.as_bytes());
                 if let ErasedScope::Known(Some(value)) = scope {
                     self.weight += value.bytes() as u64;
                 }
             }
-            Change::ErasedPatch { content, .. } => _ = heads.byte(ERASED_PATCH).bytes(id).raw(&content.0),
+            Change::ErasedPatch { content, traces, .. } => {
+                heads.byte(ERASED_PATCH).bytes(id).raw(&content.0).bytes(traces.as_bytes());
+                self.weight += traces.as_bytes().len() as u64;
+            }
         }
     }
 
@@ -308,7 +312,13 @@ fn read_change(input: &mut Input, kind: u8, edits: &mut Vec<Arc<Edit>>) -> Resul
         UPSERT | ERASED_UPSERT => {
             let content = Digest(input.array()?);
             let scope = input.optional(|input| input.optional(Input::value))?;
-            Change::Erased { id, content, scope: scope.map_or(ErasedScope::Unknown, ErasedScope::Known) }
+            let traces = if kind == UPSERT { Vec::new() } else { input.bytes()?.to_vec() }.into();
+            Change::Erased {
+                id,
+                content,
+                scope: scope.map_or(ErasedScope::Unknown, ErasedScope::Known),
+                traces,
+            }
         }
         DELETE => Change::Delete(id),
         PURGE => Change::Purge(id),
@@ -319,7 +329,11 @@ fn read_change(input: &mut Input, kind: u8, edits: &mut Vec<Arc<Edit>>) -> Resul
             }
             Change::Patch(Patch { id, salt, edit: edits.get(place).context("a patch has no edit")?.clone() })
         }
-        ERASED_PATCH => Change::ErasedPatch { id, content: Digest(input.array()?) },
+        ERASED_PATCH => Change::ErasedPatch {
+            id,
+            content: Digest(input.array()?),
+            traces: input.bytes()?.to_vec().into(),
+        },
         other => bail!("a change is of the unknown kind {other}"),
     })
 }

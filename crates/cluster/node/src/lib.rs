@@ -7,6 +7,7 @@
 mod load;
 mod preconditions;
 mod retention;
+mod scope_chains;
 mod signer;
 mod splits;
 mod writes;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
+use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, Held, NodeId, Result, Schema, Snapshot};
@@ -73,6 +75,7 @@ pub struct Node {
     pub searcher: Arc<Searcher>,
     pub engine: Engine,
     pub signer: Arc<ReceiptSigner>,
+    scope_chainer: ScopeChainer,
     /// Holds the few files that must survive the loss of the node's data.
     pub bootstrap_disk: Arc<dyn Disk>,
 }
@@ -95,6 +98,7 @@ impl Node {
         let log = Log::start(env.clone(), network.clone(), log_config);
         let signer = ReceiptSigner::start(env.clone(), bootstrap_disk.clone(), log.clone(), network.me());
         let replication = Replication::start(env.clone(), network.clone(), log.clone(), settings.replication);
+        let me = network.me();
         let searcher = Searcher::start(
             env.clone(),
             network,
@@ -103,7 +107,10 @@ impl Node {
             engine.clone(),
             settings.search,
         );
-        Arc::new(Node { env, log, replication, searcher, engine, signer, bootstrap_disk })
+        let scope_chainer =
+            ScopeChainer { env: env.clone(), log: log.clone(), replication: replication.clone() };
+        tokio::spawn(scope_chainer.clone().run(me));
+        Arc::new(Node { env, log, replication, searcher, engine, signer, scope_chainer, bootstrap_disk })
     }
 
     /// Whether every replica on this node is serving, and the node votes if it is a voter.
@@ -126,7 +133,8 @@ impl Node {
             drop(self.env.memory.reserve(shards * EMPTY_REPLICA_BYTES, Purpose::Growth)?);
         }
         let seen = cluster_state.position();
-        self.commit_creation(&cluster_state, spec, |spec| Command::CreateCollection { spec, seen }).await
+        let creation = |spec| Command::CreateCollection { spec, seen };
+        self.scope_chainer.begin(self.commit_creation(&cluster_state, spec, creation).await?.id).await
     }
 
     /// Commits the `creation` of a collection, with the number of replicas that `cluster_state` gives it. If

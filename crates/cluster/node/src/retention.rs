@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Author, Change, CollectionId, DocId, Error, Result, Snapshot, Write};
+use tideline_model::scope_chain::{ScopeChains, ScopeRoot};
+use tideline_model::{Author, Change, CollectionId, DocId, Error, Result, Snapshot, Value, Version, Write};
 use tideline_signature::SecretKey;
 use tideline_state::{
     ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
+    ScopeCommand,
 };
 use tokio::time::timeout;
 
@@ -70,6 +72,18 @@ impl Node {
         self.commit(Command::RestoreKeys { collection: collection.id, salts, keys }).await.map(drop)
     }
 
+    /// The root for the receipt of a request that this node has just answered.
+    pub fn scope_root(
+        &self,
+        collection: &str,
+        scope: Option<Value>,
+        snapshot: Snapshot,
+    ) -> Option<ScopeRoot> {
+        let (scope, cluster_state) = (scope?, self.log.cluster_state());
+        let collection = cluster_state.collection(collection).ok().filter(|it| !it.is_restoring)?;
+        collection.scope_chains.as_ref()?.root(&scope, snapshot, collection.last_write)
+    }
+
     pub async fn place_hold(&self, collection: &str, label: String) -> Result<()> {
         let collection = self.collection(collection).await?.id;
         self.commit(Command::PlaceHold { collection, label }).await.map(drop)
@@ -114,8 +128,12 @@ impl Node {
         spec: CollectionSpec,
         origin: Origin,
         key_ends: Arc<KeyEnds>,
+        scope_chains: Option<ScopeChains>,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
+        if scope_chains.is_some() {
+            self.log.require_version(Version::V5, "an archive with hash chains for its scopes").await?;
+        }
         let mut cluster_state = self.log.read_index().await?;
         // The key may have been retired because it was stolen, and must not sign for the archive's snapshots.
         if cluster_state.collection(&spec.name).is_err() && cluster_state.has_lost_a_rotation(&key_ends) {
@@ -131,6 +149,13 @@ impl Node {
             key_ends: key_ends.clone(),
         };
         let collection = self.commit_creation(&cluster_state, spec, begin).await?;
+        if let Some(chains) = scope_chains.map(Arc::new).filter(|_| collection.scope_chains.is_none()) {
+            self.commit(Command::ScopeChains(
+                collection.id,
+                ScopeCommand::Restore { chain: origin.chain, chains },
+            ))
+            .await?;
+        }
         self.replication.note_restored(collection.id).await?;
         Ok(collection)
     }

@@ -10,10 +10,13 @@ use tideline_state::{ClusterState, Command, Commit, Outcome, Refusal};
 
 use crate::Replication;
 use crate::group::Group;
+use crate::parts::Split;
 
 /// How often a write's preconditions are checked at most. They have to be checked again if another write to one
 /// of its documents came in between.
 const MAX_CHECKS: u64 = 16;
+/// Likewise for its links, which only a rival that moves one of its documents to another scope outdates.
+const MAX_LINKINGS: u64 = 32;
 
 /// Checks a write's preconditions against a cluster state that is no older than the request. If they must
 /// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
@@ -63,12 +66,40 @@ impl Passed {
 }
 
 impl Replication {
+    /// Like [`Self::commit_if`], but works out the links for the scopes' hash chains again if they are out of date.
+    pub(crate) async fn commit_linked(
+        &self,
+        split: &Split,
+        mut commit: Commit,
+        command: impl Fn(Commit) -> Command,
+        mut checker: Option<&mut Checker<'_, '_>>,
+        is_last_round: bool,
+        group: &mut Group,
+    ) -> Result<Outcome> {
+        let mut tries = 1;
+        loop {
+            match self
+                .commit_if(commit.clone(), &command, checker.as_deref_mut(), is_last_round, group)
+                .await?
+            {
+                Err(Refusal::Rehomed(_)) if tries < MAX_LINKINGS => {}
+                outcome => return Ok(outcome),
+            }
+            if tries > 1 {
+                tokio::time::sleep(Duration::from_millis(self.env.random() % (tries * tries))).await;
+            }
+            self.log.read_index().await?;
+            commit.scopes = self.scope_links(commit.collection, split, true).await?;
+            tries += 1;
+        }
+    }
+
     /// Checks the preconditions and commits, and does both again if another write overtakes this one. The
     /// parts are already stored, so the time in which that can happen is short.
     ///
     /// Parts can expire during a slow check. So if they won't be stored again, the write first relies on the check
     /// that passed when they were last stored. That is safe, since the log decides whether it has been overtaken.
-    pub(crate) async fn commit_if(
+    async fn commit_if(
         &self,
         commit: Commit,
         command: impl Fn(Commit) -> Command,

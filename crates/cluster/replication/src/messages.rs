@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, DocId, Result, Schema, Snapshot};
+use tideline_model::scope_chain::ScopeKeys;
+use tideline_model::{Digest, DocId, NodeId, Result, Schema, Snapshot, Value};
 use tideline_scheduler::Account;
 use tideline_state::ShardRef;
 use tideline_transport::Service;
@@ -58,6 +59,12 @@ pub(crate) enum Request {
     PastPurges(Vec<ShardRef>),
     /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.
     AllPurges(PurgeRange),
+    /// Asks a shard that has applied this write for the homes of some ids, on behalf of this node. The reply is a
+    /// `Result<Homes>`. This needs cluster version 5.
+    Homes(ShardRef, Snapshot, Arc<[DocId]>, NodeId),
+    /// Asks a shard that has applied the first write about its scopes up to the second. The reply is a `Result<Bytes>`
+    /// with the encoded answer. This needs cluster version 5.
+    Scopes(ShardRef, [Snapshot; 2], ScopeQuestion),
 }
 
 /// Asks a shard that has applied the write `needs` for its purges after the write `after`, even those that found
@@ -94,6 +101,14 @@ pub(crate) enum WantedIds {
     Unexplained {
         besides: Arc<BTreeSet<DocId>>,
     },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ScopeQuestion {
+    /// Answered with a `BTreeSet<Value>` of the next scopes in which any version ever was.
+    Scopes { after: Option<Value>, count: usize },
+    /// Answered with a `ScopePage`. With `erased_with`, it has only the traces of the content.
+    Page { scope: Value, after: Option<DocId>, erased_with: Option<Arc<ScopeKeys>> },
 }
 
 /// All the parts of one write that belong on one node.
@@ -153,6 +168,7 @@ impl Request {
             | Request::ReadParents
             | Request::SpareRoom
             | Request::Note(..)
+            | Request::Homes(..)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Divide { .. }
@@ -160,6 +176,7 @@ impl Request {
             | Request::History(_)
             | Request::Purges(_)
             | Request::AllPurges(_)
+            | Request::Scopes(..)
             | Request::Chains(_) => Service::Copy,
         }
     }

@@ -66,6 +66,12 @@ impl Replication {
                 let purges = self.read_all_purges(range, from).await;
                 self.env.compute_in(Lane::Long, move || encode(&purges)).await
             }
+            Request::Homes(shard, needs, ids, asker) => {
+                encode(&self.read_homes(shard, needs, ids, asker).await)
+            }
+            Request::Scopes(shard, writes, question) => {
+                encode(&self.read_about_scopes(shard, writes, question, from).await)
+            }
             Request::Chains(range) => encode(&self.read_chains(range, from).await),
             Request::History(range) => {
                 let context = RequestContext::new(range.account);

@@ -212,8 +212,16 @@ impl Replication {
             }
             let split = &*fitting;
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
-            let commit = self.store(&cluster_state, id, split, key, expires, group).await?;
-            match self.commit_if(commit, &command, checker.as_mut(), round == MAX_ROUNDS, group).await? {
+            let (commit, scopes) = futures::try_join!(
+                self.store(&cluster_state, id, split, key, expires, group),
+                // The replicas' reasons for refusing a part say more than a failed look-up does.
+                self.scope_links(id, split, false).map(Ok),
+            )?;
+            let commit = Commit { scopes: scopes?, ..commit };
+            match self
+                .commit_linked(split, commit, &command, checker.as_mut(), round == MAX_ROUNDS, group)
+                .await?
+            {
                 Err(Refusal::TooFewCopies(_) | Refusal::Outdated) if round < MAX_ROUNDS => {}
                 // Otherwise a steady stream of abandoned parts would expire a slow write every time.
                 Err(Refusal::Expired) if round < MAX_ROUNDS => margin += self.settings.part_lifetime,

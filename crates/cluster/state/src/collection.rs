@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot};
 use tideline_signature::PublicKey;
 
@@ -69,6 +70,9 @@ pub struct Collection {
     /// rule may read it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub key_ends: Arc<KeyEnds>,
+    /// A collection that has scopes gets these once the cluster's version is 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope_chains: Option<Arc<ScopeChains>>,
 }
 
 impl Collection {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::{Link, ScopeChains};
 use tideline_model::{
     AttributeKind, CollectionId, Digest, Error, ErrorCode, NodeId, ShardId, Snapshot, Version,
 };
@@ -195,6 +196,7 @@ pub enum Command {
         /// If the leader is only counting down, the position of the pause that it has timed.
         replaces: Option<Snapshot>,
     },
+    ScopeChains(CollectionId, ScopeCommand),
 }
 
 impl Command {
@@ -215,10 +217,13 @@ impl Command {
         let items = match self {
             Self::Once { command, .. } => return command.rough_bytes(),
             Self::Commit(commit) | Self::Purge(commit) => {
-                commit.parts.len() + commit.ids.as_ref().map_or(0, |ids| ids.bytes() / BYTES_PER_ITEM)
+                let links = commit.scopes.as_ref().map_or(0, |scopes| scopes.links.len() / 2);
+                commit.parts.len() + links + commit.ids.as_ref().map_or(0, |ids| ids.bytes() / BYTES_PER_ITEM)
             }
             Self::Split(crate::SplitStep::Begin { placements, .. }) => placements.len() / 8,
             Self::Split(crate::SplitStep::Chain { children, .. }) => children.len() / 2,
+            Self::ScopeChains(_, ScopeCommand::SetBases { bases, .. }) => bases.len() / 2,
+            Self::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.count() / 2,
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
@@ -231,6 +236,17 @@ impl Command {
         };
         (1 + items) * BYTES_PER_ITEM
     }
+}
+
+/// A change to the hash chains of a collection's scopes, other than by a write.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ScopeCommand {
+    /// From here on every write extends them.
+    Begin { secret: Digest },
+    /// Records what some scopes held after the write `since`, when the chains began.
+    SetBases { since: Snapshot, bases: Vec<Link>, is_last: bool },
+    /// Gives a collection the chains of the archive that it is being restored from, whose own hash chain is `chain`.
+    Restore { chain: Digest, chains: Arc<ScopeChains> },
 }
 
 /// Names one sending of a command. A client that sends its request again gets a new ticket, and so a new verdict.
@@ -286,6 +302,9 @@ pub enum Refusal {
     Outdated,
     #[error("other writes to shard {0} kept overtaking this one")]
     Overtaken(ShardId),
+    /// Its links for the scopes' hash chains may be out of date. This needs version 5.
+    #[error("other writes to shard {0} kept moving this one's documents between scopes")]
+    Rehomed(ShardId),
     /// A refusal that would be repeated if the command were planned again from a newer state.
     #[error(transparent)]
     Other(#[from] Error),
@@ -296,7 +315,7 @@ impl From<Refusal> for Error {
         let message = refusal.to_string();
         match refusal {
             Refusal::TooFewCopies(shard) => Error::new(ErrorCode::ShardUnavailable, message).at([shard]),
-            Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) => {
+            Refusal::Expired | Refusal::Outdated | Refusal::Overtaken(_) | Refusal::Rehomed(_) => {
                 Error::new(ErrorCode::Overloaded, message)
             }
             Refusal::Other(error) => error,

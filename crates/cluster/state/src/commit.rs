@@ -1,8 +1,10 @@
 //! The record by which the log orders one write, and the small summaries of the write that it carries.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::Link;
 use tideline_model::{CollectionId, Digest, DocId, NodeId, ShardId, Snapshot};
 
 use crate::{IdHashes, Incarnation};
@@ -29,6 +31,9 @@ pub struct Commit {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ids: Option<IdHashes>,
     pub purges: bool,
+    /// A write needs these if its collection's scopes have hash chains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scopes: Option<Arc<ScopeLinks>>,
     /// If the write has preconditions, the snapshot at which they were checked. The commit is refused if one
     /// of its documents may have changed since.
     pub checked_at: Option<Snapshot>,
@@ -47,6 +52,18 @@ pub struct Commit {
     /// Overrides [`crate::ShardState::MAX_PENDING`], so that a simulation can reach that limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pending: Option<usize>,
+}
+
+/// What a write adds to its scopes' hash chains, and what that was worked out from.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ScopeLinks {
+    pub links: Vec<Link>,
+    /// How many attributes the collection had. A version's digest has a field for each.
+    pub attributes: usize,
+    /// The snapshot at which the ids' homes were looked up.
+    pub homes_at: Snapshot,
+    /// The ids to which the write gives a first or another home. `None` stands for all of [`Commit::ids`].
+    pub rehomed: Option<IdHashes>,
 }
 
 /// Describes one part of a write, and says which nodes have it on their disks.

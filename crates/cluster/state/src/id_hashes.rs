@@ -8,6 +8,8 @@ use tideline_model::{Digest, DocId};
 
 /// With 40 bits, a write of a million ids and a rival of a thousand collide once in a thousand times.
 const HASH_BYTES: usize = 5;
+/// A binary search costs about as much as this many steps of a walk through two sets at once.
+const STEPS_PER_SEARCH: usize = 12;
 
 /// A short hash of each id of a write, in ascending order. Two sets that have no hash in common have no id in common.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +52,19 @@ impl IdHashes {
 
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         let (few, many) = if self.bytes() <= other.bytes() { (self, other) } else { (other, self) };
-        few.hashes().iter().any(|hash| many.hashes().binary_search(hash).is_ok())
+        let (few, many) = (few.hashes(), many.hashes());
+        let number = |&[a, b, c, d, e]: &[u8; HASH_BYTES]| u64::from_be_bytes([0, 0, 0, a, b, c, d, e]);
+        if few.len() * STEPS_PER_SEARCH < many.len() {
+            return few.iter().any(|hash| many.binary_search_by_key(&number(hash), number).is_ok());
+        }
+        let (mut own, mut theirs) = (0, 0);
+        while let Some((left, right)) = few.get(own).map(number).zip(many.get(theirs).map(number)) {
+            if left == right {
+                return true;
+            }
+            own += usize::from(left < right);
+            theirs += usize::from(right < left);
+        }
+        false
     }
 }

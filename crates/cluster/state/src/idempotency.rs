@@ -75,10 +75,11 @@ impl IdempotencyTable {
                 outcome
             });
         }
-        if let Command::Commit(commit) | Command::Purge(commit) = command
-            && let Some(outcome) = self.recall(state, commit)
-        {
-            return outcome;
+        if let Command::Commit(commit) | Command::Purge(commit) = command {
+            match self.recall(state, commit) {
+                Some(outcome) => return outcome,
+                None => state.check_scope_links(commit)?,
+            }
         }
         let effective = state.apply(at, command)?;
         match command {

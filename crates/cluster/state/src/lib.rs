@@ -34,6 +34,7 @@ mod retention;
 mod rivals;
 mod roll;
 mod rules;
+mod scope_chains;
 mod shard;
 mod split;
 mod tickets;
@@ -42,8 +43,8 @@ mod version;
 
 pub use cluster_state::{ClusterState, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};
-pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, Ticket};
-pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies};
+pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket};
+pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies, ScopeLinks};
 pub use credentials::{ApiKey, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};

@@ -31,6 +31,8 @@ pub enum Concern<'a> {
     /// Every write but those that only patch other attributes.
     Attributes(&'a BTreeSet<String>),
     Purges,
+    /// The upserts that put it into a first or another scope.
+    Homes,
 }
 
 /// The latest writes of all collections.
@@ -53,18 +55,26 @@ struct RecentWrite {
     ids: Option<IdHashes>,
     patched: Option<AttributeBits>,
     purges: bool,
+    /// See [`crate::ScopeLinks::rehomed`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rehomed: Option<IdHashes>,
 }
 
 impl RecentWrite {
     fn weight(&self) -> usize {
-        IDS_PER_WRITE + self.ids.as_ref().map_or(0, |ids| ids.count())
+        IDS_PER_WRITE + self.ids.iter().chain(&self.rehomed).map(IdHashes::count).sum::<usize>()
+    }
+
+    /// Those of its ids that matter to this concern, or `None` if they are unknown.
+    fn ids_of(&self, concern: Concern<'_>) -> Option<&IdHashes> {
+        self.rehomed.as_ref().filter(|_| matches!(concern, Concern::Homes)).or(self.ids.as_ref())
     }
 
     fn is_of(&self, concern: Concern<'_>) -> bool {
         match (concern, self.patched) {
             (Concern::Purges, _) => self.purges,
             (Concern::Attributes(names), Some(patched)) => names.iter().any(|name| patched.may_hold(name)),
-            (Concern::Everything | Concern::Attributes(_), _) => true,
+            (Concern::Everything | Concern::Attributes(_) | Concern::Homes, _) => true,
         }
     }
 }
@@ -93,12 +103,13 @@ impl RecentIds {
     ) -> bool {
         let later = self.newest_first().take_while(|write| write.number > since);
         let mut rivals = later.filter(|write| write.collection == collection && write.is_of(concern));
-        rivals.any(|rival| rival.ids.as_ref().is_none_or(|theirs| theirs.overlaps(ids)))
+        rivals.any(|rival| rival.ids_of(concern).is_none_or(|theirs| theirs.overlaps(ids)))
     }
 
     pub fn remember(&mut self, number: Snapshot, commit: &Commit) {
         let &Commit { collection, patched, purges, .. } = commit;
-        self.push(RecentWrite { number, collection, ids: commit.ids.clone(), patched, purges });
+        let rehomed = commit.scopes.as_ref().and_then(|scopes| scopes.rehomed.clone());
+        self.push(RecentWrite { number, collection, ids: commit.ids.clone(), patched, purges, rehomed });
     }
 
     /// Forgets the writes from before the previous tick, so that the state of a quiet cluster stays small.

@@ -12,8 +12,8 @@ use crate::placement::{PlacementOrder, Placer};
 use crate::replica_count::DEFAULT_REPLICAS;
 use crate::{
     Backlog, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit, Concern,
-    Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment, ShardRef,
-    ShardState,
+    Incarnation, KeyEnds, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment,
+    ShardRef, ShardState,
 };
 
 /// A few shards let a single node index in parallel, and let the cluster grow later. Many shards would make
@@ -74,15 +74,13 @@ impl ClusterState {
             Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {
                 let outcome =
                     self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring);
-                // A command that was refused or repeated has made no collection.
-                if let Some(collection) = self.collections.get_mut(&CollectionId(at.0)) {
-                    Arc::make_mut(collection).key_ends = key_ends.clone();
-                }
+                self.keep_key_ends(at, key_ends);
                 outcome
             }
             Command::BeginRestoreInGroups { spec, seen, origin } => {
                 self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
             }
+            Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
             Command::Restore(restore) => self.restore(at, restore),
             Command::RestoreKeys { collection, salts, .. } => self.restore_salts(at, *collection, salts),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
@@ -96,6 +94,13 @@ impl ClusterState {
         }?;
         self.position = self.position.max(effective);
         Ok(effective)
+    }
+
+    fn keep_key_ends(&mut self, at: Snapshot, key_ends: &Arc<KeyEnds>) {
+        // A command that was refused or repeated has made no collection.
+        if let Some(collection) = self.collections.get_mut(&CollectionId(at.0)) {
+            Arc::make_mut(collection).key_ends = key_ends.clone();
+        }
     }
 
     fn add_nodes(&mut self, at: Snapshot, specs: &[NodeSpec]) -> Outcome {
@@ -241,6 +246,7 @@ impl ClusterState {
             ancestors: Vec::new(),
             restored_salts: Vec::new(),
             key_ends: Arc::default(),
+            scope_chains: None,
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));
@@ -264,6 +270,7 @@ impl ClusterState {
         let collection = self.collection_mut(id);
         let added = attributes.keys().filter(|&name| !old.attributes.contains_key(name));
         Arc::make_mut(&mut collection.added_attributes).extend(added.cloned());
+        collection.scope_chains.iter_mut().for_each(|chains| Arc::make_mut(chains).add_attributes(at, &new));
         collection.schema = Arc::new(new);
         Ok(at)
     }
@@ -322,6 +329,7 @@ impl ClusterState {
         collection.last_write = at;
         if !commit.parts.is_empty() {
             collection.chain = collection.chain.then(at, commit.digest);
+            collection.extend_scope_chains(at, commit);
         }
         for part in &commit.parts {
             if collection.writes_to(part.shard) {

@@ -29,6 +29,7 @@ impl Command {
             }
             Command::PauseRepairs { .. } => Version::V5,
             Command::Split(_) => Version::V5,
+            Command::ScopeChains(..) => Version::V5,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

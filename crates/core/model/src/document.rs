@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Snapshot, Value};
+use crate::{Author, Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Snapshot, Traces, Value};
 
 /// One version of a document: its id, and the text, vector and attributes by which it is found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum Change {
         /// digest was fixed before the purge.
         #[serde(default)]
         scope: ErasedScope,
+        #[serde(default, skip_serializing_if = "Traces::is_empty")]
+        traces: Traces,
     },
     Patch(Patch),
     /// What is left of a patch after a purge has erased its content. It has the same digest as the
@@ -46,6 +48,8 @@ pub enum Change {
     ErasedPatch {
         id: DocId,
         content: Digest,
+        #[serde(default, skip_serializing_if = "Traces::is_empty")]
+        traces: Traces,
     },
 }
 
@@ -177,12 +181,18 @@ impl Change {
 
     /// The change as it is after a purge: without its content, but with the same digest.
     pub fn erased(self, cluster_by: Option<&str>) -> Self {
+        self.erased_leaving(cluster_by, Traces::default())
+    }
+
+    pub(crate) fn erased_leaving(self, cluster_by: Option<&str>, traces: Traces) -> Self {
         match self {
             Change::Upsert(document) => {
                 let scope = ErasedScope::of(&document, cluster_by);
-                Change::Erased { content: document.content_digest(), id: document.id, scope }
+                Change::Erased { content: document.content_digest(), id: document.id, scope, traces }
             }
-            Change::Patch(patch) => Change::ErasedPatch { content: patch.content_digest(), id: patch.id },
+            Change::Patch(patch) => {
+                Change::ErasedPatch { content: patch.content_digest(), id: patch.id, traces }
+            }
             without_content => without_content,
         }
     }
@@ -194,7 +204,7 @@ impl Change {
             Change::Purge(id) => Digest::of_fields([b"purge", id.as_str().as_bytes()]),
             Change::Erased { id, content, .. } => upsert_digest(id, *content),
             Change::Patch(patch) => patch_digest(&patch.id, patch.content_digest()),
-            Change::ErasedPatch { id, content } => patch_digest(id, *content),
+            Change::ErasedPatch { id, content, .. } => patch_digest(id, *content),
         }
     }
 }

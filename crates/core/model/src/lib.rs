@@ -31,6 +31,7 @@ mod rank;
 mod report;
 mod schema;
 mod scope;
+pub mod scope_chain;
 pub mod score;
 mod shard_query;
 mod sort;
@@ -73,7 +74,7 @@ pub use report::{
     ShardTerms, Split, Subject, TermCounts, TermReport, TermShare, TermTable,
 };
 pub use schema::{AttributeKind, Metric, Schema};
-pub use scope::{ErasedScope, Scope};
+pub use scope::{ErasedScope, Scope, Traces};
 pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};
 pub use sort::{Sort, SortKey};
 pub use statistics::{StatedStatistics, Statistics};

@@ -26,7 +26,33 @@ pub enum ErasedScope {
     Known(Option<Value>),
 }
 
+/// The salted digests by which a change counts in its scope's hash chains: one for an upsert, or one for each
+/// attribute of a patch. A purge keeps them, so that the chains can be computed without the content.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traces(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Traces {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl From<Vec<u8>> for Traces {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self(bytes)
+    }
+}
+
 impl ErasedScope {
+    /// The value of `cluster_by`, if the version had one and it was recorded.
+    pub fn into_value(self) -> Option<Value> {
+        if let Self::Known(value) = self { value } else { None }
+    }
+
     pub fn may_be(&self, scope: &Scope) -> bool {
         match self {
             Self::Unknown => true,

@@ -202,9 +202,14 @@ impl View {
         AuthorReader::new(&self.all_segments()[place as usize].sections).of_write(number)
     }
 
-    fn erased_if_purged(&self, change: Change, number: Snapshot) -> Result<Change> {
+    pub(crate) fn erased_if_purged(&self, change: Change, number: Snapshot) -> Result<Change> {
         let is_purged = purge::is_purged_after(self.all_segments(), change.id().as_str(), number)?;
-        Ok(if is_purged { change.erased(self.schema().cluster_by.as_deref()) } else { change })
+        let cluster_by = self.schema().cluster_by.as_deref();
+        Ok(if is_purged {
+            change.erased_in(number, cluster_by, self.scope_keys().as_deref())
+        } else {
+            change
+        })
     }
 
     fn changes_after(&self, after: Snapshot) -> Sweep<'_> {
@@ -231,7 +236,7 @@ fn writes_within(
     })
 }
 
-fn rough_bytes(change: &Change) -> usize {
+pub(crate) fn rough_bytes(change: &Change) -> usize {
     let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
     let edit = change.patch().map_or(0, |patch| patch.edit.bytes());
     PER_FIELD + edit + change.document().map_or(change.id().as_str().len(), content)

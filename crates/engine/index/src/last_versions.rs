@@ -12,7 +12,7 @@ use tideline_model::{
 use tideline_postings::{DocSet, Pacer};
 
 use crate::hidden::LOOK_UP_EFFORT;
-use crate::segment::{Kind, Tombstone};
+use crate::segment::Kind;
 use crate::{View, purge};
 
 /// Where an id's last version is, and the numbers of the writes that made it and removed it.
@@ -179,8 +179,7 @@ impl View {
         let segment = &self.all_segments()[fate.place as usize];
         Ok(match segment.row_reader().tombstone(fate.ordinal)? {
             None => ErasedScope::of(&segment.document(fate.ordinal)?, self.schema().cluster_by.as_deref()),
-            Some(Tombstone::ErasedFrom(_, value)) => ErasedScope::Known(value),
-            Some(_) => ErasedScope::Unknown,
+            Some(tombstone) => tombstone.scope(),
         })
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tideline_model::{DocId, Error, ErrorCode, Result, Scope, Snapshot};
 
-use crate::segment::{HashedId, Kind, Segment, Tombstone};
+use crate::segment::{HashedId, Kind, Segment};
 
 /// Locates one change: the number of its write, the index of its segment, and its ordinal there.
 pub(crate) type ChangeRef = (Snapshot, u32, u32);
@@ -182,8 +182,7 @@ pub(crate) fn missing_at(
 fn may_be_in(segment: &Segment, ordinal: u32, scope: &Scope) -> Result<bool> {
     Ok(match segment.row_reader().tombstone(ordinal)? {
         None => segment.run_of(&scope.attribute, &scope.value.key())?.contains(&ordinal),
-        Some(Tombstone::ErasedFrom(_, value)) => value.as_ref() == Some(&scope.value),
-        Some(_) => true,
+        Some(tombstone) => tombstone.scope().may_be(scope),
     })
 }
 

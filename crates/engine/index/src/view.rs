@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_kernels::Isa;
+use tideline_model::scope_chain::ScopeKeys;
 use tideline_model::{
     Change, DocId, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
@@ -35,7 +36,11 @@ struct ViewState {
     found_terms: OnceLock<FoundTerms>,
     past_patches: Arc<PastPatches>,
     past_logs: OnceLock<Arc<PastLogs>>,
+    key_source: Option<KeySource>,
 }
+
+/// Gives the collection's newest keys, if its scopes have hash chains.
+pub type KeySource = Arc<dyn Fn() -> Option<Arc<ScopeKeys>> + Send + Sync>;
 
 /// The logs of patches for those snapshots that have turned out to be older than a segment's own.
 type PastLogs = Mutex<BTreeMap<Snapshot, (Logs, Held)>>;
@@ -77,6 +82,7 @@ impl View {
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
         past_patches: Arc<PastPatches>,
+        key_source: Option<KeySource>,
     ) -> Self {
         Self(Arc::new(ViewState {
             schema,
@@ -88,6 +94,7 @@ impl View {
             found_terms: OnceLock::new(),
             past_patches,
             past_logs: OnceLock::new(),
+            key_source,
         }))
     }
 
@@ -109,8 +116,16 @@ impl View {
     /// A view of the same files at an earlier snapshot.
     pub fn earlier(&self, snapshot: Snapshot) -> View {
         assert!(snapshot <= self.0.snapshot, "a view can't look ahead");
-        let ViewState { schema, settings, segments, past_patches, .. } = &*self.0;
-        Self::new(schema.clone(), settings, snapshot, segments.clone(), Arc::default(), past_patches.clone())
+        let ViewState { schema, settings, segments, past_patches, key_source, .. } = &*self.0;
+        Self::new(
+            schema.clone(),
+            settings,
+            snapshot,
+            segments.clone(),
+            Arc::default(),
+            past_patches.clone(),
+            key_source.clone(),
+        )
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -223,6 +238,10 @@ impl View {
 
     fn past_logs(&self) -> &PastLogs {
         self.0.past_logs.get_or_init(Arc::default)
+    }
+
+    pub(crate) fn scope_keys(&self) -> Option<Arc<ScopeKeys>> {
+        self.0.key_source.as_ref()?()
     }
 
     pub(crate) fn settings(&self) -> &Settings {

@@ -81,9 +81,10 @@ pub async fn search_all(
     // The response's own share takes over. On a full node, both would not fit.
     drop(held);
     let (collection, bytes) = (name.clone(), bytes + request_bytes);
+    let node = app.node.clone();
     let body = move || {
         let each = forms.into_iter().zip(answers);
-        let each = each.map(|(form, answer)| form.write(answer, &name, &caller, asked_at, &key));
+        let each = each.map(|(form, answer)| form.write(answer, &name, &caller, asked_at, (&node, &key)));
         BatchResponse::write(snapshot, each, bytes)
     };
     Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))

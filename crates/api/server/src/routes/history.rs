@@ -55,7 +55,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         ends: Some(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect()),
         ..Seal::default()
     };
-    Ok(json(&seal.signed(&key)))
+    Ok(json(&seal.with_scope_chains(collection.scope_chains.as_deref()).signed(&key)))
 }
 
 /// Seal an archive's files
@@ -158,10 +158,10 @@ pub async fn begin_restore(
         .into());
     }
     seal.check()?;
-    let origin = origin_of(&seal)?;
+    let (origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, key_ends).await?)))
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, key_ends, scope_chains).await?)))
 }
 
 /// Restore writes

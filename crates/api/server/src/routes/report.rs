@@ -84,7 +84,8 @@ async fn report(
         Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
     let key = deadline.cover(app.node.signer.key()).await?;
-    let mut receipt = Receipt::for_report(name, &request, &reported, asked_at);
+    let root = app.node.scope_root(name, report.scope.clone().map(|scope| scope.value), reported.snapshot);
+    let mut receipt = Receipt::for_report(name, &request, &reported, asked_at).with_scope_root(root);
     let findings = request.findings(&report.read_under(reported.token_rule)?, reported.figures);
     receipt.asked_by = caller.name().map(str::to_owned);
     send(app, findings, receipt, move |receipt, findings| {

@@ -49,6 +49,7 @@ pub async fn rerun(
     let read = |json: &[u8]| {
         let request = parse::<RerunRequest>(json)?;
         let signer = request.receipt.check()?;
+        request.receipt.require_chain()?;
         let asked = match request.receipt.kind {
             None => OriginalRequest::Search(Box::new(request.receipt.search()?)),
             Some(_) => OriginalRequest::Report(Box::new(request.receipt.report()?)),

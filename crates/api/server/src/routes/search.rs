@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::response::Response;
 use tideline_api::{Done, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse};
 use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search};
+use tideline_node::Node;
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
 use tideline_signature::SecretKey;
@@ -66,9 +67,10 @@ impl ReplyForm {
         collection: &str,
         caller: &Caller,
         asked_at: SystemTime,
-        key: &SecretKey,
+        (node, key): (&Node, &SecretKey),
     ) -> Vec<u8> {
-        let mut receipt = Receipt::new(collection, &self.request, &answer, asked_at);
+        let root = node.scope_root(collection, self.request.scope.clone().map(Into::into), answer.snapshot);
+        let mut receipt = Receipt::new(collection, &self.request, &answer, asked_at).with_scope_root(root);
         receipt.asked_by = caller.name().map(str::to_owned);
         SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile)
     }
@@ -124,7 +126,8 @@ pub async fn search(
     drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
-    let body = move || form.write(answer, &name, &caller, asked_at, &key);
+    let node = app.node.clone();
+    let body = move || form.write(answer, &name, &caller, asked_at, (&node, &key));
     let response = with_window(window, count, app.responses.send(bytes, body).await?);
     Ok(with_audited_snapshot(collection, snapshot, response))
 }

@@ -147,7 +147,12 @@ async fn what_is_erased_without_a_purge_is_refused_with_its_cure() {
     let (_cluster, node) = cluster_with_mail().await;
     add(&node, [empty("kept"), empty("purged")]).await;
     node.purge(MAIL, ["purged".into()].into()).await.unwrap();
-    let erased = Change::Erased { id: "a".into(), content: Digest::default(), scope: Default::default() };
+    let erased = Change::Erased {
+        id: "a".into(),
+        content: Digest::default(),
+        scope: Default::default(),
+        traces: Default::default(),
+    };
     node.replication.write(MAIL, Write::new(vec![erased]), None).await.unwrap();
     let search = || node.searcher.search(MAIL, Search::top(9, Ranking::Listing), Options::default());
     let document = node.searcher.document(MAIL, "a".into(), None).await;

@@ -48,8 +48,8 @@ impl Split {
                 write.changes.extend(share.changes);
             }
         }
-        let Self { parts, digest, .. } = Self::new(collection, write, salt, Version::V5);
+        let Self { parts, steps, digest, .. } = Self::new(collection, write, salt, Version::V5);
         assert_eq!(digest, self.digest, "the parts of one generation hold the whole write");
-        Ok(Self { parts, ..self })
+        Ok(Self { parts, steps, ..self })
     }
 }

@@ -19,9 +19,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
+use tideline_model::scope_chain::{ScopeKeys, Step, Tracer};
 use tideline_model::{
-    Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, ShardId, Snapshot, Version,
-    Write,
+    Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, Schema, ShardId, Snapshot,
+    Version, Write,
 };
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
@@ -32,6 +33,9 @@ pub use lease::Lease;
 pub(crate) use note::Note;
 pub(crate) use store::PartStore;
 pub(crate) use tideline_state::LogPlace;
+
+/// The memory in which one attribute of one patch is hashed into its scope's chain.
+const BYTES_PER_EVENT: usize = 128;
 
 /// One shard's share of a write, as it is sent and stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -121,6 +125,32 @@ pub(crate) struct Split {
     pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
     /// The parts in the order of their shards, each with the digest of its changes and a summary of their ids.
     pub parts: Vec<(Part, (Digest, Option<IdBits>))>,
+    pub steps: Option<Arc<Steps>>,
+}
+
+/// What the hash chains of a collection's scopes need to know of a write.
+pub(crate) struct Steps {
+    pub keys: Arc<ScopeKeys>,
+    schema: Arc<Schema>,
+    pub of_shards: Vec<(ShardId, Vec<Step>)>,
+}
+
+impl Steps {
+    /// It is `None` if the collection has no such chains.
+    pub fn new(collection: &Collection) -> Option<Self> {
+        let keys = collection.scope_chains.as_ref()?.keys.clone();
+        Some(Self { keys, schema: collection.schema.clone(), of_shards: Vec::new() })
+    }
+
+    pub fn add(&mut self, shard: ShardId, changes: &[Change], digests: &[Digest]) {
+        let (mut tracer, cluster_by) =
+            (Tracer::new(&self.keys), self.schema.cluster_by.as_deref().unwrap_or_default());
+        // The write has no number yet, but will come after all that the keys know of.
+        let step = |(change, &digest)| {
+            Step::new(change, cluster_by, tracer.traces(Snapshot(u64::MAX), change, Some(digest)))
+        };
+        self.of_shards.push((shard, changes.iter().zip(digests).map(step).collect()));
+    }
 }
 
 impl Split {
@@ -130,11 +160,13 @@ impl Split {
         let ids = has_hashes.then(|| IdHashes::of(write.changes.iter().map(Change::id))).flatten();
         let mut parts = Vec::new();
         let mut all_digests = Vec::new();
+        let mut steps = Steps::new(collection);
         let patched = patched_attributes(&write);
         let author = write.author.clone().filter(|_| version >= Version::V5);
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
+            steps.iter_mut().for_each(|steps| steps.add(shard, &changes, &digests));
             let bits = (!has_hashes).then(|| IdBits::of(changes.iter().map(Change::id)));
             let share = ShardChanges { restores: None, author: author.clone(), changes };
             parts.extend(children::parts(collection, salt, &share, &digests));
@@ -142,7 +174,8 @@ impl Split {
             parts.push((part, (Digest::of_set(digests), bits)));
         }
         parts.sort_by_key(|(part, _)| part.shard);
-        Self { digest: Digest::of_set(all_digests), ids, purges, patched, parts, ..Self::default() }
+        let steps = steps.map(Arc::new);
+        Self { digest: Digest::of_set(all_digests), ids, purges, patched, parts, steps, ..Self::default() }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -159,7 +192,9 @@ pub(crate) fn memory_to_split(collection: &Collection, write: &Write) -> u64 {
     let edit_of = |change: &Change| change.patch().map(|patch| Arc::as_ptr(&patch.edit));
     let runs = write.changes.chunk_by(|a, b| edit_of(a) == edit_of(b));
     let bytes = |run: &[Change]| Some(run[0].patch()?.edit.bytes() * parts(run.len()));
-    (copies * runs.filter_map(bytes).sum::<usize>()) as u64
+    let traced = write.patches().filter(|_| collection.scope_chains.is_some());
+    let events: usize = traced.map(|patch| patch.edit.operations().count()).sum();
+    (copies * runs.filter_map(bytes).sum::<usize>() + events * BYTES_PER_EVENT) as u64
 }
 
 /// Returns the attributes that the write patches, or `None` if it does anything but patch.

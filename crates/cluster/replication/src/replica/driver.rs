@@ -255,6 +255,10 @@ impl ReplicaDriver {
         match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
             Ok(index) => {
                 (self.recheck_at, self.has_opened) = (None, true);
+                let (log, id) = (self.node.log.clone(), self.replica.shard_ref.collection);
+                index.take_scope_keys_from(Arc::new(move || {
+                    Some(log.cluster_state().collection_by_id(id).ok()?.scope_chains.as_ref()?.keys.clone())
+                }));
                 self.replica
                     .state
                     .send_modify(|state| (state.index, state.is_damaged) = (Some(index), false));

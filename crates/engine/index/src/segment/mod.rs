@@ -33,7 +33,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_container::Sections;
-use tideline_model::{Change, DocId, Document, ErasedScope, Error, Patch, Result, Snapshot};
+use tideline_model::{Change, DocId, Document, Error, Patch, Result, Snapshot};
 use tideline_runtime::FileRange;
 
 use self::cached::Cached;
@@ -268,14 +268,7 @@ impl Segment {
                 reader.patch(ordinal).map(|(edit, salt)| Change::Patch(Patch { id, salt, edit }))?
             }
             (_, None) => Change::Delete(id),
-            (_, Some(Tombstone::Purge)) => Change::Purge(id),
-            (_, Some(Tombstone::Erased(content))) => {
-                Change::Erased { id, content, scope: ErasedScope::Unknown }
-            }
-            (_, Some(Tombstone::ErasedFrom(content, value))) => {
-                Change::Erased { id, content, scope: ErasedScope::Known(value) }
-            }
-            (_, Some(Tombstone::ErasedPatch(content))) => Change::ErasedPatch { id, content },
+            (_, Some(tombstone)) => tombstone.into_change(id),
         };
         let is_intact = change.digest() == reader.digest(ordinal)?;
         is_intact.then_some(change).ok_or_else(|| self.with_location(Error::corrupt("digest mismatch")))

@@ -28,7 +28,7 @@ use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
 use crate::past_patches::PastPatches;
 use crate::segment::{SavedFile, Segment, build_run, check_open, removals};
-use crate::view::Searchable;
+use crate::view::{KeySource, Searchable};
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
 
 /// The storage of one replica of one shard. It can be shared among threads.
@@ -42,6 +42,7 @@ pub struct ShardStore {
     past_patches: Arc<PastPatches>,
     pub(crate) closed: AtomicBool,
     uid: OnceLock<CollectionUid>,
+    key_source: OnceLock<KeySource>,
     /// The format of new files.
     format: Mutex<Format>,
     /// Every purge up to this number has been carried out on disk.
@@ -136,6 +137,7 @@ impl ShardStore {
             past_patches: Arc::default(),
             closed: AtomicBool::new(false),
             uid: listing.uid.map_or_else(OnceLock::new, OnceLock::from),
+            key_source: OnceLock::new(),
             format: Mutex::new(
                 listing.files.iter().map(SegmentFile::format).fold(settings.format, Format::max),
             ),
@@ -167,7 +169,15 @@ impl ShardStore {
         let dimensions = listing.segments().last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
         let segments = load(&folder, &listing, &schema, &settings, None)?;
-        Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default(), Arc::default()))
+        Ok(View::new(
+            Arc::new(schema),
+            &settings,
+            listing.durable,
+            segments,
+            Arc::default(),
+            Arc::default(),
+            None,
+        ))
     }
 
     /// The collection that the shard belongs to, if its manifest or [`Self::adopt_uid`] has said.
@@ -186,6 +196,12 @@ impl ShardStore {
             return Ok(());
         }
         self.folder.commit(&listing, &[])
+    }
+
+    /// Says where to get the keys with which purged content leaves its traces for the scopes' hash chains. They must be
+    /// at least as new as the last write that the shard has applied.
+    pub fn take_scope_keys_from(&self, source: KeySource) {
+        _ = self.key_source.set(source);
     }
 
     /// Lets new files have this format from now on, and merges rewrite the older ones. Every node that might
@@ -293,6 +309,7 @@ impl ShardStore {
             segments,
             searchable,
             self.past_patches.clone(),
+            self.key_source.get().cloned(),
         )
     }
 

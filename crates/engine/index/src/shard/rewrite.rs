@@ -339,7 +339,9 @@ impl RewriteGuard<'_> {
                 shard.allow_format(Format::Two);
             }
         }
-        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged)?;
+        let keys = shard.key_source.get().and_then(|source| source());
+        let merge =
+            Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged, keys.as_deref())?;
         let basis = choose_basis(shard, &merge.vectors()?)?;
         let format = shard.format();
         let merge = merge.rotating(basis).recording_removals(saved).adopting(format)?;

@@ -182,7 +182,8 @@ fn an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone() {
 fn an_erasure_that_no_purge_explains_fails_the_reads_that_need_its_content() {
     let schema = Schema::default();
     let upsert = Change::Upsert(Document { id: "a".into(), ..Document::default() });
-    let erased_patch = Change::ErasedPatch { id: "a".into(), content: Default::default() };
+    let erased_patch =
+        Change::ErasedPatch { id: "a".into(), content: Default::default(), traces: Default::default() };
     for (changes, first_lacking) in
         [([upsert.clone().erased(None), erased_patch.clone()], 1), ([upsert, erased_patch], 2)]
     {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{Stored, convert_by_name};
 use tideline_codec::{DecodeError, v1};
 use tideline_container::Format;
-use tideline_model::{Author, Change, Digest, ErasedScope, Snapshot, Value};
+use tideline_model::{Author, Change, Digest, DocId, ErasedScope, Snapshot, Traces, Value};
 
 use super::Kind;
 use super::patch_rows::PatchRows;
@@ -106,14 +106,40 @@ pub(crate) enum Tombstone {
     ErasedFrom(Digest, Option<Value>),
     /// An erased patch whose content had this digest.
     ErasedPatch(Digest),
+    /// Like the last two, in a collection whose scopes have hash chains. They need cluster version 5.
+    Traced(Digest, Option<Value>, Traces),
+    TracedPatch(Digest, Traces),
 }
 
 impl Tombstone {
     pub fn kind(&self) -> Kind {
         match self {
             Self::Purge => Kind::Purge,
-            Self::Erased(_) | Self::ErasedFrom(..) => Kind::Erased,
-            Self::ErasedPatch(_) => Kind::ErasedPatch,
+            Self::Erased(_) | Self::ErasedFrom(..) | Self::Traced(..) => Kind::Erased,
+            Self::ErasedPatch(_) | Self::TracedPatch(..) => Kind::ErasedPatch,
+        }
+    }
+
+    /// The scope of an erased upsert.
+    pub fn scope(self) -> ErasedScope {
+        match self {
+            Self::ErasedFrom(_, value) | Self::Traced(_, value, _) => ErasedScope::Known(value),
+            _ => ErasedScope::Unknown,
+        }
+    }
+
+    pub fn into_change(self, id: DocId) -> Change {
+        let traces = Traces::default();
+        match self {
+            Self::Purge => Change::Purge(id),
+            Self::Erased(content) | Self::ErasedFrom(content, _) => {
+                Change::Erased { id, content, scope: self.scope(), traces }
+            }
+            Self::Traced(content, value, traces) => {
+                Change::Erased { id, content, scope: ErasedScope::Known(value), traces }
+            }
+            Self::ErasedPatch(content) => Change::ErasedPatch { id, content, traces },
+            Self::TracedPatch(content, traces) => Change::ErasedPatch { id, content, traces },
         }
     }
 
@@ -121,6 +147,14 @@ impl Tombstone {
         match change {
             Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => None,
             Change::Purge(_) => Some(Tombstone::Purge),
+            Change::Erased { content, scope: ErasedScope::Known(value), traces, .. }
+                if !traces.is_empty() =>
+            {
+                Some(Tombstone::Traced(*content, value.clone(), traces.clone()))
+            }
+            Change::ErasedPatch { content, traces, .. } if !traces.is_empty() => {
+                Some(Tombstone::TracedPatch(*content, traces.clone()))
+            }
             Change::Erased { content, scope: ErasedScope::Unknown, .. } => Some(Tombstone::Erased(*content)),
             Change::Erased { content, scope: ErasedScope::Known(value), .. } => {
                 Some(Tombstone::ErasedFrom(*content, value.clone()))

@@ -1,0 +1,87 @@
+//! The rules for scopes' hash chains: how they begin, and how a commit extends them.
+//!
+//! Which chains a write extends depends on its ids' homes, which its coordinator has asked the shards for. So the
+//! commit is sent back if another write may have given one of them a new home since.
+
+use std::sync::Arc;
+
+use tideline_model::scope_chain::ScopeChains;
+use tideline_model::{CollectionId, Digest, Snapshot, Version};
+
+use crate::{ClusterState, Collection, Commit, Concern, IdHashes, Outcome, Refusal, ScopeCommand};
+
+impl ClusterState {
+    /// Whether the collection should have chains for its scopes, and these lack their beginning or their bases.
+    pub fn lacks_scope_chains(&self, collection: &Collection) -> bool {
+        self.version >= Version::V5
+            && !collection.is_restoring
+            && collection.scope_chains.as_ref().is_none_or(|chains| !chains.has_bases)
+            && collection.schema.scoped_by().is_some()
+    }
+
+    /// Every such command may be repeated, and then changes nothing.
+    pub(crate) fn change_scope_chains(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        command: &ScopeCommand,
+    ) -> Outcome {
+        let collection = self.collection_by_id(id)?;
+        let chains = match (command, &collection.scope_chains) {
+            (ScopeCommand::Begin { secret }, None) => {
+                collection.require_whole()?;
+                let mut chains = ScopeChains::new(*secret, collection.last_write, &collection.schema);
+                chains.has_bases = collection.chain == Digest::default();
+                chains
+            }
+            (ScopeCommand::SetBases { since, bases, is_last }, Some(old))
+                if !old.has_bases && old.keys.since == *since =>
+            {
+                let mut chains = (**old).clone();
+                chains.set_bases(bases);
+                chains.has_bases = *is_last;
+                chains
+            }
+            (ScopeCommand::Restore { chain, chains }, None)
+                if collection.origin.as_ref().is_some_and(|origin| origin.chain == *chain)
+                    && (collection.is_restoring || collection.chain == *chain)
+                    && chains.keys.attribute_count() == collection.schema.attributes.len() =>
+            {
+                (**chains).clone()
+            }
+            _ => return Ok(self.position),
+        };
+        self.collection_mut(id).scope_chains = Some(Arc::new(chains));
+        Ok(at)
+    }
+
+    /// Whether it is certain that no write after `since` has given one of `ids` another home. `None` stands for all ids.
+    pub fn keeps_homes(&self, collection: &Collection, ids: Option<&IdHashes>, since: Snapshot) -> bool {
+        since >= collection.last_write
+            || ids.is_some_and(|ids| self.has_spared(collection, ids, Concern::Homes, since))
+    }
+
+    /// Refuses a commit whose links may be out of date.
+    ///
+    /// Only voters ask this, since the other nodes get only the commands that took effect. With many loads at once it
+    /// compares many ids, which is then not repeated on hundreds of nodes.
+    pub(crate) fn check_scope_links(&self, commit: &Commit) -> Result<(), Refusal> {
+        let Ok(collection) = self.collection_by_id(commit.collection) else { return Ok(()) };
+        let Some((chains, part)) = collection.scope_chains.as_ref().zip(commit.parts.first()) else {
+            return Ok(());
+        };
+        let stands = commit.scopes.as_ref().is_some_and(|scopes| {
+            scopes.attributes == chains.keys.attribute_count()
+                && self.keeps_homes(collection, commit.ids.as_ref(), scopes.homes_at)
+        });
+        if stands { Ok(()) } else { self.check_commit(commit).and(Err(Refusal::Rehomed(part.shard))) }
+    }
+}
+
+impl Collection {
+    pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit) {
+        if let Some((chains, scopes)) = self.scope_chains.as_mut().zip(commit.scopes.as_ref()) {
+            Arc::make_mut(chains).extend(at, &scopes.links);
+        }
+    }
+}

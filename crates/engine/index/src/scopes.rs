@@ -1,0 +1,151 @@
+//! Answers what scopes' hash chains need to know: which scope an id is in, and the histories of a scope's ids.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tideline_model::scope_chain::{Homes, ScopeId, ScopePage};
+use tideline_model::{Change, DocId, Result, Snapshot, Value, partition_point};
+
+use crate::history::rough_bytes;
+use crate::segment::{HashedId, Kind, Segment, Tombstone};
+use crate::{View, purge};
+
+/// A page has at most this many ids.
+const IDS_PER_PAGE: usize = 2048;
+
+impl View {
+    /// For each id, the scope of its last version up to the snapshot, even if that has been removed since.
+    pub fn homes(&self, ids: &[DocId]) -> Result<Homes> {
+        let ids = Vec::from_iter(ids.iter().map(|id| HashedId::new(id.as_str())));
+        let mut last = vec![None; ids.len()];
+        for (place, segment) in self.all_segments().iter().enumerate() {
+            let (upserts, mut reader) = (segment.resident_upserts(), segment.row_reader());
+            for (&id, last) in ids.iter().zip(&mut last) {
+                let mut take = |number, ordinal| {
+                    *last = Some((number, place, ordinal)).filter(|_| number <= self.snapshot()).max(*last);
+                };
+                match &upserts {
+                    Some(upserts) => upserts.versions_of(id).for_each(|it| take(upserts.number(it), it)),
+                    None => reader.find(Kind::Upsert, id, &mut take)?,
+                }
+                reader.find(Kind::Erased, id, &mut take)?;
+            }
+        }
+        let (mut homes, mut known) = (Homes::new(self.snapshot()), BTreeMap::new());
+        let mut columns = vec![None; self.all_segments().len()];
+        for version in last {
+            let Some((_, place, ordinal)) = version else {
+                homes.push(None);
+                continue;
+            };
+            let segment = &self.all_segments()[place];
+            if !segment.rows.is_upsert(ordinal) {
+                let scope = erased_scope(segment.row_reader().tombstone(ordinal)?);
+                let home = scope.map(|value| homes.add_scope(ScopeId::of(&value)));
+                homes.push(home);
+                continue;
+            }
+            if columns[place].is_none() {
+                columns[place] = segment.column(self.cluster_by())?;
+            }
+            let home = columns[place].as_ref().and_then(|column| {
+                // The documents without a value come first, and the others are in the order of their values.
+                let first = *column.holders(column.places()).first()?;
+                let key = column.place_of_holder(ordinal.checked_sub(first)? as usize, 0);
+                let add = || Some(homes.add_scope(ScopeId::of(&column.value(key)?)));
+                *known.entry((place, key)).or_insert_with(add)
+            });
+            homes.push(home);
+        }
+        Ok(homes)
+    }
+
+    /// Whether [`Self::homes`] can answer without reading a file.
+    pub fn are_homes_in_memory(&self, ids: &[DocId]) -> bool {
+        let is_in_memory = |segment: &Arc<Segment>| match segment.resident_upserts() {
+            _ if segment.file.is_none() => true,
+            _ if segment.rows.count(Kind::Erased) > 0 => false,
+            None => segment.rows.documents() == 0,
+            Some(upserts) => {
+                ids.iter().all(|id| upserts.versions_of(HashedId::new(id.as_str())).next().is_none())
+                    || segment.attributes_in_use().any(|name| name == self.cluster_by())
+            }
+        };
+        self.all_segments().iter().all(is_in_memory)
+    }
+
+    /// The first `count` of the scopes above `after` in which any version ever was.
+    pub fn scopes(&self, after: Option<&Value>, count: usize) -> Result<BTreeSet<Value>> {
+        let (mut scopes, after_key) = (BTreeSet::new(), after.map(Value::key));
+        for segment in self.all_segments() {
+            if let Some(column) = segment.column_in_passing(self.cluster_by())? {
+                let first = column.keys_while(|key| Some(key) <= after_key.as_deref());
+                scopes.extend(column.places().skip(first).take(count).filter_map(|it| column.value(it)));
+            }
+            let mut reader = segment.row_reader();
+            for ordinal in segment.rows.ordinals(Kind::Erased) {
+                scopes.extend(erased_scope(reader.tombstone(ordinal)?).filter(|it| Some(it) > after));
+            }
+        }
+        Ok(scopes.into_iter().take(count).collect())
+    }
+
+    /// About `bytes` of the histories of the ids above `after` that ever had a version in the scope. Each has all
+    /// changes up to the snapshot, those in other scopes too, as `reduce` leaves them.
+    pub fn scope_page(
+        &self,
+        scope: &Value,
+        after: Option<&DocId>,
+        bytes: usize,
+        mut reduce: impl FnMut(Snapshot, Change) -> Result<Change>,
+    ) -> Result<ScopePage> {
+        let (segments, ids) = (self.all_segments(), self.ids_in(scope, after)?);
+        let mut readers = Vec::from_iter(segments.iter().map(|segment| segment.row_reader()));
+        let (mut page, mut size) = (ScopePage::default(), 0);
+        for (id, count) in ids.into_iter().zip(1..) {
+            let mut changes = purge::changes_to(segments, id.as_str(), &Kind::ALL, Snapshot(0))?;
+            changes.sort_unstable();
+            let mut history = Vec::with_capacity(changes.len());
+            for (number, place, ordinal) in changes.into_iter().take_while(|it| it.0 <= self.snapshot()) {
+                let change = segments[place as usize].change(&mut readers[place as usize], ordinal)?;
+                size += rough_bytes(&change);
+                history.push((number, reduce(number, self.erased_if_purged(change, number)?)?));
+            }
+            page.histories.extend((!history.is_empty()).then_some(history));
+            if size >= bytes || count == IDS_PER_PAGE {
+                return Ok(ScopePage { through_id: Some(id), ..page });
+            }
+        }
+        Ok(page)
+    }
+
+    /// The ids above `after` that ever had a version in the scope: all of them, or at least the first page's worth.
+    fn ids_in(&self, scope: &Value, after: Option<&DocId>) -> Result<BTreeSet<DocId>> {
+        let (mut ids, after) = (BTreeSet::new(), after.map(DocId::as_str));
+        for segment in self.all_segments() {
+            let run = segment.run_of(self.cluster_by(), &scope.key())?;
+            if !run.is_empty() {
+                let (upserts, run) = (segment.upserts()?, run.start as usize..run.end as usize);
+                let first = partition_point(run.clone(), |it| Some(upserts.id(it as u32)) <= after);
+                ids.extend((first..run.end).take(IDS_PER_PAGE).map(|it| DocId::from(upserts.id(it as u32))));
+            }
+            let mut reader = segment.row_reader();
+            for ordinal in segment.rows.ordinals(Kind::Erased) {
+                if Some(reader.id(ordinal)?) > after
+                    && erased_scope(reader.tombstone(ordinal)?).as_ref() == Some(scope)
+                {
+                    ids.insert(reader.id(ordinal)?.into());
+                }
+            }
+        }
+        Ok(ids)
+    }
+
+    fn cluster_by(&self) -> &str {
+        self.schema().cluster_by.as_deref().unwrap_or_default()
+    }
+}
+
+fn erased_scope(tombstone: Option<Tombstone>) -> Option<Value> {
+    tombstone?.scope().into_value()
+}
