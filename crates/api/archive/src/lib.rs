@@ -16,13 +16,12 @@ mod manifest;
 mod merge;
 mod partition;
 mod reader;
-mod replay;
 mod restore;
 mod s3;
-mod saved;
+mod spill;
 mod store;
-mod verdict;
 mod verify;
+mod versions;
 
 pub use backup::{BackupSummary, backup};
 pub use block::{Block, ChainHead, EncodedBlocks, Head, WriteHeads};
@@ -32,9 +31,7 @@ pub use merge::CheckedWrite;
 pub use partition::Partition;
 pub use reader::{Reader, RunSummary};
 pub use restore::{RestoreOptions, RestoreSummary, restore};
-pub use saved::SavedAnswer;
 pub use store::Archive;
-pub use verdict::Verdict;
 pub use verify::verify;
 
 const ATTEMPTS: usize = 40;

@@ -12,7 +12,7 @@
 //!
 //! [`search`] runs the passes, and [`History`] keeps the documents for it. Documents and searches
 //! must have been validated by their schema first, because validation is where `cosine` scales
-//! vectors.
+//! vectors. A [`SharedPass`] does the last two for many searches at once.
 
 mod expression;
 mod facets;
@@ -21,20 +21,24 @@ mod history;
 mod page;
 mod related;
 mod report;
+mod shared;
 mod sort;
+mod vocabulary;
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use filter::passes;
 pub use history::History;
 pub use related::RelatedCollector;
 pub use report::{HitFamilies, ReportCounter, report};
+pub use shared::{Member, SharedPass};
 use tideline_model::score::{self, Bm25};
 use tideline_model::{
     Details, DocId, Document, Query, RankKey, Ranking, Scope, Score, Search, Snapshot, Statistics, TextQuery,
     TokenRule, Value,
 };
+pub use vocabulary::Vocabulary;
 
 use crate::facets::Facets;
 use crate::page::Page;
@@ -57,6 +61,18 @@ pub struct Analyzed {
 impl Analyzed {
     pub fn new(document: Document, rule: TokenRule) -> Self {
         Self { tokens: rule.tokens(&document.text), document, rule, written: Snapshot::default() }
+    }
+
+    /// Leaves the tokens out until [`Self::read`] is called.
+    pub fn unread(document: Document, rule: TokenRule) -> Self {
+        Self { tokens: Vec::new(), document, rule, written: Snapshot::default() }
+    }
+
+    pub fn read(&mut self) -> &Self {
+        if self.tokens.is_empty() {
+            self.tokens = self.rule.tokens(&self.document.text);
+        }
+        self
     }
 
     /// Whether the document is in the scope. A search with a scope ignores all other documents in
@@ -170,28 +186,45 @@ impl<'a> HitCollector<'a> {
         if self.search.filter.as_ref().is_some_and(|filter| !passes(filter, document)) {
             return;
         }
-        let key = |score| RankKey { score, id: document.document.id.clone() };
-        let group = self.search.collapse.as_ref().and_then(|by| document.document.attributes.get(by));
+        let query = &self.search.query;
+        let frequencies = Vec::from_iter(query.text().into_iter().flat_map(|it| frequencies(it, document)));
+        let by_text = self.text_score(&frequencies, document.tokens.len() as u32);
+        let by_vector = query.vector().and_then(|vector| document.document.vector_score(vector));
+        self.add_scored(&document.document, by_text, by_vector);
+    }
+
+    /// Adds a document that passes the filter. A score is `None` if it doesn't match that side of the query.
+    fn add_scored(&mut self, document: &Document, by_text: Option<Score>, by_vector: Option<Score>) {
+        let key = |score| RankKey { score, id: document.id.clone() };
+        let group = self.search.collapse.as_ref().and_then(|by| document.attributes.get(by));
         match &self.search.query {
             Query::Ranked(ranking) => {
-                let Some(score) = self.score(ranking, document) else { return };
-                self.matches += 1;
-                self.facets.add(&document.document);
+                let Some(score) = Self::score(ranking, by_text, by_vector) else { return };
+                self.count(document);
                 match ranking {
-                    Ranking::Sorted(sort) => {
-                        self.sorted.add(SortPosition::of(sort, &document.document), group)
-                    }
+                    Ranking::Sorted(sort) => self.sorted.add(SortPosition::of(sort, document), group),
                     _ => self.best.add(key(score), group),
                 }
             }
-            Query::Rrf(rrf) => {
-                if let Some(score) = self.text_score(&rrf.text, document) {
-                    self.by_text.add((key(score), group.cloned()), None);
-                }
-                if let Some(score) = document.document.vector_score(&rrf.vector) {
-                    self.by_vector.add((key(score), group.cloned()), None);
+            Query::Rrf(_) => {
+                for (side, score) in [(&mut self.by_text, by_text), (&mut self.by_vector, by_vector)] {
+                    score.into_iter().for_each(|score| side.add((key(score), group.cloned()), None));
                 }
             }
+        }
+    }
+
+    fn count(&mut self, document: &Document) {
+        self.matches += 1;
+        self.facets.add(document);
+    }
+
+    /// Adds a hit whose document can't be read, with the values that it is said to be sorted and collapsed by.
+    pub fn add_unseen(&mut self, key: RankKey, sorted_by: Option<Value>, group: Option<&Value>) {
+        self.matches += 1;
+        match self.search.query.sort() {
+            Some(sort) => self.sorted.add(SortPosition::new(sort, sorted_by, key.id), group),
+            None => self.best.add(key, group),
         }
     }
 
@@ -206,9 +239,15 @@ impl<'a> HitCollector<'a> {
         self.by_vector.merge(other.by_vector);
     }
 
-    pub fn finish(mut self) -> Expected {
+    pub fn finish(self) -> Expected {
+        self.finish_around(&Default::default())
+    }
+
+    /// Finishes as if documents that were never added held these ranks in a fusion's rankings by text and by vector.
+    pub fn finish_around(mut self, taken: &[BTreeSet<u32>; 2]) -> Expected {
         if let Query::Rrf(rrf) = &self.search.query {
-            let sides = [self.by_text, self.by_vector].map(ranks);
+            let sides =
+                [ranks(self.by_text, rrf.window, &taken[0]), ranks(self.by_vector, rrf.window, &taken[1])];
             for (id, (_, group)) in sides.iter().flatten().collect::<BTreeMap<_, _>>() {
                 let [by_text, by_vector] = sides.each_ref().map(|side| side.get(id).map(|&(rank, _)| rank));
                 let score = score::rrf(rrf.constant, by_text, by_vector);
@@ -224,31 +263,25 @@ impl<'a> HitCollector<'a> {
     }
 
     /// The document's score, or `None` if it does not match.
-    fn score(&self, ranking: &Ranking, document: &Analyzed) -> Option<Score> {
+    fn score(ranking: &Ranking, by_text: Option<Score>, by_vector: Option<Score>) -> Option<Score> {
         match ranking {
             Ranking::Listing | Ranking::Sorted(_) => Some(Score::ZERO),
-            Ranking::Text(text) => self.text_score(text, document),
-            Ranking::Vector(vector) => document.document.vector_score(vector),
-            Ranking::Sum { text, vector, weights } => {
-                match (self.text_score(text, document), document.document.vector_score(vector)) {
-                    (None, None) => None,
-                    (text, vector) => {
-                        Some(score::sum(*weights, text.unwrap_or(Score::ZERO), vector.unwrap_or(Score::ZERO)))
-                    }
-                }
-            }
+            Ranking::Text(_) => by_text,
+            Ranking::Vector(_) => by_vector,
+            Ranking::Sum { weights, .. } => by_text.or(by_vector).map(|_| {
+                score::sum(*weights, by_text.unwrap_or(Score::ZERO), by_vector.unwrap_or(Score::ZERO))
+            }),
         }
     }
 
-    fn text_score(&self, query: &TextQuery, document: &Analyzed) -> Option<Score> {
-        let frequencies = frequencies(query, document);
-        let length = document.tokens.len() as u32;
-        let units = frequencies.iter().map(|(&term, &tf)| self.bm25.units(term, tf, length)).sum();
+    fn text_score(&self, frequencies: &[(usize, u32)], length: u32) -> Option<Score> {
+        let units = frequencies.iter().map(|&(term, tf)| self.bm25.units(term, tf, length)).sum();
         (!frequencies.is_empty()).then(|| score::text(units))
     }
 }
 
 /// The rank of each document in one side of a fusion, from 1, and its group.
-fn ranks(side: Page<Grouped>) -> BTreeMap<DocId, (u32, Option<Value>)> {
-    side.finish().into_iter().zip(1..).map(|((key, group), rank)| (key.id, (rank, group))).collect()
+fn ranks(side: Page<Grouped>, window: u32, taken: &BTreeSet<u32>) -> BTreeMap<DocId, (u32, Option<Value>)> {
+    let free = (1..=window).filter(|rank| !taken.contains(rank));
+    side.finish().into_iter().zip(free).map(|((key, group), rank)| (key.id, (rank, group))).collect()
 }

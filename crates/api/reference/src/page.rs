@@ -34,6 +34,11 @@ impl<K: Ord> Page<K> {
         }
     }
 
+    /// No key that comes after this one can be on the page.
+    pub fn last_if_full(&self) -> Option<&K> {
+        self.alone.last().filter(|_| self.alone.len() == self.limit)
+    }
+
     pub fn merge(&mut self, other: Self) {
         other.alone.into_iter().for_each(|key| self.add(key, None));
         other.firsts.into_iter().for_each(|(group, key)| self.add(key, Some(&group)));

@@ -28,11 +28,17 @@ impl<'a> RelatedCollector<'a> {
     }
 
     pub fn add(&mut self, document: &Analyzed) {
-        if let Some(value) = document.document.attributes.get(&self.related.by)
-            && passes(&self.related.to, document)
-        {
-            *self.holders.entry(value.key()).or_default() += 1;
-        }
+        self.add_keys(self.key_in(document));
+    }
+
+    /// The key of the value that the document contributes, if it does. Several threads can ask this at once.
+    pub fn key_in(&self, document: &Analyzed) -> Option<Vec<u8>> {
+        let value = document.document.attributes.get(&self.related.by)?;
+        passes(&self.related.to, document).then(|| value.key())
+    }
+
+    pub fn add_keys(&mut self, keys: impl IntoIterator<Item = Vec<u8>>) {
+        keys.into_iter().for_each(|key| *self.holders.entry(key).or_default() += 1);
     }
 
     /// Stores the collected values in the filter that this collector was made for.

@@ -22,24 +22,29 @@ pub fn report<'a, I: Iterator<Item = &'a Analyzed>>(report: &Report, live: impl 
     }
     let mut families = HitFamilies::default();
     live().for_each(|document| families.add(&report, document));
-    let mut counter = ReportCounter::new(&report, families);
+    let mut counter = ReportCounter::new(&report, &families);
     live().for_each(|document| counter.add(document));
     counter.finish()
 }
 
 /// The first pass. For each family, it finds the terms that hit at least one of its members.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct HitFamilies(BTreeMap<Value, BTreeSet<usize>>);
 
 /// The second pass, which counts documents for each term or token.
+#[derive(Clone)]
 pub struct ReportCounter<'a> {
     report: &'a Report,
-    families: HitFamilies,
+    families: &'a HitFamilies,
     expansions: Vec<(Expandable, BTreeMap<String, u64>)>,
     table: TermTable,
 }
 
 impl HitFamilies {
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(family, terms)| self.0.entry(family).or_default().extend(terms));
+    }
+
     pub fn add(&mut self, report: &Report, document: &Analyzed) {
         if let Subject::Terms(terms) = &report.subject
             && is_within(report, document)
@@ -51,7 +56,7 @@ impl HitFamilies {
 }
 
 impl<'a> ReportCounter<'a> {
-    pub fn new(report: &'a Report, families: HitFamilies) -> Self {
+    pub fn new(report: &'a Report, families: &'a HitFamilies) -> Self {
         let (expandables, terms) = match &report.subject {
             Subject::Expansions(expression) => (expression.expandables(), 0),
             Subject::Terms(terms) => (Vec::new(), terms.terms.len()),
@@ -66,6 +71,15 @@ impl<'a> ReportCounter<'a> {
             Subject::Expansions(_) => self.count_tokens(document),
             Subject::Terms(terms) => self.count_terms(terms, document),
         }
+    }
+
+    /// Merges in a counter of the same report that saw other documents.
+    pub fn merge(&mut self, other: Self) {
+        for ((_, own), (_, counts)) in self.expansions.iter_mut().zip(other.expansions) {
+            counts.into_iter().for_each(|(token, count)| *own.entry(token).or_default() += count);
+        }
+        self.table.whole.add(&other.table.whole);
+        other.table.split.into_iter().for_each(|(group, counts)| self.table.group(group).add(&counts));
     }
 
     pub fn finish(self) -> Figures {

@@ -41,8 +41,9 @@ impl Load {
 
     pub(crate) async fn verify(&self, receipt: &Receipt) {
         let work = async {
-            verify(&receipt.clone().into(), &self.archive, None, IDS_IN_MEMORY)
+            verify(vec![receipt.clone().into()], &self.archive, None, IDS_IN_MEMORY)
                 .await
+                .remove(0)
                 .map(|_| receipt.snapshot)
         };
         self.record(&receipt.collection, ArchiveStep::Verify(receipt.snapshot), work).await;

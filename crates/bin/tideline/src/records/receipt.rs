@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_api::SignerList;
-use tideline_archive::{Archive, SavedAnswer, Verdict};
+use tideline_archive::Archive;
 use tideline_cli::Qualified;
 use tideline_client::Client;
+use tideline_verify::{SavedAnswer, Verdict};
 
 use crate::connection::ConnectionArguments;
 use crate::table::print_json;
@@ -36,9 +37,8 @@ pub struct Verify {
     /// Without it, the best verdict is VERIFIED ONLY IF, whose exit code is 3
     #[arg(long)]
     signers: Option<PathBuf>,
-    /// How many ids to keep in memory, at up to about 60 bytes each. An archive with more is read
-    /// several times
-    #[arg(long, default_value = "100000000")]
+    /// How many changes to keep in memory, at up to 64 bytes each. The others wait in a temporary file
+    #[arg(long, default_value = "30000000")]
     ids_in_memory: NonZero<u64>,
 }
 
@@ -78,12 +78,13 @@ pub async fn rerun(Rerun { receipt, connection }: Rerun) -> Result<()> {
 pub async fn verify(Verify { receipt, archive, signers, ids_in_memory }: Verify) -> Result<()> {
     let archive = Archive::open(&archive)?;
     let trusted = signers.as_deref().map(read_keys).transpose()?;
-    let mut verdicts = Vec::new();
-    for receipt in read_receipts(&receipt).context("NOT VERIFIED")? {
-        let verify =
-            async { tideline_archive::verify(&receipt?, &archive, trusted.as_ref(), ids_in_memory).await };
-        verdicts.push(verify.await);
-    }
+    let mut answers = Vec::new();
+    let read = read_receipts(&receipt).context("NOT VERIFIED")?;
+    let read = Vec::from_iter(read.into_iter().map(|answer| answer.map(|answer| answers.push(answer))));
+    let mut found =
+        tideline_archive::verify(answers, &archive, trusted.as_ref(), ids_in_memory).await.into_iter();
+    let verdict = |read: Result<()>| read.and_then(|()| found.next().expect("each answer has a verdict"));
+    let verdicts = Vec::from_iter(read.into_iter().map(verdict));
     print_verdicts(&verdicts)?;
     let condition = verdicts.iter().flatten().find_map(Verdict::condition);
     let mut failures = Failures::among(verdicts.len());

@@ -1,0 +1,132 @@
+//! Verifies receipts against a whole archive.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use tideline_api::{Receipt, Seal, SignerList};
+use tideline_model::{Digest, Schema, Snapshot};
+
+use crate::passes::{Corpus, DocumentCounts, Selection, Source};
+use crate::rerun::{Job, Recomputed, Task, rerun_all};
+use crate::saved::SavedAnswer;
+use crate::trust::{KeyTrust, trust_in};
+use crate::verdict::{Evidence, Undecided, Verdict, VerifiedAnswer};
+
+/// One collection's archive, whose writes have been found to lead to the hash chain in its seal.
+pub struct CheckedArchive<'a> {
+    pub seal: &'a Seal,
+    pub location: &'a str,
+    /// Whether it is an older one, with idempotency keys that no signature covers.
+    pub has_unsigned_keys: bool,
+    /// The hash chain at each of the receipts' snapshots.
+    pub chains: BTreeMap<Snapshot, Digest>,
+    /// It must check each document against the hash chain.
+    pub versions: &'a dyn Source,
+}
+
+impl CheckedArchive<'_> {
+    /// Gives each answer its verdict, which is an error unless the archive proves it right. If `trusted` is given,
+    /// both the receipt and the archive must be signed by keys that it vouches for.
+    pub fn verify(
+        &self,
+        answers: &[&SavedAnswer],
+        trusted: Option<&SignerList>,
+    ) -> Result<Vec<Result<Verdict>>> {
+        let schema = self.seal.settings.clone().into_schema();
+        let mut corpus = Corpus { source: self.versions, rule: schema.token_rule, selections: Vec::new() };
+        let (mut jobs, mut admitted) = (Vec::new(), Vec::new());
+        for SavedAnswer { receipt, hits } in answers {
+            admitted.push(self.admit(receipt, &schema, trusted).map(|(task, keys)| {
+                let (snapshot, scope) = (receipt.snapshot, task.scope().cloned());
+                corpus.selections.push(Selection { snapshot, scope, unseen_hits: Default::default() });
+                jobs.push(Job {
+                    receipt,
+                    task,
+                    saved: hits.iter().flatten().map(|hit| (&hit.id, hit)).collect(),
+                });
+                keys
+            }));
+        }
+        let receipts = Vec::from_iter(jobs.iter().map(|job| job.receipt));
+        let compare = |place: usize, recomputed: Recomputed, counts| {
+            (compare(receipts[place], recomputed, counts), counts)
+        };
+        let mut outcomes =
+            if jobs.is_empty() { Vec::new() } else { rerun_all(&corpus, jobs, compare)? }.into_iter();
+        let verdict = |(answer, keys): (&&SavedAnswer, Result<Result<_, _>>)| {
+            let (keys, (outcome, counts)) = (keys?, outcomes.next().expect("each job has an outcome"));
+            let (outcome, keys) = (outcome?, keys.map_err(undecided)?);
+            let evidence = Evidence::Archive {
+                sealed_at: self.seal.sealed_at.clone(),
+                signer: self.seal.signer.clone(),
+                had_hits: answer.hits.is_some(),
+                has_unsigned_keys: self.has_unsigned_keys,
+            };
+            let (receipt, location) = (answer.receipt.clone(), self.location.to_owned());
+            Ok(Verdict { receipt, evidence, location, counts, outcome, keys })
+        };
+        Ok(answers.iter().zip(admitted).map(verdict).collect())
+    }
+
+    /// Checks all that needs no document.
+    fn admit(
+        &self,
+        receipt: &Receipt,
+        schema: &Schema,
+        trusted: Option<&SignerList>,
+    ) -> Result<(Task, Result<KeyTrust, &'static str>)> {
+        receipt.check()?;
+        receipt.require_chain()?;
+        ensure!(
+            self.seal.signers.contains(&receipt.signer),
+            "the archive does not know the receipt's key, which may be newer"
+        );
+        let keys = trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, self.seal))?;
+        let (task, snapshot, through) = (Task::of(receipt, schema)?, receipt.snapshot, self.seal.through);
+        let is_same = self.chains[&snapshot].to_string() == receipt.chain;
+        ensure!(
+            is_same || snapshot <= through,
+            "the archive ends at snapshot {through}, before the receipt's {snapshot}"
+        );
+        ensure!(is_same, "the archive's hash chain at snapshot {snapshot} is not the receipt's");
+        Ok((task, keys))
+    }
+}
+
+/// Fails unless what was recomputed is the answer that the receipt was issued for.
+fn compare(receipt: &Receipt, recomputed: Recomputed, counts: DocumentCounts) -> Result<VerifiedAnswer> {
+    let (purged, snapshot) = (counts.missing, receipt.snapshot);
+    let answer = match recomputed {
+        Recomputed::Search { has_true_statistics: false, .. } => {
+            ensure!(purged > 0, "the receipt's statistics are not the archive's");
+            None
+        }
+        Recomputed::Search { forgery: Some(forgery), .. } => bail!(forgery),
+        Recomputed::Search { search, hits, .. } => {
+            let expected = hits.finish();
+            let is_same = receipt.is_for(
+                expected.hits.iter(),
+                search.count.then_some(expected.count),
+                &expected.details,
+            );
+            is_same.then_some(VerifiedAnswer::Hits(expected.hits))
+        }
+        Recomputed::Report(_, findings) => {
+            receipt.is_for_findings(&findings).then_some(VerifiedAnswer::Findings(findings))
+        }
+    };
+    answer.ok_or_else(|| match purged {
+        0 => anyhow!("the archive gives another answer than the one that the receipt was issued for"),
+        _ => anyhow!(
+            "snapshot_purged: snapshot {snapshot} has lost {purged} of its documents to purges, and the answer depended on them"
+        ),
+    })
+}
+
+fn undecided(reason: &str) -> Undecided {
+    Undecided(format!(
+        "the archive gives the receipt's answer, both keys are in the list, and nothing was found \
+         to be false. But a key is no longer in use, and this list can't tell an honest backup from one that \
+         a thief of that key made up: {reason}"
+    ))
+}

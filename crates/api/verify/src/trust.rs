@@ -1,0 +1,94 @@
+//! Decides how far a list of signers vouches for the keys behind a verdict.
+
+use anyhow::Result;
+use tideline_api::{Confirmation, KeyUse, Receipt, Seal, SignerList};
+
+/// What is known of the keys that signed the receipt and the archive.
+#[derive(Clone, Copy)]
+pub(crate) enum KeyTrust {
+    Unchecked,
+    Listed,
+    /// Both are listed, but the archive's is no longer in use, and the list confirms what it sealed.
+    RetiredSeal,
+    /// Something rests on a retired key, and the list is from a version that could not confirm it.
+    Unconfirmed,
+    /// The list doesn't show whether the receipt's key had been retired by the receipt's snapshot.
+    PerhapsRetired,
+}
+
+/// Fails if the list refutes a signature. The inner error says why the list can't decide, which counts only
+/// once all other checks have passed.
+pub(crate) fn trust_in(
+    list: &SignerList,
+    receipt: &Receipt,
+    seal: &Seal,
+) -> Result<Result<KeyTrust, &'static str>> {
+    let key_use = list.check_receipt(receipt)?;
+    let is_retired = list.check_seal(seal)?.retired;
+    Ok(match list.check_history(receipt, seal)? {
+        Confirmation::Undecided(reason) => Err(reason),
+        Confirmation::ListTooOld => Ok(KeyTrust::Unconfirmed),
+        Confirmation::Confirmed if key_use != KeyUse::InUse => Ok(KeyTrust::PerhapsRetired),
+        Confirmation::Confirmed if is_retired => Ok(KeyTrust::RetiredSeal),
+        Confirmation::Confirmed => Ok(KeyTrust::Listed),
+    })
+}
+
+/// Like [`trust_in`], for a package. A retired key's history counts only if a key that is in use has signed it too, in
+/// the package's `seal`.
+pub(crate) fn trust_in_package(
+    list: &SignerList,
+    receipt: &Receipt,
+    seal: Option<&Receipt>,
+) -> Result<KeyTrust> {
+    let is_in_use = |receipt: &Receipt| list.signers.iter().any(|it| it.key == receipt.signer && !it.retired);
+    Ok(match list.check_receipt(receipt)? {
+        KeyUse::InUse if is_in_use(receipt) => KeyTrust::Listed,
+        KeyUse::InUse if seal.is_some_and(is_in_use) => KeyTrust::RetiredSeal,
+        KeyUse::InUse => KeyTrust::Unconfirmed,
+        _ => KeyTrust::PerhapsRetired,
+    })
+}
+
+impl KeyTrust {
+    pub fn described_for_package(self) -> &'static str {
+        match self {
+            Self::Unchecked => {
+                "That the receipt's key is the cluster's. Whoever makes up a key can make up a receipt and a package
+  that agree with each other."
+            }
+            Self::Listed => "The receipt's key is in the list of the cluster's keys that was supplied for this check.",
+            Self::RetiredSeal => {
+                "The receipt's key is in the list of the cluster's keys that was supplied for this check. It is no longer
+  in use, but a key that is has signed the same history."
+            }
+            Self::Unconfirmed | Self::PerhapsRetired => {
+                "The receipt's key is in the list of the cluster's keys that was supplied for this check, but it is no
+  longer in use. Whoever has it could have made up the receipt."
+            }
+        }
+    }
+
+    pub fn described(self) -> &'static str {
+        match self {
+            Self::Unchecked => {
+                "That the two keys are the cluster's. Whoever makes up a key can make up a receipt and an archive
+  that agree with each other."
+            }
+            Self::Listed => "Both keys are in the list of the cluster's keys that was supplied for this check.",
+            Self::RetiredSeal => {
+                "Both keys are in the list of the cluster's keys that was supplied for this check, but the archive's
+  key is no longer in use. The list confirms that the cluster had these writes and settings."
+            }
+            Self::Unconfirmed => {
+                "Both keys are in the list of the cluster's keys that was supplied for this check, but one is no
+  longer in use. Whoever has it could have made up an old archive. A new list or backup rules that out."
+            }
+            Self::PerhapsRetired => {
+                "Both keys are in the list of the cluster's keys that was supplied for this check, but the receipt's
+  key may have been retired before this snapshot. A thief of that key could have made up who asked and when,
+  and what rests on the receipt alone. A list that the key's own cluster gave out at the time can rule that out."
+            }
+        }
+    }
+}
