@@ -24,6 +24,7 @@ def search(page, **fields):
 
 def settled(page):
     expect(page.locator("#search")).not_to_have_attribute("aria-busy", "true")
+    expect(page.locator("#viewer[aria-busy]")).to_be_hidden()
 
 
 def shown(page):

@@ -148,6 +148,7 @@ def test_an_export_holds_every_match_with_its_integers_whole(visit, cluster, cas
     search(page)
     page.click("#export")
     page.click("#export-all")
+    page.get_by_label("Export them too").check()
     with open(downloaded(page, "#export-jsonl", f"{cases.describe()['snapshot']}.jsonl")) as lines:
         hits = [json.loads(line) for line in lines]
     exported = [{"id": hit["id"], "text": hit["text"], **hit["attributes"]} for hit in hits]

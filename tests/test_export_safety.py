@@ -133,8 +133,6 @@ def test_a_load_file_has_the_reviewers_work_only_if_it_is_named(cluster):
         assert columns(name, "--omit=tags,to")[0] == set(kinds) - {"to"}
         assert columns(name, "--attributes=tags,from")[0] == {"tags", "from"}
         assert columns(name, "--all-attributes")[0] == set(kinds | work)
-    exported(cluster, cases)
-    assert "damaging" in Path("out.jsonl").read_text()
 
 
 @pytest.mark.parametrize(

@@ -78,8 +78,9 @@ def test_a_copy_with_changes_is_a_near_duplicate(follow, url):
 
 def test_active_learning_finds_most_spam_in_a_third_of_the_mail(follow):
     names = follow("active-learning", review=lambda hit: "spam" in hit.attributes.get("source", ""))
+    spam = names["mail"].search(filter={"like": {"source": "*spam*"}}, count=True).count
     found = sum(names["labels"])
-    assert len(names["labels"]) == 40 and found >= 20 and round(names["missed"]) == SPAM - found
+    assert len(names["labels"]) == 40 and found >= 20 and round(names["missed"]) == spam - found
     assert sum(pq.read_table("training.parquet")["responsive"].to_pylist()) == found
 
 

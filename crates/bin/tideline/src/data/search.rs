@@ -157,7 +157,7 @@ fn line_of(hit: &HitBody) -> String {
     let text = parts.concat();
     let [before, _, ..] = &parts[..] else {
         return match &hit.passage {
-            Some(passage) => line_from(&passage.text, passage.start > 0),
+            Some(passage) => line_from(&passage.text, passage.index > 0),
             None => line_from(subject(hit).unwrap_or(&text), false),
         };
     };
