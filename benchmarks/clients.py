@@ -66,11 +66,15 @@ def report(name: str, work: Callable[[], object]) -> None:
 
 
 def command(node: Node, *words: object) -> bytes:
-    return subprocess.run([node.rig.program, *map(str, words), "--url", node.url], check=True, capture_output=True, cwd=node.folder.parent).stdout
+    return subprocess.run(
+        [node.rig.program, *map(str, words), "--url", node.url], check=True, capture_output=True, cwd=node.folder.parent
+    ).stdout
 
 
 def create(node: Node, name: str = "bench") -> tideline.Collection:
-    return tideline.Client(node.url).create_collection(name, dimensions=DIMENSIONS, metric="dot", attributes={"thread": "keyword"})
+    return tideline.Client(node.url).create_collection(
+        name, dimensions=DIMENSIONS, metric="dot", attributes={"thread": "keyword"}
+    )
 
 
 def load(way: str, node: Node, inputs: Inputs) -> None:
@@ -130,8 +134,12 @@ async def tasks(node: Node) -> None:
 def features(node: Node, inputs: Inputs) -> None:
     """Each document has four passages."""
     collection, folder = create(node), node.folder.parent
-    spans = [[{"start": 0, "end": 0, "vector": it} for it in four] for four in inputs.vectors.reshape(-1, 4, DIMENSIONS)]
-    snapshot = collection.upload([{**record, "passages": it} for record, it in zip(inputs.records, spans, strict=False)])
+    spans = [
+        [{"start": 0, "end": 0, "vector": it} for it in four] for four in inputs.vectors.reshape(-1, 4, DIMENSIONS)
+    ]
+    snapshot = collection.upload(
+        [{**record, "passages": it} for record, it in zip(inputs.records, spans, strict=False)]
+    )
     node.settle()
     queries = [base64.b64encode(row.tobytes()).decode() for row in inputs.vectors[:BATCH]]
     close = {"similar": {"vector": queries[0], "gte": float(np.sort(inputs.vectors @ inputs.vectors[0])[-20])}}
@@ -139,17 +147,33 @@ def features(node: Node, inputs: Inputs) -> None:
     kinds: dict[str, tuple[dict[str, Any], list[object], str]] = {
         "passage": ({"vector": queries[0], "include": ["passage"]}, ["--vector=vector.json"], "like=0000000"),
         "similar": ({"filter": close}, ["--filter", json.dumps(close)], "like=0000000&at_least=0.5"),
-        "_written": ({"filter": {"range": {"_written": {"gt": snapshot - 1}}}}, ["--new-since", snapshot - 1], f"new_since={snapshot - 1}"),
-        "collapse": ({"text": "price", "collapse": {"by": "thread"}}, ["price", "--collapse=thread"], "q=price&collapse=thread"),
+        "_written": (
+            {"filter": {"range": {"_written": {"gt": snapshot - 1}}}},
+            ["--new-since", snapshot - 1],
+            f"new_since={snapshot - 1}",
+        ),
+        "collapse": (
+            {"text": "price", "collapse": {"by": "thread"}},
+            ["price", "--collapse=thread"],
+            "q=price&collapse=thread",
+        ),
     }
     for name, (body, flags, _) in kinds.items():
         report(f"{name}: HTTP", partial(node.ask, "/v1/collections/bench/search", body | {"count": True}))
-        report(f"{name}: Python", partial(collection.search, count=True, **body | ({"vector": inputs.vectors[0]} if "vector" in body else {})))
+        report(
+            f"{name}: Python",
+            partial(
+                collection.search, count=True, **body | ({"vector": inputs.vectors[0]} if "vector" in body else {})
+            ),
+        )
         report(f"{name}: command line", partial(command, node, "search", "bench", *flags))
     batch = [{"vector": query, "count": True} for query in queries]
     (folder / "batch.jsonl").write_text("\n".join(map(json.dumps, batch)))
     report("batch of 500: HTTP", partial(node.ask, "/v1/collections/bench/searches", {"searches": batch}))
-    report("batch of 500: Python", partial(collection.search_all, [{"vector": it, "count": True} for it in inputs.vectors[:BATCH]]))
+    report(
+        "batch of 500: Python",
+        partial(collection.search_all, [{"vector": it, "count": True} for it in inputs.vectors[:BATCH]]),
+    )
     report("batch of 500: command line", partial(command, node, "search", "bench", "--batch=batch.jsonl", "--json"))
     for flag in "--all-attributes", "--collapse=thread", "--with-vectors":
         report(f"export {flag}", partial(command, node, "export", "bench", flag, "-o", "out.parquet"))
@@ -160,7 +184,13 @@ def long_documents(node: Node, inputs: Inputs) -> None:
     whole = "\n\n".join(inputs.texts)
     texts = (whole[number * LONG_CHARACTERS :][:LONG_CHARACTERS] for number in range(LONG_DOCUMENTS))
     create(node).upload([{"id": number, "text": text} for number, text in enumerate(texts)])
-    in_console(node, [f"collection=bench&q={words}" for words in ("the price of software", "lawsuit patent", "%22source code%22 OR escrow*")])
+    in_console(
+        node,
+        [
+            f"collection=bench&q={words}"
+            for words in ("the price of software", "lawsuit patent", "%22source code%22 OR escrow*")
+        ],
+    )
 
 
 def in_console(node: Node, addresses: list[str]) -> None:

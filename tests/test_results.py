@@ -63,7 +63,14 @@ def test_an_export_is_the_whole_ranking(cluster, cases, name, flags, query):
 
 def test_parquet_keeps_types_and_gaps_and_can_be_imported(cluster, cases, empty):
     cluster.run(
-        "export", "cases", "-o", "out.parquet", "--limit=25", "--all-attributes", "--include-privileged", "--page-size=10"
+        "export",
+        "cases",
+        "-o",
+        "out.parquet",
+        "--limit=25",
+        "--all-attributes",
+        "--include-privileged",
+        "--page-size=10",
     )
     records = enumerate(corpus(3000)[0][:25], 1)
     assert rows("out.parquet") == [{"rank": rank, "score": 0, "date": None} | it for rank, it in records]
