@@ -6,6 +6,7 @@
 
 mod check;
 mod cost;
+mod entry_node;
 mod greedy;
 mod load;
 mod rate;
@@ -15,6 +16,7 @@ mod schedule;
 mod screen;
 mod target;
 mod traffic;
+mod writes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,7 +26,7 @@ use anyhow::{Context, Result, ensure};
 pub use greedy::GreedyWorkload;
 pub use load::{load, numbers_in_shard};
 pub use rate::RateSearch;
-pub use record::check_records;
+pub use record::{check_records, check_writes};
 pub use schedule::arrivals;
 pub use target::Target;
 use tideline_corpus::{Corpus, Mix};
@@ -84,7 +86,7 @@ impl Bench {
         let samples = check::samples(bench, &step).await?;
         match &bench.record {
             Some(folder) => {
-                record::save(folder, &step, &samples)?;
+                record::save(folder, &step, &samples, &traffic.acknowledged_writes())?;
                 println!("{} answers are saved, and have yet to be checked with --check", samples.len());
             }
             None => report::print_checked(check::check(bench.corpus.clone(), samples).await?),

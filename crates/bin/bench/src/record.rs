@@ -4,6 +4,7 @@
 //! ```text
 //! searches.csv   a line for each search of the reported step, with its time by phase
 //! samples        the answers to check, encoded by `tideline-codec`
+//! writes         the acknowledged writes of every step, encoded likewise
 //! ```
 
 use std::fmt::Write;
@@ -14,25 +15,29 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use tideline_corpus::{Class, Corpus};
 
 use crate::check::{Sample, check};
-use crate::report;
 use crate::traffic::{RateStep, SearchRecord};
+use crate::writes::{Acknowledged, read_back};
+use crate::{Target, report};
 
 const SEARCHES: &str = "searches.csv";
 const SAMPLES: &str = "samples";
+const WRITES: &str = "writes";
 /// The columns that say where a search's milliseconds went.
 const PHASES: [&str; 9] =
     ["admission", "snapshot", "statistics", "scan", "network", "catch_up", "queue", "work", "cpu"];
 
-/// Writes a step's searches and sampled answers to `folder`.
-pub fn save(folder: &Path, step: &RateStep, samples: &[Sample]) -> Result<()> {
+/// Writes a step's searches and sampled answers, and the run's writes, to `folder`.
+pub fn save(folder: &Path, step: &RateStep, samples: &[Sample], writes: &[Acknowledged]) -> Result<()> {
     let table = table_of_searches(&step.searches)?;
     let samples = tideline_codec::encode(samples);
     let write = || {
         fs::create_dir_all(folder)?;
         fs::write(folder.join(SEARCHES), table)?;
+        fs::write(folder.join(WRITES), tideline_codec::encode(writes))?;
         fs::write(folder.join(SAMPLES), samples)
     };
     write().with_context(|| format!("can't write to {}", folder.display()))
@@ -57,11 +62,25 @@ fn table_of_searches(searches: &[SearchRecord]) -> Result<String> {
 
 /// Checks one in `every` of the samples of runs on one corpus, all in the same two passes over it.
 pub async fn check_records(corpus: Arc<Corpus>, folders: &[PathBuf], every: NonZeroUsize) -> Result<()> {
-    let mut samples = Vec::new();
-    for path in folders.iter().map(|folder| folder.join(SAMPLES)) {
-        let bytes = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
-        samples.append(&mut tideline_codec::decode(&bytes)?);
-    }
+    let samples: Vec<Sample> = read_lists(folders, SAMPLES)?;
     report::print_checked(check(corpus, samples.into_iter().step_by(every.get()).collect()).await?);
     Ok(())
+}
+
+/// Checks that the cluster holds every write that those runs saw acknowledged.
+pub async fn check_writes(target: &Target, corpus: &Corpus, folders: &[PathBuf]) -> Result<()> {
+    let writes = read_lists(folders, WRITES)?;
+    read_back(target, corpus, &writes).await?;
+    println!("{} acknowledged writes read back: each document is as it was sent", writes.len());
+    Ok(())
+}
+
+/// Joins the lists in each folder's file of this name.
+fn read_lists<T: DeserializeOwned>(folders: &[PathBuf], name: &str) -> Result<Vec<T>> {
+    let mut items = Vec::new();
+    for path in folders.iter().map(|folder| folder.join(name)) {
+        let bytes = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
+        items.append(&mut tideline_codec::decode(&bytes)?);
+    }
+    Ok(items)
 }

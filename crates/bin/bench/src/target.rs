@@ -1,6 +1,7 @@
 //! The cluster under test: how requests are spread over its nodes, and how its CPU time is read.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +9,8 @@ use futures::{StreamExt, stream};
 use tideline_client::{Client, CollectionSettings, Failure, retry};
 use tideline_model::{ErrorCode, Schema};
 use tokio::time::Instant;
+
+use crate::entry_node::EntryNode;
 
 const RETRY_FOR: Duration = Duration::from_secs(300);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -17,7 +20,9 @@ const SCRAPES_AT_ONCE: usize = 128;
 #[derive(Clone, Debug)]
 pub struct Target {
     pub collection: String,
-    entry_nodes: Vec<Client>,
+    /// How long a node may be silent before its health is checked. With `None`, it never is.
+    pub health_check: Option<Duration>,
+    entry_nodes: Vec<Arc<EntryNode>>,
     /// Every node of the cluster with the name of its machine, for reading metrics.
     nodes: Vec<(Client, String)>,
 }
@@ -28,10 +33,12 @@ pub(crate) struct CpuReading(Vec<Option<f64>>);
 impl Target {
     pub async fn new(entry_nodes: Vec<Client>, collection: &str) -> Result<Self> {
         ensure!(!entry_nodes.is_empty(), "there is no node to send requests to");
-        let mut target = Self { collection: collection.to_owned(), entry_nodes, nodes: Vec::new() };
+        let entry_nodes = entry_nodes.into_iter().map(EntryNode::new).collect();
+        let mut target =
+            Self { collection: collection.to_owned(), health_check: None, entry_nodes, nodes: Vec::new() };
         let cluster = target.fail_over(0, |node| node.cluster()).await.context("can't reach the cluster")?;
         for node in cluster.nodes {
-            let client = target.entry_nodes[0].for_node(&node.url)?;
+            let client = target.entry_nodes[0].client.for_node(&node.url)?;
             target.nodes.push((client.with_timeout(SCRAPE_TIMEOUT), node.machine));
         }
         Ok(target)
@@ -58,7 +65,7 @@ impl Target {
     }
 
     /// Sends a request to the node whose `turn` it is. Like a load balancer, it tries the next node
-    /// if the connection fails, but not if the node refuses.
+    /// if the connection or a health check fails, but not if the node refuses.
     pub(crate) async fn fail_over<'a, T, F>(
         &'a self,
         turn: u64,
@@ -67,19 +74,30 @@ impl Target {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let mut entry_nodes = self
-            .entry_nodes
-            .iter()
-            .cycle()
-            .skip(turn as usize % self.entry_nodes.len())
-            .take(self.entry_nodes.len());
-        let mut outcome = request(entry_nodes.next().expect("there is a node")).await;
-        while let (Err(Failure::NotSent(_) | Failure::NoAnswer(_)), Some(node)) =
-            (&outcome, entry_nodes.next())
-        {
-            outcome = request(node).await;
+        let mut nodes = Vec::from_iter(self.entry_nodes.iter().filter(|node| node.is_up()));
+        if nodes.is_empty() {
+            nodes.push(&self.entry_nodes[turn as usize % self.entry_nodes.len()]);
+        }
+        let mut nodes = nodes.iter().cycle().skip(turn as usize % nodes.len()).take(nodes.len());
+        let node = nodes.next().expect("there is a node");
+        let mut outcome = self.watch(node, request(&node.client)).await;
+        while let (Err(Failure::NotSent(_) | Failure::NoAnswer(_)), Some(node)) = (&outcome, nodes.next()) {
+            if node.is_up() {
+                outcome = self.watch(node, request(&node.client)).await;
+            }
         }
         outcome
+    }
+
+    async fn watch<T>(
+        &self,
+        node: &Arc<EntryNode>,
+        request: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        match self.health_check {
+            Some(patience) => node.watch(patience, request).await,
+            None => request.await,
+        }
     }
 
     /// Retries a request on each node in turn until it succeeds or its failure is not retryable.

@@ -2,10 +2,10 @@
 //! happened to the earlier ones, and its latency is measured from that time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use tideline_client::{Client, Failure, SearchOptions};
@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::schedule::arrivals;
+use crate::writes::Acknowledged;
 use crate::{Bench, LATENCY_LIMIT, MISSES_ALLOWED_PERCENT};
 
 /// This is long enough to show how late a missed search was, and short enough for an overloaded
@@ -35,6 +36,8 @@ pub struct Traffic {
     /// The newest write that this process has seen acknowledged. Every later search must include
     /// it.
     acknowledged: AtomicU64,
+    /// Every write that it has seen acknowledged, at any rate.
+    writes: Mutex<Vec<Acknowledged>>,
     in_flight: Semaphore,
 }
 
@@ -73,7 +76,17 @@ impl Traffic {
     pub fn new(bench: Bench) -> Arc<Self> {
         let next_number = AtomicU64::new(u64::from(bench.stream) << 40);
         let in_flight = Semaphore::new(MAX_SEARCHES_IN_FLIGHT);
-        Arc::new(Self { bench, next_number, acknowledged: AtomicU64::new(0), in_flight })
+        Arc::new(Self {
+            bench,
+            next_number,
+            acknowledged: AtomicU64::new(0),
+            writes: Mutex::default(),
+            in_flight,
+        })
+    }
+
+    pub fn acknowledged_writes(&self) -> Vec<Acknowledged> {
+        self.writes.lock().expect("nothing panics with the lock").clone()
     }
 
     /// Sends searches at `rate` for one step. It fails if a search misses an acknowledged write,
@@ -185,13 +198,21 @@ impl Traffic {
     async fn write(self: Arc<Self>, due: Instant) -> Latency {
         let Bench { target, corpus, .. } = &self.bench;
         let turn = self.take_number();
-        let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| corpus.revision(self.take_number()));
-        let distinct: BTreeMap<_, _> = revisions.map(|document| (document.id.clone(), document)).collect();
-        let write = Write::new(distinct.into_values().map(Change::Upsert).collect());
-        // No idempotency key is needed. If the write takes effect twice, the check still finds out
-        // what each snapshot holds.
-        let sent = target.fail_over(turn, |node| node.write(&target.collection, &write, None));
-        self.acknowledged.fetch_max(within(WRITE_TIMEOUT, due, sent).await?.0, SeqCst);
+        let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| {
+            let revision = self.take_number();
+            let document = corpus.revision(revision);
+            (document.id.clone(), (revision, Change::Upsert(document)))
+        });
+        let (revisions, changes) = BTreeMap::from_iter(revisions).into_values().unzip();
+        let write = Write::new(changes);
+        // A silent node may still carry out a write that was given up and sent to another. The time
+        // keeps the key apart from that of an earlier run with the same stream.
+        let key =
+            target.health_check.map(|_| format!("{turn}-{:?}", UNIX_EPOCH.elapsed().unwrap_or_default()));
+        let sent = target.fail_over(turn, |node| node.write(&target.collection, &write, key.as_deref()));
+        let snapshot = within(WRITE_TIMEOUT, due, sent).await?;
+        self.acknowledged.fetch_max(snapshot.0, SeqCst);
+        self.writes.lock().expect("nothing panics with the lock").push(Acknowledged { snapshot, revisions });
         Ok(due.elapsed())
     }
 

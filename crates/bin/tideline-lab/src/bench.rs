@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_bench::{Bench, GreedyWorkload, Target, check_records, load, numbers_in_shard};
+use tideline_bench::{Bench, GreedyWorkload, Target, check_records, check_writes, load, numbers_in_shard};
 use tideline_cli::{Login, server_program, stop_signal};
 use tideline_client::{Client, Protocol};
 use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
@@ -39,6 +39,13 @@ struct ClusterArguments {
     /// Use HTTP/1.1, with a connection for each request in flight [default: HTTP/2 if the nodes speak it]
     #[arg(long)]
     http1: bool,
+    // Gains: requests that reach a paused or cut-off node are answered by another, and don't miss. Off because
+    // a starved load generator takes healthy nodes for silent. Turn it on when the nodes of --url will
+    // suffer faults. See journal/a-quarter-billion.md.
+    /// Check the health of a node that is silent for this long, and send its requests to another if
+    /// it doesn't answer in as long again [default: wait for it]
+    #[arg(long, value_name = "MS")]
+    health_check_ms: Option<NonZeroU64>,
     /// The number of nodes in the local cluster
     #[arg(long, default_value = "3")]
     nodes: NonZeroUsize,
@@ -143,7 +150,10 @@ struct TrafficArguments {
     /// but no cluster
     #[arg(long, value_name = "FOLDER", num_args = 1.., conflicts_with = "record")]
     check: Vec<PathBuf>,
-    /// Check only every N-th of those answers
+    /// Only read back, from the cluster, the acknowledged writes that were saved in these folders
+    #[arg(long, value_name = "FOLDER", num_args = 1.., requires = "skip_load", conflicts_with_all = ["record", "check"])]
+    check_writes: Vec<PathBuf>,
+    /// Check only every N-th of the saved answers
     #[arg(long, value_name = "N", default_value = "1", requires = "check")]
     check_every: NonZeroUsize,
     /// How many milliseconds each class of search then runs alone, to measure its CPU cost. 0 skips
@@ -213,7 +223,11 @@ async fn measure(
     Arguments { cluster, corpus: wanted, traffic }: Arguments,
 ) -> Result<()> {
     let corpus = wanted.corpus();
-    let target = Target::new(entry_nodes, &cluster.collection).await?;
+    let mut target = Target::new(entry_nodes, &cluster.collection).await?;
+    target.health_check = cluster.health_check_ms.map(|ms| Duration::from_millis(ms.get()));
+    if !traffic.check_writes.is_empty() {
+        return check_writes(&target, &corpus, &traffic.check_writes).await;
+    }
     if !wanted.skip_load {
         target.create(corpus.schema(), cluster.shards, cluster.replicas).await?;
         wanted.load(&target).await?;

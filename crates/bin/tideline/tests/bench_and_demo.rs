@@ -70,6 +70,12 @@ async fn recorded_answers_are_checked_later_against_the_corpus_that_is_named() {
         assert!(run(&format!("{bench} --shards 2 --by-shard --load-only {slice}")).await.0);
     }
     run(&format!("{bench} --skip-load --rate 20 --seconds 2 --class-ms 0 --record {record}")).await;
+    // With other texts, the documents that the cluster holds are not those that the record describes.
+    for (words, verdict) in [("--words 20", "is as it was sent"), ("--words 40", "LOST WRITE")] {
+        let bench = bench.replace("--words 20", words);
+        let (_, printed) = run(&format!("{bench} --skip-load --check-writes {record}")).await;
+        assert!(printed.contains(verdict), "{printed}");
+    }
     drop(cluster);
     for (seed, verdict) in [("", "answers checked against the reference"), (" --seed 77", "WRONG ANSWER")] {
         let (_, printed) = run(&format!("{corpus}{seed} --check {record}")).await;
