@@ -1,6 +1,6 @@
 """Loads a large cluster, and measures it at a fixed rate while machines fail. Nobody needs to attend.
 
-    large_run prepare --folder CLUSTER --voters HOST... --machines HOST... --generators HOST HOST
+    large_run prepare --folder CLUSTER --voters HOST... --machines HOST... --generators HOST [HOST]
     large_run run --folder CLUSTER --host HOST --data FOLDER --out FOLDER --documents N      on every host at once
     large_run report FETCHED          once each host's --out has been copied to a folder of its own in FETCHED
     large_run check FETCHED           holds the sampled answers against the reference; it needs no cluster
@@ -9,6 +9,7 @@
 
 `large_run` stands for `python3 benchmarks/large_run`. Every host needs that folder, CLUSTER and the two programs.
 The hosts' clocks must agree to within a fraction of a second, since each follows the timetable by itself.
+To try a power cut, cut the power during a `steady`, and then run `start` and `read-back` under another --name.
 """
 
 import argparse
@@ -21,7 +22,7 @@ from machine import Machine
 from plan import Plan
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
-STEPS = ["start", "load", "warm-up", "steady", "faults", "flood", "twice", "no-cutoffs"]
+STEPS = ["start", "load", "warm-up", "steady", "zone", "faults", "flood", "twice", "no-cutoffs", "read-back"]
 
 
 def add_run_options(parser):
@@ -36,8 +37,9 @@ def add_run_options(parser):
     parser.add_argument("--writes", type=int, default=200, help="a second")
     parser.add_argument("--checks", type=int, default=200, help="answers to keep of each phase")
     parser.add_argument("--threads", type=int, help="of a node; by default its share of the machine's cores")
+    parser.add_argument("--cores", type=int, default=4, help="of a machine, to divide the rate by")
     parser.add_argument("--steady-seconds", type=int, default=300)
-    parser.add_argument("--short-seconds", type=int, default=30, help="of the flood, the overload and the lost cutoffs")
+    parser.add_argument("--short-seconds", type=int, default=30, help="of a lost zone, flood, overload or lost cutoffs")
     parser.add_argument("--merge-seconds", type=int, default=150, help="the longest wait for merges after the load")
     parser.add_argument("--copy-seconds", type=int, default=50, help="for the emptied machine's copy")
     parser.add_argument("--restart-seconds", type=int, default=20, help="for all nodes to start without cutoffs")
@@ -55,8 +57,9 @@ def parse_options():
     prepare.add_argument("--folder", type=Path, required=True)
     prepare.add_argument("--voters", nargs="+", required=True, help="three or five, which hold no replicas")
     prepare.add_argument("--machines", nargs="+", required=True)
-    prepare.add_argument("--generators", nargs=2, required=True)
-    prepare.add_argument("--nodes-each", type=int, default=2)
+    prepare.add_argument("--generators", nargs="+", required=True, help="`flood` and `twice` need a second")
+    prepare.add_argument("--shards", type=int, default=400)
+    prepare.add_argument("--nodes-each", type=int, default=1)
     prepare.add_argument("--first-port", type=int, default=7700)
 
     add_run_options(commands.add_parser("run", parents=[common]))
@@ -68,7 +71,7 @@ def parse_options():
 
     rehearse = commands.add_parser("rehearse", parents=[common], description="Other options go to `run`.")
     rehearse.add_argument("--work", type=Path, required=True)
-    rehearse.add_argument("--machines", type=int, default=8)
+    rehearse.add_argument("--machines", type=int, default=9)
     options, others = parser.parse_known_args()
     if others and options.command != "rehearse":
         parser.error(f"unknown arguments: {' '.join(others)}")
@@ -77,7 +80,7 @@ def parse_options():
 
 def rehearse(options, others):
     rehearsal.isolate()
-    plan = Plan(*rehearsal.hosts(3, options.machines), nodes_each=2, first_port=7700)
+    plan = Plan(*rehearsal.hosts(5, options.machines), shards=2 * options.machines, nodes_each=1, first_port=7700)
     plan.write(options.work / "cluster", options.program)
     common = ["--program", options.program, "--generator", options.generator, "--name", options.name]
     rehearsal.run_everywhere(plan, options, [*common, *others])
@@ -89,7 +92,9 @@ def rehearse(options, others):
 def main():
     options, others = parse_options()
     if options.command == "prepare":
-        plan = Plan(options.voters, options.machines, options.generators, options.nodes_each, options.first_port)
+        plan = Plan(
+            options.voters, options.machines, options.generators, options.shards, options.nodes_each, options.first_port
+        )
         plan.write(options.folder, options.program)
     elif options.command == "run":
         plan = Plan.read(options.folder)

@@ -9,10 +9,12 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 
-from host import Host, ask, request, wait_for
+from host import Host, wait_for
 from plan import LEAD_IN_SECONDS, sleep_until, timetable
 
 USERS = 6000
+# Twice this passes before a request to a silent machine is sent to another.
+HEALTH_CHECK_MS = 200
 FLOOD_IN_FLIGHT = 300
 # A node checkpoints 20 s after a write at the latest, and begins its last merges 5 s after that.
 LAST_MERGES_BEGIN_SECONDS = 27
@@ -37,7 +39,9 @@ class Generator(Host):
         if timetable(self.options, 0):
             self.measure()
         if self.is_first and "highest" in steps:
-            self.send("highest", "--writes", self.options.writes, "--checks", 0).wait()
+            self.send("highest", *self.usual("highest"), "--record", self.out / "highest").wait()
+        if self.is_first and "read-back" in steps:
+            self.send("read-back", "--check-writes", *(it.parent for it in self.options.out.glob("*/*/writes"))).wait()
         for path in [*self.out.glob("*/searches.csv"), *self.out.glob("*/samples")]:
             path.with_name(path.name + ".xz").write_bytes(lzma.compress(path.read_bytes(), preset=1))
             path.unlink()
@@ -45,7 +49,7 @@ class Generator(Host):
 
     def await_cluster(self):
         def has_formed():
-            nodes = ask(f"{self.urls[0]}/v1/cluster").get("nodes", [])
+            nodes = self.api.ask(f"{self.urls[0]}/v1/cluster").get("nodes", [])
             return sum(node["alive"] for node in nodes) == len(self.plan.nodes())
 
         self.note("started")
@@ -55,28 +59,29 @@ class Generator(Host):
     def await_load(self):
         def is_loaded():
             search = {"k": 1, "count": True}
-            count = ask(f"{self.urls[0]}/v1/collections/{self.collection()}/search", search).get("count")
+            count = self.api.ask(f"{self.urls[0]}/v1/collections/{self.collection()}/search", search).get("count")
             self.note(f"{count} documents")
             return count == self.options.documents
 
         # An empty slice only creates the collection.
         empty = f"0/{2 * self.options.documents}"
-        shards = len(self.plan.data_nodes())
-        assert self.bench(self.urls[:1], "--shards", shards, "--replicas", 3, "--load-only", empty).wait() == 0
+        assert (
+            self.bench(self.urls[:1], "--shards", self.plan.shards, "--replicas", 3, "--load-only", empty).wait() == 0
+        )
         self.check_placement()
         wait_for(is_loaded, 8)
         self.note("loaded")
 
     def check_placement(self):
-        cluster = ask(f"{self.urls[0]}/v1/cluster")
-        machine = {node["name"]: node["machine"] for node in cluster["nodes"]}
+        cluster = self.api.ask(f"{self.urls[0]}/v1/cluster")
+        zone = {node["name"]: node["zone"] for node in cluster["nodes"]}
         for shard in cluster["shards"]:
-            machines = [machine[replica["node"]] for replica in shard["replicas"]]
-            assert len(set(machines)) == len(machines), f"two replicas share a machine: {shard}"
+            zones = [zone[replica["node"]] for replica in shard["replicas"]]
+            assert len(set(zones)) == len(zones), f"two replicas share a zone: {shard}"
 
     def await_merges(self):
         def cpu_seconds(url):
-            found = re.search(r"^process_cpu_seconds_total (\S+)", request(f"{url}/metrics") or "", re.M)
+            found = re.search(r"^process_cpu_seconds_total (\S+)", self.api.request(f"{url}/metrics") or "", re.M)
             return float(found[1]) if found else 0
 
         def is_idle():
@@ -107,8 +112,10 @@ class Generator(Host):
             sender.wait()
 
     def send_usual(self, phase):
-        checks = 0 if phase.name == "warm-up" else self.options.checks
-        return self.hold_rate(phase.name, phase.seconds, "--writes", self.options.writes, "--checks", checks)
+        return self.hold_rate(phase.name, phase.seconds, *self.usual(phase.name))
+
+    def usual(self, name):
+        return ["--writes", self.options.writes, "--checks", 0 if name == "warm-up" else self.options.checks]
 
     def send_extra(self, phase):
         seconds = phase.seconds - LEAD_IN_SECONDS
@@ -127,7 +134,8 @@ class Generator(Host):
     def send(self, name, *arguments):
         """Each phase of each run has searches of its own."""
         stream = zlib.crc32(f"{self.options.name} {name}".encode()) & 0xFFFF
-        cores = len(self.plan.data_nodes()) * (self.options.threads or 2)
+        cores = len(self.plan.machines) * self.options.cores
         common = ["--skip-load", "--class-ms", 0, "--cores", cores, "--users", USERS, "--stream", stream]
+        common += ["--health-check-ms", HEALTH_CHECK_MS]
         with open(self.out / f"{name}.txt", "w") as report:
             return self.bench(self.urls, *common, *arguments, stdout=report, stderr=subprocess.STDOUT)

@@ -1,33 +1,17 @@
 """What machines with nodes and load generators have in common."""
 
-import json
+import os
 import re
 import shutil
 import subprocess
 import threading
 import time
-import urllib.request
 from pathlib import Path
 
+from api import Api
+
 TIMEOUT_SECONDS = 1200
-HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 CPU_COLUMNS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-
-
-def request(url, body=None, method=None):
-    """The answer's text, or None if there was none or it was an error."""
-    try:
-        return (
-            HTTP.open(urllib.request.Request(url, body and json.dumps(body).encode(), method=method), timeout=10)
-            .read()
-            .decode()
-        )
-    except OSError:
-        return None
-
-
-def ask(url, body=None):
-    return json.loads(request(url, body) or "{}")
 
 
 def wait_for(look, every_seconds=1):
@@ -43,6 +27,7 @@ class Host:
     def __init__(self, plan, options):
         self.plan = plan
         self.options = options
+        self.api = Api(options.folder)
         self.out = options.out / options.name
         self.out.mkdir(parents=True, exist_ok=True)
         options.data.mkdir(parents=True, exist_ok=True)
@@ -56,18 +41,20 @@ class Host:
         options = self.options
         corpus = ["--documents", options.documents, "--shape", options.shape, "--collection", self.collection()]
         command = [options.generator, "bench", "--url", ",".join(urls), *corpus, *arguments]
-        return subprocess.Popen(list(map(str, command)), **popen_options)
+        return subprocess.Popen(list(map(str, command)), env=os.environ | self.api.environment(), **popen_options)
 
     def collection(self):
         return f"{self.options.shape}-{self.options.documents}"
 
     def publish_beginning(self, url, unix_seconds):
         """The one thing that machines tell each other, as the name of an empty collection."""
-        wait_for(lambda: request(f"{url}/v1/collections/{self.options.name}-{unix_seconds}", {"shards": 1}, "PUT"))
+        wait_for(
+            lambda: self.api.request(f"{url}/v1/collections/{self.options.name}-{unix_seconds}", {"shards": 1}, "PUT")
+        )
 
     def await_beginning(self, url):
         pattern = rf'"{self.options.name}-(\d{{10}})"'
-        return int(wait_for(lambda: re.search(pattern, request(f"{url}/v1/collections") or ""), 2)[1])
+        return int(wait_for(lambda: re.search(pattern, self.api.request(f"{url}/v1/collections") or ""), 2)[1])
 
     def node_usage(self):
         """CPU ticks, major faults and heap pages of this machine's nodes."""
@@ -78,7 +65,7 @@ class Host:
 
         def sample():
             with open(self.out / "usage.csv", "a", buffering=1) as file:
-                names = ["segments_sent", "node_ticks", "node_faults", "node_heap_pages", "disk_free_mb"]
+                names = ["segments_sent", "node_ticks", "node_faults", "node_heap_pages", "disk_free_mb", "read_kb"]
                 print("unix", *CPU_COLUMNS, *names, sep=",", file=file)
                 while True:
                     cpu = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_COLUMNS)]
@@ -89,7 +76,17 @@ class Host:
                         )
                     )
                     free_mb = shutil.disk_usage(self.options.data).free >> 20
-                    print(f"{time.time():.2f}", *cpu, tcp["OutSegs"], *self.node_usage(), free_mb, sep=",", file=file)
+                    read_kb = re.search(r"^pgpgin (\d+)", Path("/proc/vmstat").read_text(), re.M)[1]
+                    print(
+                        f"{time.time():.2f}",
+                        *cpu,
+                        tcp["OutSegs"],
+                        *self.node_usage(),
+                        free_mb,
+                        read_kb,
+                        sep=",",
+                        file=file,
+                    )
                     time.sleep(1 - time.time() % 1)
 
         threading.Thread(target=sample, daemon=True).start()

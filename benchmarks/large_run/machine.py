@@ -1,16 +1,18 @@
-"""A machine with nodes. It starts them, loads a shard through each, and injects its own faults."""
+"""A machine with nodes. It starts them, loads their share of the shards, and injects its own faults."""
 
 import contextlib
+import itertools
 import lzma
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
 
-from host import Host, ask, request, wait_for
-from plan import FAULT_SECONDS, FAULTS, sleep_until, timetable
+from host import Host, wait_for
+from plan import FAULT_SECONDS, FAULTS, ZONES, sleep_until, timetable
 
 LOAD_TRIES = 3
 # A slowed machine's nodes run for a quarter of each period.
@@ -62,8 +64,8 @@ class Machine(Host):
     def __init__(self, plan, options):
         super().__init__(plan, options)
         sites = [(number, host, port) for number, (host, port) in enumerate(plan.nodes(), 1) if host == options.host]
-        self.nodes = [Node(number, f"http://{host}:{port}", options) for number, host, port in sites]
-        self.shards = [shard for shard, (host, _) in enumerate(plan.data_nodes()) if host == options.host]
+        self.nodes = [Node(number, f"https://{host}:{port}", options) for number, host, port in sites]
+        self.shards = [it for it in range(plan.shards) if plan.machines[it % len(plan.machines)] == options.host]
 
     def node_usage(self):
         return map(sum, zip(*(node.usage() for node in self.nodes), strict=True))
@@ -84,15 +86,16 @@ class Machine(Host):
 
     def start(self, *flags):
         threads = self.options.threads or max(1, len(os.sched_getaffinity(0)) // len(self.nodes))
-        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // len(self.nodes)
-        os.environ["TIDELINE_MEMORY_LIMIT"] = str(memory)
+        # What is available leaves out a file in /dev/shm, with which a run can take memory from the nodes.
+        memory_kb = int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1])
+        os.environ["TIDELINE_MEMORY_LIMIT"] = str(memory_kb * 1024 // len(self.nodes))
         for node in self.nodes:
             node.start(self.options.program, ["--threads", threads, *flags])
         self.note("started")
 
     def await_ready(self, until=float("inf")):
         def is_ready():
-            return all(request(f"{node.url}/readyz") is not None for node in self.nodes)
+            return all(self.api.request(f"{node.url}/readyz") is not None for node in self.nodes)
 
         wait_for(lambda: is_ready() or time.time() > until, 0.2)
         self.note("ready" if is_ready() else "not ready")
@@ -109,9 +112,9 @@ class Machine(Host):
 
     def load(self):
         """Each write goes to one shard, so that parts are large. A load that failed can be run again."""
-        wait_for(lambda: request(f"{self.nodes[0].url}/v1/collections/{self.collection()}"))
-        shards = len(self.plan.data_nodes())
-        left = list(zip(self.nodes, self.shards, strict=False))
+        wait_for(lambda: self.api.request(f"{self.nodes[0].url}/v1/collections/{self.collection()}"))
+        shards = self.plan.shards
+        left = list(zip(itertools.cycle(self.nodes), self.shards, strict=False))
         for _ in range(LOAD_TRIES):
             loads = [self.bench([node.url], "--load-only", f"{shard}/{shards}", "--by-shard") for node, shard in left]
             left = [it for it, load in zip(left, loads, strict=True) if load.wait() != 0]
@@ -120,6 +123,9 @@ class Machine(Host):
     def take_part(self, phase):
         if phase.name == "faults":
             self.suffer_faults(phase)
+        if phase.name == "zone" and self.plan.zone(self.options.host) == ZONES[0]:
+            sleep_until(phase.fault_time(0))
+            self.cut_off(phase.fault_time(0) + self.options.short_seconds)
         if phase.name == "no-cutoffs" and self.shards:
             sleep_until(phase.begins - self.options.restart_seconds)
             self.kill()
@@ -143,7 +149,7 @@ class Machine(Host):
                     self.await_ready(until=phase.begins + phase.seconds if is_last else phase.fault_time(slot + 1) - 1)
 
     def leads(self):
-        return not self.shards and ask(f"{self.nodes[0].url}/v1/cluster").get("leader") == self.nodes[0].name
+        return not self.shards and self.api.ask(f"{self.nodes[0].url}/v1/cluster").get("leader") == self.nodes[0].name
 
     def killed(self, until):
         self.kill()
@@ -181,7 +187,7 @@ class Machine(Host):
     def save_metrics(self, phase):
         with lzma.open(self.out / "metrics.txt.xz", "at") as file:
             for node in self.nodes:
-                lines = (request(f"{node.url}/metrics") or "").splitlines()
+                lines = (self.api.request(f"{node.url}/metrics") or "").splitlines()
                 counters = [line for line in lines if not line.startswith("#") and "{" not in line]
                 file.writelines(f"{phase} {node.name} {line}\n" for line in counters)
 

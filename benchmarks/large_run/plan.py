@@ -14,15 +14,17 @@ FAULT_SLOT_SECONDS = 2 * FAULT_SECONDS
 LEAD_IN_SECONDS = 10
 # After a phase, the generator asks which writes each sampled answer's snapshot holds.
 GAP_SECONDS = 10
-MACHINES_FOR_EACH_VICTIM = 8
+# The first is the one that is cut off.
+ZONES = "abc"
 
 
 @dataclass
 class Plan:
     voters: list[str]
     machines: list[str]
-    # The first sends the usual traffic, and the second the flood and the overload.
+    # The first sends the usual traffic, and a second the flood and the overload.
     generators: list[str]
+    shards: int
     nodes_each: int
     first_port: int
 
@@ -32,11 +34,15 @@ class Plan:
 
     def write(self, folder, program):
         """Also writes each node's configuration and certificate."""
-        sites = [f"{host}:{port}" for host, port in self.nodes()]
-        founders = [site + "@no-replicas" for site in sites[: len(self.voters)]]
-        for command in (["init", "--insecure", *founders], ["add", *sites[len(founders) :]]):
+        founders = [f"{host}:{self.first_port}@no-replicas" for host in self.voters]
+        others = [f"{host}:{port}@{self.zone(host)}" for host, port in self.data_nodes()]
+        for command in (["init", *founders], ["add", *others]):
             subprocess.run([program, "cluster", *command, "--folder", folder], check=True, stdout=subprocess.DEVNULL)
         Path(folder, "plan.json").write_text(json.dumps(asdict(self)))
+
+    def zone(self, host):
+        """Voters stand in the zones too, and fail with them."""
+        return ZONES[(self.voters if host in self.voters else self.machines).index(host) % len(ZONES)]
 
     def ports(self):
         """For clients. Other nodes use the port after each."""
@@ -47,20 +53,17 @@ class Plan:
         return [(host, self.first_port) for host in self.voters] + self.data_nodes()
 
     def data_nodes(self):
-        """There is a shard for each of them."""
         return [(host, port) for host in self.machines for port in self.ports()]
 
     def victims(self):
-        """The machine that suffers each fault, and then the one that loses its disk. They share no shard."""
+        """The machine that suffers each fault, and then the one that loses its disk. They are of one zone, and so
+        share no shard."""
         faults = len(FAULTS) + 1
-        count = max(1, min(faults, len(self.machines) // MACHINES_FOR_EACH_VICTIM))
-        spacing = len(self.machines) // count
-        return [self.machines[fault % count * spacing + spacing // 2] for fault in range(faults)]
+        hosts = [host for host in self.machines if self.zone(host) == ZONES[1]]
+        return [hosts[fault * len(hosts) // faults] for fault in range(faults)]
 
     def urls(self):
-        """Victims get no requests from clients, as a load balancer would see to. They still scan and relay."""
-        victims = self.victims()
-        return [f"http://{host}:{port}" for host, port in self.data_nodes() if host not in victims]
+        return [f"https://{host}:{port}" for host, port in self.data_nodes()]
 
 
 @dataclass
@@ -81,6 +84,7 @@ def timetable(options, begins):
         "warm-up": 2 * LEAD_IN_SECONDS,
         "steady": options.steady_seconds,
         "faults": LEAD_IN_SECONDS + 2 * len(FAULTS) * FAULT_SLOT_SECONDS + FAULT_SECONDS + options.copy_seconds,
+        "zone": short + FAULT_SLOT_SECONDS,
         "flood": short,
         "twice": short,
         "no-cutoffs": LEAD_IN_SECONDS + short,

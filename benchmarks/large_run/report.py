@@ -18,6 +18,7 @@ from host import CPU_COLUMNS
 from plan import FAULT_SLOT_SECONDS, LEAD_IN_SECONDS
 
 LATE_MS = 1000
+ZONE_GRACE_SECONDS = 3
 OUTCOMES = ["in_time", "late", "refused", "failed"]
 PHASE_TIMINGS = ["admission", "snapshot", "statistics", "scan", "network", "catch_up", "queue", "work", "cpu"]
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
@@ -117,7 +118,11 @@ def describe_usage(machines, begins, ends):
     mean = defaultdict(float, {name: fmean(values) for name, values in rates.items()})
     busy = sum(mean[name] for name in CPU_COLUMNS if name not in ("idle", "iowait", "steal"))
     cores = {"node_cores": mean["node_ticks"], "busy_cores": busy, "stolen_cores": mean["steal"]}
-    counts = {"segments": round(mean["segments_sent"]), "major_faults": round(mean["node_faults"])}
+    counts = {
+        "segments": round(mean["segments_sent"]),
+        "major_faults": round(mean["node_faults"]),
+        "read_mb": round(mean["read_kb"] / 1024, 1),
+    }
     return {name: round(ticks / TICKS_A_SECOND, 2) for name, ticks in cores.items()} | counts
 
 
@@ -125,6 +130,12 @@ def windows(records, phase, searches):
     """Names and times. The lead-in of a phase belongs to none, but for the steady one, which has none."""
     begins = searches[0].due
     ends = begins + phase["seconds"]
+    if phase["name"] == "zone":
+        cut, healed = phase["begins"] + LEAD_IN_SECONDS, phase["begins"] + phase["seconds"] - FAULT_SLOT_SECONDS
+        yield "a zone is cut off", cut, cut + ZONE_GRACE_SECONDS
+        yield "it stays away", cut + ZONE_GRACE_SECONDS, healed
+        yield "it returns", healed, ends
+        return
     skipped = {"flood": LEAD_IN_SECONDS, "twice": LEAD_IN_SECONDS, "no-cutoffs": 2 * LEAD_IN_SECONDS}
     yield phase["name"], begins + skipped.get(phase["name"], 0), ends
     if phase["name"] == "faults":
