@@ -1,56 +1,77 @@
 #!/usr/bin/env python3
-"""What a corpus needs to serve the default mix of `tideline bench`, with one shard and three replicas for each node.
+"""What a corpus needs to serve the default mix of `tideline bench`, with three replicas of each shard.
 
     benchmarks/capacity.py                                  2 billion documents on 400 nodes, 1,500 searches a second
-    benchmarks/capacity.py --documents 1e8 --nodes 40 --rate 500
+    benchmarks/capacity.py --documents 2.5e8 --nodes 200 --shards 400 --memory-gib 16
 
-Documents are like those of the shape `embedding`: 768 dimensions and 200 words. docs/explanation/scale.md says where
-each number comes from, and how well the model has predicted.
+Documents are like those of the shape `embedding`: 768 dimensions and 200 words. Cores are those of an AMD Zen 5.
+docs/explanation/scale.md says where each number comes from, and how well the model has predicted.
 """
 
 import argparse
+from dataclasses import dataclass
 
-# The CPU that a search takes on each node, at its highest rate on a Zen 3 and without cutoffs, is
-# FULL_SHARD_MS x (documents in a shard / FULL_SHARD_DOCUMENTS) ^ GROWTH.
-FULL_SHARD_DOCUMENTS = 5_000_000
-# This is measured by full_shard.py. GROWTH and USABLE were fitted to clusters of an earlier release.
-FULL_SHARD_MS = 5.17
-# A larger shard's hits are rarer, so more of its documents are ruled out early.
-GROWTH = 0.65
+# The CPU of one search on one shard, with cutoffs, is SHARD_MS and MILLION_MS for each million of its documents.
+SHARD_MS = 0.17
+MILLION_MS = 0.49
+# What a search costs each node in messages, and in its share of the coordination.
+FAN_OUT_MS = 0.17
+# With the least memory, a search reads each shard's files this often, and the shard keeps this share of its rate.
+READS = 3.1
+UNCACHED_RATE = 0.77
 # The nodes' share of their machines at the highest rate. Bursts, the network and the slowest machine take the rest.
 USABLE = 0.59
 # The share of the highest rate to plan for, which leaves room for a machine to fail.
 PLANNED = 0.7
 
 REPLICAS = 3
-FILE_BYTES = 5_200
-HEAP_BYTES = 573
-PROCESS_GB = 0.15
+# For each document of a replica: its files, and the least memory that it is served with, page cache included.
+FILE_BYTES = 5_170
+LEAST_MEMORY_BYTES = 1_074
 # Merges and the log of recent writes need room beside the files.
 DISK_HEADROOM = 1.5
+GIB = 1 << 30
 
 
-def search_ms(documents_each):
-    return FULL_SHARD_MS * (documents_each / FULL_SHARD_DOCUMENTS) ** GROWTH
+@dataclass
+class Node:
+    """One node's share of the shards that each search scans. It holds REPLICAS times as much."""
+
+    documents: float
+    shards: float
+    memory_gib: float
+
+    def held_gib(self, bytes_each: int) -> float:
+        return self.documents * REPLICAS * bytes_each / GIB
+
+    def is_cached(self) -> bool:
+        return self.memory_gib >= self.held_gib(FILE_BYTES + LEAST_MEMORY_BYTES)
+
+    def search_ms(self) -> float:
+        scan_ms = self.shards * SHARD_MS + self.documents / 1e6 * MILLION_MS
+        return FAN_OUT_MS + scan_ms / (1 if self.is_cached() else UNCACHED_RATE)
+
+    def highest_rate_per_core(self) -> float:
+        return 1000 * USABLE / self.search_ms()
 
 
-def highest_rate(documents_each, cores):
-    return 1000 * cores * USABLE / search_ms(documents_each)
-
-
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--documents", type=float, default=2e9)
     parser.add_argument("--nodes", type=int, default=400, help="with replicas; five voters come on top")
+    parser.add_argument("--shards", type=int, help="by default one for each node")
+    parser.add_argument("--memory-gib", type=float, default=16, help="of a node")
     parser.add_argument("--rate", type=float, default=1500, help="searches a second")
     options = parser.parse_args()
-    each = options.documents / options.nodes
-    held_gb = each * REPLICAS / 1e9
-    heap_gb = PROCESS_GB + held_gb * HEAP_BYTES
-    print(f"Each of {options.nodes} nodes needs, for {options.rate:,.0f} searches a second:")
-    print(f"  cores   {options.rate / PLANNED / highest_rate(each, 1):.1f}, at {search_ms(each):.2f} ms a search")
-    print(f"  memory  {heap_gb + held_gb * FILE_BYTES:.1f} GB, of which {heap_gb:.1f} are not cache")
-    print(f"  disk    {held_gb * FILE_BYTES * DISK_HEADROOM:.1f} GB")
+    nodes, rate = options.nodes, options.rate
+    node = Node(options.documents / nodes, (options.shards or nodes) / nodes, options.memory_gib)
+    per_core = node.highest_rate_per_core()
+    print(f"A search takes {node.search_ms():.2f} ms of each node. The highest rate is {per_core:.0f} times its cores.")
+    print(f"Each of {nodes} nodes needs, for {rate:,.0f} searches a second:")
+    print(f"  cores   {rate / PLANNED / per_core:.1f}")
+    print(f"  memory  at least {node.held_gib(LEAST_MEMORY_BYTES):.1f} GiB")
+    print(f"  disk    {node.held_gib(FILE_BYTES) * DISK_HEADROOM:.0f} GiB")
+    print(f"  reads   up to {0 if node.is_cached() else rate * node.shards * READS:,.0f} a second")
 
 
 if __name__ == "__main__":

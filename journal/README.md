@@ -90,6 +90,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [A capacity model](capacity.md): costs from the user's own machines, fifteen predictions, and why most missed.
 - [Sixty million documents on 400 nodes](the-large-run.md): the rehearsals, the prediction, the two runs and the check of their answers.
+- [A quarter of a billion documents](a-quarter-billion.md): a capacity model from measured parts, and what separate machines made of it.
 - [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, shares for a starved node, and cures that lost.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 - [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
