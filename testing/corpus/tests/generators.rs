@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tideline_corpus::{Adversary, Corpus, Kind, Mix, Settings, Shape, litigation};
 use tideline_model::{Change, Digest, Match, Ranking, Search, Snapshot, Value, Write};
-use tideline_reference::History;
+use tideline_reference::{Analyzed, History, SharedPass, StatisticsCollector};
 
 fn corpus(shape: Shape) -> Corpus {
     Corpus::new(Settings { documents: 5_000, dimensions: 256, words: 40, shape, ..Settings::default() })
@@ -103,5 +103,34 @@ fn the_sample_case_is_searchable_by_meaning() {
         let document = history.document(&hit.id, Snapshot(1)).unwrap();
         assert_eq!(document.attributes["matter"], Value::Keyword("river-pollution".into()));
         assert!(!document.text.contains("toxic") && !document.text.contains('{'));
+    }
+}
+
+#[test]
+fn a_shared_pass_gives_each_search_what_it_gets_alone() {
+    for seed in 0..60 {
+        let (mut adversary, mut history) = (Adversary::new(seed), History::default());
+        let (schema, at) = (adversary.schema().clone(), Snapshot(20));
+        for number in 1..=at.0 {
+            history.apply(Snapshot(number), &schema.validate_write(adversary.write()).unwrap());
+        }
+        let searches = Vec::from_iter((0..40).map(|_| schema.validate_search(adversary.search()).unwrap()));
+        let pass = |statistics: Vec<_>| {
+            let mut pass = SharedPass::new(&Vec::from_iter(searches.iter().zip(statistics)));
+            for document in history.live(at) {
+                let places = (0..searches.len()).filter(|&it| document.is_in(searches[it].scope.as_ref()));
+                pass.add(&mut Analyzed { tokens: Vec::new(), ..document.clone() }, places);
+            }
+            pass.members
+        };
+        let count = |search| {
+            let mut collector = StatisticsCollector::new(search);
+            history.live(at).filter(|it| it.is_in(search.scope.as_ref())).for_each(|it| collector.add(it));
+            collector.statistics
+        };
+        for (search, member) in searches.iter().zip(pass(searches.iter().map(count).collect())) {
+            assert_eq!(member.counted, count(search), "seed {seed}: {search:?}");
+            assert_eq!(member.hits.finish(), history.search(search, at), "seed {seed}: {search:?}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Checks sampled answers against the reference, on a corpus that is generated again and never
 //! held in memory. All samples share two passes over it. The first counts terms. In the second, a
-//! [`Screen`] scores every document for every search, and the reference ranks those that could be hits.
+//! [`SharedPass`] ranks every document for every search.
 //!
 //! Other machines and earlier runs write too, so only the cluster knows which revisions a snapshot
 //! holds. It is asked for their numbers, and their content is generated here.
@@ -19,9 +19,8 @@ use tideline_corpus::Corpus;
 use tideline_model::{
     Answer, DocId, Document, Filter, Include, RankKey, Ranking, Schema, Search, Snapshot, Statistics, Value,
 };
-use tideline_reference::{Analyzed, HitCollector, StatisticsCollector};
+use tideline_reference::{Analyzed, Member, SharedPass, StatisticsCollector, Vocabulary};
 
-use crate::screen::{Screen, Vocabulary, VocabularyStatistics};
 use crate::traffic::RateStep;
 use crate::{Bench, Target};
 
@@ -100,38 +99,51 @@ async fn revisions(target: &Target, snapshot: Snapshot) -> Result<BTreeMap<DocId
 }
 
 fn expected_answers(corpus: &Corpus, samples: &[Sample]) -> Vec<Vec<RankKey>> {
-    let searches = Vec::from_iter(samples.iter().map(|sample| &sample.search));
-    let vocabulary = Vocabulary::of(&searches);
-    let count = |counts: &mut VocabularyStatistics, number| vocabulary.count(&corpus.text_of(number), counts);
-    let counts = pass(corpus, &vocabulary.no_counts(), count);
-    let statistics_of = |sample: &Sample| {
+    let (searches, schema) = (|| samples.iter().map(|sample| &sample.search), corpus.schema());
+    let blank = Vec::from_iter(searches().map(|search| StatisticsCollector::new(search).statistics));
+    let count = |(vocabulary, counts): &mut (Vocabulary, Vec<Statistics>), number| {
+        vocabulary.read(&corpus.text_of(number), schema.token_rule);
+        counts.iter_mut().enumerate().for_each(|(place, counts)| vocabulary.count(place, counts));
+    };
+    let shares = pass(corpus, &(Vocabulary::of(searches()), blank), count);
+    let statistics_of = |(place, sample): (usize, &Sample)| {
         let mut collector = StatisticsCollector::new(&sample.search);
         revisable_documents(corpus, sample).for_each(|document| collector.add(&document));
-        counts
-            .iter()
-            .for_each(|counts| collector.statistics.add(&vocabulary.statistics(counts, &sample.search)));
+        shares.iter().for_each(|(_, counts)| collector.statistics.add(&counts[place]));
         collector.statistics
     };
-    let statistics: Vec<Statistics> = samples.par_iter().map(statistics_of).collect();
+    let statistics: Vec<Statistics> = samples.par_iter().enumerate().map(statistics_of).collect();
 
-    let blank =
-        Vec::from_iter(zip(&searches, &statistics).map(|(search, sum)| HitCollector::new(search, sum)));
-    let schema = corpus.schema();
-    let rank = |(screen, collectors): &mut (Screen, Vec<HitCollector>), number| {
+    let (by_value, others) = sort_by_filter(samples);
+    let rank = |shared: &mut SharedPass, number| {
         let document = validated(&schema, corpus.document(number));
-        let contenders = screen.searches_for(&document);
-        if !contenders.is_empty() {
-            let document = Analyzed::new(document, schema.token_rule);
-            contenders.into_iter().for_each(|search| collectors[search].add(&document));
+        let asking = document.attributes.iter().filter_map(|(name, value)| by_value.get(name)?.get(value));
+        let places = Vec::from_iter(asking.flatten().chain(&others).copied());
+        shared.add(&mut Analyzed::unread(document, schema.token_rule), places);
+    };
+    let mut shared = SharedPass::new(&Vec::from_iter(zip(searches(), statistics)));
+    pass(corpus, &shared, rank).into_iter().for_each(|share| shared.merge(share));
+    let finish = |(Member { mut hits, .. }, sample)| {
+        revisable_documents(corpus, sample).for_each(|document| hits.add(&document));
+        hits.finish().hits
+    };
+    shared.members.into_par_iter().zip(samples).map(finish).collect()
+}
+
+type PlacesByValue<'a> = BTreeMap<&'a String, BTreeMap<&'a Value, Vec<usize>>>;
+
+/// The places of the searches that filter by one value, under its attribute and that value, and those of the others.
+fn sort_by_filter(samples: &[Sample]) -> (PlacesByValue<'_>, Vec<usize>) {
+    let (mut by_value, mut others) = (PlacesByValue::new(), Vec::new());
+    for (place, sample) in samples.iter().enumerate() {
+        match &sample.search.filter {
+            Some(Filter::In { attribute, values }) if values.len() == 1 => {
+                by_value.entry(attribute).or_default().entry(&values[0]).or_default().push(place)
+            }
+            _ => others.push(place),
         }
-    };
-    let shares = pass(corpus, &(Screen::new(&vocabulary, &searches, &statistics), blank.clone()), rank);
-    let finish = |(place, mut collector): (usize, HitCollector)| {
-        revisable_documents(corpus, &samples[place]).for_each(|document| collector.add(&document));
-        shares.iter().for_each(|(_, collectors)| collector.merge(collectors[place].clone()));
-        collector.finish().hits
-    };
-    blank.into_par_iter().enumerate().map(finish).collect()
+    }
+    (by_value, others)
 }
 
 /// The few documents that differ between snapshots, as this sample's snapshot has them.
@@ -176,7 +188,7 @@ mod tests {
 
     #[test]
     fn shared_passes_give_what_a_history_gives() {
-        // The screen's quick bound sums 32 dimensions at a time, and the rest one by one.
+        // The quick bound sums 32 dimensions at a time, and the rest one by one.
         [20, 100, 768].into_iter().for_each(compare_with_a_history);
     }
 
@@ -200,7 +212,7 @@ mod tests {
                 served: Vec::new(),
             });
         }
-        // With few threads, each screen sees enough documents to hold most of them back.
+        // With few threads, each pass sees enough documents to hold most of them back.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
         let answers = pool.install(|| expected_answers(&corpus, &samples));
         for ((sample, expected), number) in samples.iter().zip(answers).zip(1..) {

@@ -13,7 +13,6 @@ mod rate;
 mod record;
 mod report;
 mod schedule;
-mod screen;
 mod target;
 mod traffic;
 mod writes;
