@@ -18,6 +18,7 @@ mod network;
 mod port;
 mod replica_growth;
 mod retention;
+mod scope_chains;
 mod shortages;
 mod splits;
 
@@ -220,6 +221,7 @@ fn simulate_random_faults(
     drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     let record = clients.into_record();
     record.check()?;
+    scope_chains::check(&record, &cluster)?;
     let split = Splitter::count_split(&cluster);
     Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split, ..record.summary() })
 }
