@@ -21,15 +21,18 @@ const MAX_SCOUTED_SLICES: usize = 4;
 /// It estimates this many of those for each rank that it needs. If that is over one in so many, a sweep does as well.
 const VECTORS_PER_RANK: usize = 4;
 const MIN_SCOUTED_PER_ESTIMATE: usize = 8;
+/// For a lower rank, a slice's own sample costs less.
+const MAX_RANK: usize = 64;
 /// A sum estimates this many of its best texts for each hit, and at most so many in all.
 const TEXTS_PER_HIT: usize = 8;
 const MAX_TEXTS: usize = 2048;
 
 impl Job {
-    /// The estimates of some distinct documents that match, in no order.
+    /// For each of some distinct matches, a score that it very likely reaches.
     pub(super) fn scout(&self, plan: &Plan) -> Vec<f32> {
-        match self.best_texts.get() {
-            Some(texts) => self.scout_best_texts(texts),
+        match self.best_texts.get().and_then(|texts| self.scout_best_texts(texts)) {
+            // They come from all of the shard, so no higher rank is a likely cutoff for its first slices.
+            Some(reached) => vec![reached; self.query.limit as usize + 1],
             None if self.advisor.cutoff().is_none() => self.scout_first_plane(plan),
             None => Vec::new(),
         }
@@ -48,7 +51,7 @@ impl Job {
         let rank = early_rank(limit as f64 / plan.slices.len().max(1) as f64).min(limit);
         let count = VECTORS_PER_RANK * (rank + 1);
         let mut estimates = Vec::new();
-        if count * MIN_SCOUTED_PER_ESTIMATE > scouted {
+        if rank > MAX_RANK || count * MIN_SCOUTED_PER_ESTIMATE > scouted {
             return estimates;
         }
         for part @ &Slice { segment, documents, .. } in &parts {
@@ -61,14 +64,14 @@ impl Job {
         estimates
     }
 
-    /// Most of a sum's hits are among its very best texts.
-    fn scout_best_texts(&self, texts: &BestTexts) -> Vec<f32> {
+    /// Most of a sum's hits are among its very best texts. This is an estimate that more than the limit of those reach.
+    fn scout_best_texts(&self, texts: &BestTexts) -> Option<f32> {
         let limit = self.query.limit as usize;
         let count = (TEXTS_PER_HIT * (limit + 1)).min(MAX_TEXTS).min(texts.documents.len());
-        let mut estimates = Vec::new();
         if count <= 2 * limit {
-            return estimates;
+            return None;
         }
+        let mut estimates = Vec::with_capacity(count);
         let mut best = texts.documents.clone();
         best.select_nth_unstable_by_key(count - 1, |it| std::cmp::Reverse(it.units));
         best.truncate(count);
@@ -78,9 +81,7 @@ impl Job {
             let documents = neighbours.iter().map(|it| (it.ordinal % BLOCK_ROWS, score::text(it.units)));
             self.estimate_each(&block, &coded, &Vec::from_iter(documents), &mut estimates);
         }
-        // They come from all of the shard, so no higher rank is a likely cutoff for its first slices.
-        let last = (limit < estimates.len()).then(|| nth_highest(&mut estimates, limit));
-        last.map_or(Vec::new(), |last| vec![last; limit + 1])
+        (limit < estimates.len()).then(|| nth_highest(&mut estimates, limit))
     }
 
     fn coded_block(&self, (segment, number): (u32, u32)) -> (Block<'_>, CodedQuery) {
