@@ -11,6 +11,7 @@ use tideline_model::{
     Change, DocId, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists, run_steps};
+use tideline_runtime::read_many_here;
 use tideline_vectors::Codes;
 
 use crate::Settings;
@@ -56,6 +57,9 @@ struct FoundTerms {
 
 /// The locations of more terms than this are not kept, since they would take much memory.
 const MAX_KEPT_TERMS: usize = 32;
+
+/// Statistics bring up to so many posting lists into the page cache in one batch, and so don't wait for each in turn.
+const LISTS_AT_ONCE: usize = 64;
 
 /// The cached result of [`View::segments`].
 pub(crate) type Searchable = OnceLock<Result<Vec<SegmentView>>>;
@@ -299,7 +303,7 @@ impl View {
         let wanted = all_segments.flat_map(|segment| {
             // If all documents are visible, the dictionary has the document frequency, and the
             // posting list is not needed.
-            let reads_lists = segment.visible.documents < segment.postings().documents();
+            let reads_lists = segment.hides_any();
             query.terms.iter().map(move |term| (segment.postings(), &*term.term, reads_lists))
         });
         let mut terms = look_up_some_for_lists(wanted);
@@ -342,11 +346,22 @@ impl View {
     ) -> Result<Statistics> {
         let mut sum = Statistics { holding: vec![0; query.terms.len()], ..Statistics::default() };
         let common = self.0.settings.common_term_documents;
-        for SegmentView { segment, visible, .. } in segments {
-            sum.documents += u64::from(visible.documents);
-            sum.tokens += visible.tokens;
-            for (sum, term) in sum.holding.iter_mut().zip(&mut *terms) {
-                *sum += u64::from(segment.removals.holding(&segment.rows, visible, &term, common)?);
+        let each = query.terms.len();
+        for segments in segments.chunks((LISTS_AT_ONCE / each.max(1)).max(1)) {
+            let terms = Vec::from_iter(terms.take(segments.len() * each));
+            let with_terms =
+                (0..).zip(segments).map(|(place, segment)| (segment, &terms[place * each..][..each]));
+            let counted = with_terms.clone().filter(|(segment, _)| segment.hides_any()).flat_map(|it| it.1);
+            let uncached = Vec::from_iter(counted.filter_map(Term::uncached_list).take(LISTS_AT_ONCE));
+            if uncached.len() > 1 {
+                read_many_here(uncached);
+            }
+            for (SegmentView { segment, visible, .. }, terms) in with_terms {
+                sum.documents += u64::from(visible.documents);
+                sum.tokens += visible.tokens;
+                for (sum, term) in sum.holding.iter_mut().zip(terms) {
+                    *sum += u64::from(segment.removals.holding(&segment.rows, visible, term, common)?);
+                }
             }
         }
         Ok(sum)
@@ -470,6 +485,10 @@ impl View {
 }
 
 impl SegmentView {
+    fn hides_any(&self) -> bool {
+        self.visible.documents < self.postings().documents()
+    }
+
     /// A copy in which only `documents` are visible. Use it only for filtering, because its
     /// statistics are still those of the whole view.
     fn narrowed_to(&self, documents: DocSet) -> Self {
