@@ -66,7 +66,7 @@ async fn return_free_memory() {
 pub async fn return_memory_promptly_when_short(memory: Memory) {
     loop {
         tokio::time::sleep(RETURN_SHORT_MEMORY_EVERY).await;
-        if memory.used_bytes() > memory.limit_bytes() / 5 * 3 {
+        if memory.needed_bytes() > memory.limit_bytes() / 5 * 3 {
             release_free_pages().await;
         }
     }

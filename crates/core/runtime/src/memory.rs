@@ -46,6 +46,8 @@ pub struct Memory {
     limit_bytes: Arc<AtomicU64>,
     /// How much more memory the process used than was charged, when it was last measured.
     uncharged_bytes: Arc<AtomicU64>,
+    /// The part of `charged` that [`Self::on_shortage`] would get back.
+    lent_bytes: Arc<AtomicU64>,
     process: Arc<OnceLock<Process>>,
     reclaim: Arc<OnceLock<Reclaim>>,
 }
@@ -84,6 +86,7 @@ impl Memory {
             clients: ByteAccount::default(),
             limit_bytes,
             uncharged_bytes: Arc::default(),
+            lent_bytes: Arc::default(),
             process: Arc::default(),
             reclaim: Arc::default(),
         }
@@ -99,6 +102,15 @@ impl Memory {
 
     pub fn used_bytes(&self) -> u64 {
         self.charged.bytes() + self.uncharged_bytes.load(Relaxed)
+    }
+
+    /// What is in use, less what is merely lent to caches.
+    pub fn needed_bytes(&self) -> u64 {
+        self.used_bytes().saturating_sub(self.lent_bytes.load(Relaxed))
+    }
+
+    pub fn set_lent(&self, bytes: u64) {
+        self.lent_bytes.store(bytes, Relaxed);
     }
 
     /// Charges memory without checking the limit. This is for memory that is already in use, or that the node
@@ -152,6 +164,7 @@ impl Memory {
     }
 
     fn reclaim(&self) -> bool {
+        self.set_lent(0);
         self.reclaim.get().is_some_and(|reclaim| reclaim.0())
     }
 
@@ -301,7 +314,7 @@ impl Memory {
     }
 
     pub fn is_half_full(&self) -> bool {
-        self.used_bytes() > self.limit_bytes() / 2
+        self.needed_bytes() > self.limit_bytes() / 2
     }
 
     fn measure(&self) -> Option<()> {

@@ -98,6 +98,11 @@ impl Section {
         }
     }
 
+    /// What [`Self::unpin`] would free.
+    pub fn freeable_bytes(&self) -> usize {
+        if matches!(self.0, Place::File(_)) { self.pinned().map_or(0, |bytes| bytes.len()) } else { 0 }
+    }
+
     /// Reads the whole section into memory that is aligned to 64 bytes, and keeps it until [`Self::unpin`].
     pub fn pin(&self) -> Result<Bytes> {
         let bytes = self.read_all()?;

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_index::{ShardStore, View, prepare};
-use tideline_kernels::Isa;
+use tideline_kernels::{Isa, PLANE_DIMENSIONS};
 use tideline_model::{Change, Filter, NoAdvice, Query, Ranking, Result, ShardQuery, Snapshot, Value};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
@@ -51,7 +51,8 @@ async fn main() -> Result<()> {
     let shard = load(&corpus, &rows, argument(1))?;
     let view = shard.view(shard.applied());
     let threads = argument(4).parse().expect("threads");
-    if std::env::var_os("NO_SPARE_MEMORY").is_none() {
+    let planes = corpus.settings().dimensions as usize / PLANE_DIMENSIONS;
+    for _ in (0..planes).filter(|_| std::env::var_os("NO_SPARE_MEMORY").is_none()) {
         run(
             &Engine::new(threads),
             &view,

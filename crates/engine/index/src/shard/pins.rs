@@ -11,11 +11,11 @@ use crate::ShardStore;
 impl ShardStore {
     /// Pins the planes that searches have wanted since the last call, for as long as `reserve` grants their
     /// size. A plane is of use only together with the earlier ones, and rules out more rows than any later one.
-    /// So each segment gets its next plane before any gets another.
+    /// So one call gives each segment only its next plane, and a node's replicas share its room evenly.
     pub fn pin_wanted(&self, mut reserve: impl FnMut(u64) -> bool) -> Result<()> {
         let segments = self.state().segments;
         let live = segments.iter().filter(|segment| !segment.removals.is_history());
-        let mut wanted = Vec::from_iter(live.flat_map(|segment| segment.take_wanted_planes()));
+        let mut wanted = Vec::from_iter(live.filter_map(|segment| segment.take_wanted_plane()));
         wanted.sort_by_key(|(plane, _)| *plane);
         for (_, sections) in wanted {
             if !reserve(sections.iter().map(|section| section.len() as u64).sum()) {
@@ -24,6 +24,11 @@ impl ShardStore {
             sections.iter().try_for_each(|section| section.pin().map(drop))?;
         }
         Ok(())
+    }
+
+    /// The size of what [`Self::pin_wanted`] has pinned.
+    pub fn late_plane_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|segment| segment.late_plane_bytes() as u64).sum()
     }
 
     /// Frees what [`Self::pin_wanted`] has pinned.

@@ -247,6 +247,8 @@ fn late_planes_are_pinned_once_they_are_missed_and_only_while_there_is_room() {
     let least = heap_after_pinning(false);
     search();
     assert!(heap_after_pinning(true) >= least + 64 * FILE_DOCUMENTS);
+    let one_plane = shard.late_plane_bytes();
+    assert!((64..128).contains(&(one_plane / FILE_DOCUMENTS)), "a call pins one plane");
     shard.unpin();
-    assert_eq!(shard.heap_bytes(), least);
+    assert_eq!((shard.heap_bytes(), shard.late_plane_bytes()), (least, 0));
 }

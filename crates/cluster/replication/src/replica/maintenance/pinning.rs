@@ -14,8 +14,11 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_COLUMN_AGE: Duration = Duration::from_secs(60);
 /// A smaller replica has no planes, so a node with thousands of them needn't look at each.
 const LEAST_STORED_BYTES: u64 = 1 << 20;
-/// Planes are pinned until this many twentieths of the limit are in use. The page cache needs much of the rest.
-const PINNED_TWENTIETHS: u64 = 8;
+/// Planes are pinned until this many twentieths of the limit are in use. That leaves the page cache room for the posting
+/// lists, which take under half as much as the heap. A byte of planes saves far more reads than one of cached vectors.
+const PINNED_TWENTIETHS: u64 = 13;
+/// Beyond this many, all are unpinned.
+const UNPINNED_TWENTIETHS: u64 = 14;
 
 /// The replicas that may have pinned planes.
 #[derive(Default)]
@@ -29,11 +32,15 @@ impl Replication {
         let mut released_at = Instant::now();
         loop {
             sleep(INTERVAL).await;
-            if !memory.is_half_full() {
+            if memory.used_bytes() > memory.limit_bytes() / 20 * UNPINNED_TWENTIETHS {
+                borrowers.take_back();
+            } else {
                 for replica in self.replicas() {
                     self.pin_wanted(replica, &borrowers).await;
                 }
-            } else if !borrowers.take_back() && released_at.elapsed() >= IDLE_COLUMN_AGE {
+            }
+            memory.set_lent(borrowers.bytes());
+            if memory.is_half_full() && released_at.elapsed() >= IDLE_COLUMN_AGE {
                 released_at = Instant::now();
                 for replica in self.replicas() {
                     replica.index().inspect(|index| index.release_unused());
@@ -76,6 +83,11 @@ impl Borrowers {
         let mut all = self.0.lock();
         all.retain(|other| other.strong_count() > 0 && other.as_ptr() != Arc::as_ptr(replica));
         all.push(Arc::downgrade(replica));
+    }
+
+    fn bytes(&self) -> u64 {
+        let all = self.0.lock().clone();
+        all.iter().filter_map(|replica| Some(replica.upgrade()?.index()?.late_plane_bytes())).sum()
     }
 
     /// Unpins all planes, and returns whether there may have been any.

@@ -53,11 +53,17 @@ impl Segment {
         })
     }
 
-    /// The number and the sections of each plane that is not pinned, and that has been missed since the last call.
-    pub fn take_wanted_planes(&self) -> impl Iterator<Item = (usize, [Section; 2])> {
+    /// The number and the sections of the first plane that is not pinned, and that has been missed since the last call.
+    pub fn take_wanted_plane(&self) -> Option<(usize, [Section; 2])> {
         self.planes()
             .enumerate()
             .filter(|(_, [codes, measures])| codes.take_wanted_bytes() > 0 && measures.pinned().is_none())
+            .min_by_key(|&(plane, _)| plane)
+    }
+
+    /// What [`Self::unpin_planes`] would free.
+    pub fn late_plane_bytes(&self) -> usize {
+        self.planes().flatten().map(|section| section.freeable_bytes()).sum()
     }
 
     /// Frees the late planes. The first ones belong to the codes, and stay.
