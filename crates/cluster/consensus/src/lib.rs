@@ -21,6 +21,7 @@ mod config;
 mod context;
 mod export;
 mod follow;
+mod join;
 mod keys;
 mod leader_requests;
 mod liveness;
@@ -52,7 +53,7 @@ use bytes::Bytes;
 use tideline_model::{Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::Env;
-use tideline_state::{ClusterState, Command};
+use tideline_state::ClusterState;
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -63,14 +64,12 @@ pub use store::marks::cluster_of;
 pub use store::stopped;
 
 use context::Context;
-use liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER};
+use liveness::CUT_OFF_AFTER;
 use message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
 
 /// No request is worked on for longer than this, so that requests whose senders have given up can't pile up.
 const HANDLING_LIMIT: Duration = Duration::from_secs(120);
-const JOIN_RETRY: Duration = Duration::from_millis(100);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// One node's access to the replicated log.
 pub struct Log {
@@ -310,36 +309,6 @@ impl Log {
             return Some("its place in the cluster, which a removed node never regains".into());
         }
         (!witness.has_marked.load(SeqCst)).then(|| "its marks to be written".into())
-    }
-
-    fn has_joined(&self) -> bool {
-        self.cluster_state().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
-    }
-
-    /// Adds this node to the cluster state, or updates its description there.
-    async fn join(self: Arc<Self>) {
-        _ = self.context.liveness.announcement.subscribe().wait_for(Option::is_some).await;
-        // A read compares the log with this node's mark, which must come before the node adds anything to it.
-        while self.read_index().await.is_err() {
-            sleep(JOIN_RETRY).await;
-        }
-        let command = Command::AddNodes(vec![self.context.config.me.clone()]);
-        while !self.has_joined()
-            && let Err(error) = self.commit(command.clone()).await
-        {
-            self.context.env.failures.report("join", &error);
-            sleep(ANNOUNCE_INTERVAL).await;
-        }
-    }
-
-    /// Has the router connect to its neighbours. A pull is the cheapest call that every node answers.
-    async fn keep_connecting(self: Arc<Self>) {
-        let context = &self.context;
-        let ping = |node| async move {
-            let request = LogRequest::Pull(context.tail.position());
-            _ = context.ask::<tail::LogUpdate>(node, request, PING_TIMEOUT).await;
-        };
-        context.router.keep_connecting(ping).await;
     }
 
     /// Reads the store, and from then on runs Raft whenever this node is one of its members.

@@ -170,3 +170,21 @@ async fn a_power_cut_needs_no_operator_although_most_voters_have_the_id_only_in_
     cluster.start_all(1..=3);
     cluster.expect_collections(60).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_waits_for_the_nodes_that_are_about_to_join_but_not_for_ever() {
+    for (has_crashed, joined) in [(false, 4), (true, 3)] {
+        let mut cluster = Cluster::new(3, 0);
+        cluster.peers = vec![4];
+        cluster.delay(4, Duration::from_millis(100));
+        cluster.start_all(1..=4);
+        let log = cluster.log(1);
+        let first = log.changes().wait_for(|it| it.nodes().count() > 0).await.unwrap().clone();
+        assert!(first.nodes().count() < 4);
+        if has_crashed {
+            cluster.crash(4);
+        }
+        log.await_joining_nodes().await;
+        assert_eq!(log.cluster_state().nodes().count(), joined);
+    }
+}

@@ -1,0 +1,69 @@
+//! How nodes get into the cluster state. Each adds itself, a moment after the log has begun to work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tideline_model::NodeId;
+use tideline_state::{ClusterState, Command};
+use tokio::time::{sleep, timeout};
+
+use crate::Log;
+use crate::liveness::ANNOUNCE_INTERVAL;
+use crate::message::LogRequest;
+use crate::tail::LogUpdate;
+
+const JOIN_RETRY: Duration = Duration::from_millis(100);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that is running has found the leader and joined well within this time.
+const JOINING_TAKES: Duration = Duration::from_secs(3);
+
+impl Log {
+    /// Waits briefly for the nodes of the configuration that are running but have yet to join.
+    ///
+    /// A collection's numbers of shards and replicas depend on the number of nodes. In the first moments of a
+    /// cluster, it would otherwise be refused or, with the defaults, get too few replicas.
+    pub async fn await_joining_nodes(&self) {
+        let config = &self.context.config;
+        let has_joined = async |&node: &NodeId| {
+            let is_known = |state: &Arc<ClusterState>| state.node(node).is_some() || state.has_removed(node);
+            if !is_known(&self.cluster_state()) && (node == self.context.me || self.ping(node).await) {
+                _ = self.changes().wait_for(is_known).await;
+            }
+        };
+        let nodes = config.seeds.keys().chain(config.peers.keys()).chain([&self.context.me]);
+        _ = timeout(JOINING_TAKES, join_all(nodes.map(has_joined))).await;
+    }
+
+    pub(crate) fn has_joined(&self) -> bool {
+        self.cluster_state().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
+    }
+
+    /// Adds this node to the cluster state, or updates its description there.
+    pub(crate) async fn join(self: Arc<Self>) {
+        _ = self.context.liveness.announcement.subscribe().wait_for(Option::is_some).await;
+        // A read compares the log with this node's mark, which must come before the node adds anything to it.
+        while self.read_index().await.is_err() {
+            sleep(JOIN_RETRY).await;
+        }
+        let command = Command::AddNodes(vec![self.context.config.me.clone()]);
+        while !self.has_joined()
+            && let Err(error) = self.commit(command.clone()).await
+        {
+            self.context.env.failures.report("join", &error);
+            sleep(ANNOUNCE_INTERVAL).await;
+        }
+    }
+
+    /// Has the router connect to its neighbours.
+    pub(crate) async fn keep_connecting(self: Arc<Self>) {
+        let log = &self;
+        self.context.router.keep_connecting(|node| async move { _ = log.ping(node).await }).await;
+    }
+
+    /// Returns whether the node answers. A pull is the cheapest call that every node does.
+    async fn ping(&self, node: NodeId) -> bool {
+        let request = LogRequest::Pull(self.context.tail.position());
+        self.context.ask::<LogUpdate>(node, request, PING_TIMEOUT).await.is_ok()
+    }
+}
