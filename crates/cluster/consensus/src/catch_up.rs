@@ -28,8 +28,7 @@ const KEPT_FOR: Duration = Duration::from_secs(40);
 /// Applies an update from `source`. If that was only the first page, this waits up to `limit` for the rest.
 /// Returns whether this node has reached the position that `source` had.
 pub async fn accept(context: &Context, source: NodeId, update: LogUpdate, limit: Duration) -> bool {
-    // Until the node has read its folders, it would join whichever cluster spoke first.
-    if context.tail.witness.before.get().is_none() || !context.tail.is_relevant(source, &update) {
+    if !context.tail.disks.is_accepted() || !context.tail.is_relevant(source, &update) {
         return false;
     }
     let Some(head) = context.tail.accept(update) else { return true };

@@ -1,6 +1,7 @@
 //! The state that the tasks of one node's log share, whether or not the node votes.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -13,21 +14,19 @@ use tideline_model::{NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
 
 use crate::Config;
+use crate::absences::Absences;
 use crate::callers::Callers;
+use crate::disks::Refusal;
 use crate::export::StateExport;
 use crate::liveness::Liveness;
 use crate::local_replicas::LocalReplicas;
 use crate::message::LogRequest;
-use crate::store::marks::Objection;
 use crate::tail::LogTail;
 use crate::types::Membership;
-
-const NAMELESS: &str = "a cluster with an id, which this one lacks because it is below version 4. If this lasts, stop \
-                        all nodes and run `tideline migrate`";
 
 /// Each task of the log holds this. The fields that change have locks of their own.
 pub struct Context {
@@ -49,6 +48,11 @@ pub struct Context {
     pub router: Arc<Router>,
     pub callers: Callers,
     pub replicas: OnceLock<Weak<dyn LocalReplicas>>,
+    pub absences: Mutex<Absences>,
+    /// Set once the data folder's file `identity` names this node and its cluster.
+    pub identity_is_recorded: OnceCell<()>,
+    /// Whether the node has a mark on disk. It is not ready until then.
+    pub has_marked: AtomicBool,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
 }
@@ -75,6 +79,9 @@ impl Context {
             router,
             contacts,
             replicas: OnceLock::new(),
+            absences: Mutex::default(),
+            identity_is_recorded: OnceCell::new(),
+            has_marked: AtomicBool::new(false),
         }
     }
 
@@ -88,26 +95,18 @@ impl Context {
 
     /// The nodes that this one can find before it has a cluster state, apart from its contacts.
     pub fn bystanders(&self) -> BTreeSet<NodeId> {
-        let marked = self.tail.witness.before.get().into_iter().flat_map(|mark| mark.addresses.keys());
+        let marked = self.tail.disks.mark().into_iter().flat_map(|mark| mark.addresses.keys());
         let contacts = self.contacts();
         let known = marked.chain(self.config.peers.keys()).copied();
         known.filter(|node| *node != self.me && !contacts.contains(node)).collect()
     }
 
-    /// Says what this node is waiting for, if it must serve nothing until an operator steps in.
-    pub fn impasse(&self) -> Option<String> {
-        let objected = |Objection { node, .. }| {
-            format!(
-                "an operator: node {node} has seen changes that the log has lost, as when voters come back on \
-                 old disks. To go on without them, force a recovery: see \"A log that has gone back\" in the runbook"
-            )
-        };
+    /// Why this node must serve nothing until an operator steps in, if that is so.
+    pub fn refusal(&self) -> Option<Refusal> {
         let cluster_state = self.tail.cluster_state();
         let is_nameless = cluster_state.position() > Snapshot(0) && cluster_state.cluster_id().is_none();
-        let misplaced = self.tail.witness.misplaced.get().cloned();
-        misplaced
-            .or_else(|| self.tail.objection().map(objected))
-            .or_else(|| is_nameless.then(|| NAMELESS.into()))
+        let diverged = self.tail.alarm().map(Refusal::Diverged);
+        self.tail.disks.refusal().or(diverged).or(is_nameless.then_some(Refusal::NamelessCluster))
     }
 
     /// Adds the members of a Raft configuration to the contacts, and tells the network their addresses.

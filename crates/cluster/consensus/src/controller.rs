@@ -65,7 +65,7 @@ pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn
         sleep(ROUND).await;
         if let Some(announcement) =
             context.liveness.recent_announcement(ROUND).filter(|_| store.failure().is_none())
-            && context.impasse().is_none()
+            && context.refusal().is_none()
         {
             controller.round(&announcement, opening()).await;
         }
@@ -116,7 +116,7 @@ impl Controller<'_> {
     ) -> BTreeMap<NodeId, Absence> {
         let Context { liveness, config, tail, .. } = self.context;
         // A node that has registered since this one last stopped has started, whoever has heard of it.
-        let stopped_at = tail.witness.before.get().map(|mark| Incarnation(mark.moment.position));
+        let stopped_at = tail.disks.mark().map(|mark| Incarnation(mark.moment.position));
         let silence = |(&node, &health)| {
             let has_started = cluster_state.incarnation(node) > stopped_at;
             (

@@ -57,7 +57,7 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     // The announcement is read before the update, because whoever accepts it must have at least the cluster
     // state that it was issued with.
     let announcement = context.liveness.announcement().filter(is_news);
-    let absent = context.tail.witness.absent.lock().clone();
+    let absent = context.absences.lock().here.clone();
     Followed { update: context.tail.update_from(follow.position), announcement, absent }
 }
 
@@ -212,7 +212,7 @@ impl Follower {
             return false;
         };
         if announcement.is_some() || self.context.contacts().contains(&source) {
-            *tail.witness.absent_elsewhere.lock() = absent;
+            self.context.absences.lock().elsewhere = absent;
         }
         let had_commands = !update.is_empty();
         // A starting node takes no cluster state while there is no leader. A forced recovery may yet abandon
@@ -225,7 +225,7 @@ impl Follower {
         let has_caught_up = catch_up::accept(&self.context, source, update, LONG_POLL_HOLD).await;
         if let Some(announcement) = announcement.filter(|_| has_caught_up) {
             self.context.learn_members(&announcement.membership);
-            announcement.objection.inspect(|&objection| tail.witness.hear_of(objection));
+            announcement.alarm.inspect(|&alarm| tail.disks.raise(alarm));
             liveness.accept_announcement(announcement);
             self.last_source = Some(source);
         }

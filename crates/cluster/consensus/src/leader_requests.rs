@@ -86,8 +86,8 @@ impl Log {
         if self.cluster_state().cluster_id().is_none() {
             self.read_index().await?;
         }
-        let voter = self.voter.get().ok_or_else(|| self.no_quorum())?;
-        voter.record_identity().await.map_err(|error| Error::disk("recording the node's cluster", &error))
+        let recorded = crate::marking::record_identity(&self.context).await;
+        recorded.map_err(|error| Error::disk("recording the node's cluster", &error))
     }
 
     /// A linearizable read: returns a cluster state that includes every command that was committed before this call.
@@ -308,7 +308,7 @@ impl Log {
     /// Fails with `corrupt_data` if the only voter has lost its log. Waiting can't mend that, so it must not
     /// be reported as a quorum that may come back. Fails with `no_quorum` if only an operator can help.
     fn require_a_log(&self) -> Result<()> {
-        if self.context.impasse().is_some() {
+        if self.context.refusal().is_some() {
             return Err(self.no_quorum());
         }
         if self.voter.get().is_some_and(|voter| voter.has_lost_the_only_log()) {

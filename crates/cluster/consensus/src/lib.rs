@@ -9,27 +9,31 @@
 //!   polls.
 //! - `liveness` is what a node knows about who leads and who is alive. That travels through the same tree.
 //! - `leader_requests` and `routes` take commits and reads to the leader.
-//! - `witness` is what every node remembers of the log, so that it notices if the log goes back.
+//! - [`disks`] is what every node records on its disks, and the verdict on those records. So a node notices a
+//!   foreign disk, or a log that has gone back. `marking` keeps the records up to date.
 //! - `controller` is the leader's loop that moves votes and replicas off failed nodes, and `room` is what
 //!   it knows about full disks. `spare` keeps it from letting go of a last copy.
 //!
 //! `docs/explanation/safety/voters.md` argues why no committed command is lost.
 
+mod absences;
 mod callers;
 mod catch_up;
 mod config;
 mod context;
+mod controller;
+pub mod disks;
 mod export;
 mod follow;
+mod frame;
 mod join;
 mod keys;
 mod leader_requests;
 mod liveness;
 mod local_replicas;
+mod marking;
 pub mod message;
 mod operator;
-
-mod controller;
 pub mod recovery;
 mod room;
 mod routes;
@@ -42,7 +46,6 @@ mod tree;
 mod types;
 mod version;
 mod voter;
-mod witness;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
@@ -52,18 +55,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use tideline_model::{Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
-use tideline_runtime::Env;
-use tideline_state::ClusterState;
+use tideline_runtime::{Disk, Env};
+use tideline_state::{ClusterId, ClusterState};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
 pub use local_replicas::LocalReplicas;
-pub use store::marks::cluster_of;
 pub use store::stopped;
 
 use context::Context;
+use disks::{Heard, Identity, ReplicasRecord, Verdict};
 use liveness::CUT_OFF_AFTER;
 use message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
@@ -91,6 +94,11 @@ pub struct LogStatus {
     pub silent: BTreeSet<NodeId>,
     /// What this node is waiting for before it is ready, or `None` if it is ready.
     pub waiting_for: Option<String>,
+}
+
+/// The cluster whose data folder this is, if the folder says so.
+pub fn cluster_of(data: &dyn Disk) -> std::io::Result<Option<ClusterId>> {
+    Ok(Identity::read(data)?.and_then(|identity| identity.cluster))
 }
 
 impl Log {
@@ -202,10 +210,17 @@ impl Log {
             && voter.has_latest_members(&announcement).await
     }
 
+    /// Judges the node's replicas and parts by a cluster state that this process has had. A refusal counts only if
+    /// the state came from a [`Self::read_index`] that began after the record was made.
+    pub fn judge(&self, replicas: ReplicasRecord, state: &ClusterState) -> Verdict {
+        let (lineage, head) = (self.lineage(), state.position());
+        self.context.tail.judge(None, Some(replicas), Heard::Leader { lineage, state, head, asked_at: head })
+    }
+
     /// Says that this node has evidence of a commit that the log lacks. Nothing is served until an operator forces
     /// a recovery.
     pub fn object(&self) {
-        self.context.tail.object(self.lineage());
+        self.context.tail.raise_alarm(self.lineage());
     }
 
     /// Answers a call to `Service::Log`.
@@ -239,8 +254,8 @@ impl Log {
                     self.context.learn_members(&membership);
                     Some(encode(&()))
                 }
-                LogRequest::Object(cluster, objection) => {
-                    self.voter.get()?.hear_objection(cluster, objection);
+                LogRequest::Alarm(cluster, alarm) => {
+                    self.voter.get()?.hear_alarm(cluster, alarm);
                     Some(encode(&()))
                 }
                 LogRequest::Claim => {
@@ -271,7 +286,7 @@ impl Log {
         binding: Option<Binding>,
         position: Snapshot,
     ) -> LeaderReply {
-        if self.context.impasse().is_some() {
+        if self.context.refusal().is_some() {
             return Err(LeaderError::Refused(self.no_quorum()));
         }
         let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request, binding).await?;
@@ -280,20 +295,19 @@ impl Log {
 
     /// What keeps this node from being ready, if anything does.
     pub fn waiting_for(&self) -> Option<String> {
-        let witness = &self.context.tail.witness;
-        if let Some(impasse) = self.context.impasse() {
-            return Some(impasse);
+        if let Some(refusal) = self.context.refusal() {
+            return Some(refusal.to_string());
         }
         let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
         let Some(announcement) = self.context.liveness.recent_announcement(CUT_OFF_AFTER) else {
             // If this node's own disk is holding the recovery up, say so. The recovery itself would blame the
             // other voters.
             let recovering = voter.recovering().map(|reason| voter.obstacle().unwrap_or(reason));
-            let reason = recovering.unwrap_or_else(|| match &witness.absent_elsewhere.lock()[..] {
+            let reason = recovering.unwrap_or_else(|| match &self.context.absences.lock().elsewhere[..] {
                 [] => "a leader of the log".into(),
-                absent => witness::absence(absent),
+                absent => absences::absence(absent),
             });
-            return Some(match *witness.stranger.lock() {
+            return Some(match *self.context.tail.stranger.lock() {
                 Some(node) => {
                     format!("{reason}; node {node} belongs to another cluster than this node's disk")
                 }
@@ -308,7 +322,7 @@ impl Log {
         if !self.has_joined() {
             return Some("its place in the cluster, which a removed node never regains".into());
         }
-        (!witness.has_marked.load(SeqCst)).then(|| "its marks to be written".into())
+        (!self.context.has_marked.load(SeqCst)).then(|| "its marks to be written".into())
     }
 
     /// Reads the store, and from then on runs Raft whenever this node is one of its members.
@@ -320,16 +334,19 @@ impl Log {
             }
             sleep(store::DISK_RETRY).await;
         };
-        if !voter.is_misplaced() {
+        if !voter.is_refused() {
             let tasks = [
                 tokio::spawn(follow::keep_following(self.context.clone())),
                 tokio::spawn(voter.clone().keep_introducing()),
-                tokio::spawn(voter.clone().keep_marking()),
-                tokio::spawn(voter.clone().keep_objecting()),
+                tokio::spawn(marking::keep_marking(self.context.clone(), voter.marks().clone())),
+                tokio::spawn(marking::keep_passing_on_alarm(self.context.clone())),
             ];
             self.voter.get_or_init(|| voter).clone().run().await;
             tasks.iter().for_each(|task| task.abort());
         }
-        tracing::error!("waiting for {}", self.context.impasse().unwrap_or_default());
+        tracing::error!(
+            "waiting for {}",
+            self.context.refusal().expect("a voter runs until its disks are refused")
+        );
     }
 }

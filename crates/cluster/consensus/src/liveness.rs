@@ -16,7 +16,7 @@ use tideline_state::{Health, Silence};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::store::marks::Objection;
+use crate::recovery::Alarm;
 use crate::types::Membership;
 
 /// How often the leader issues an announcement.
@@ -50,7 +50,8 @@ pub struct Announcement {
     /// The nodes that are silent or dead.
     pub missing: BTreeMap<NodeId, Health>,
     #[serde(default)]
-    pub objection: Option<Objection>,
+    #[serde(rename = "objection")]
+    pub alarm: Option<Alarm>,
     /// The leader's process. A program of release 0.3 or earlier names none, and leaves it out when it passes
     /// the announcement on.
     #[serde(default)]

@@ -14,8 +14,7 @@ use tideline_routing::ForwardedCall;
 use tideline_state::{ClusterId, Command, IdempotencyHash, LogPlace, Outcome, Roll, ShardRef, Ticket};
 
 use crate::liveness::{Announcement, Edition, ProcessId};
-use crate::recovery::{RecoveryRequest, Tip, VoterReport};
-use crate::store::marks::Objection;
+use crate::recovery::{Alarm, Answer, RecoveryRequest, VoterReport};
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
 
@@ -59,7 +58,8 @@ pub enum LogRequest {
     /// Asks for more than a `Pull` may bring. The reply is a [`CatchUpReply`].
     CatchUp(CatchUpRequest),
     /// Tells a voter of this cluster that the log has gone back. The reply is `()`.
-    Object(Option<ClusterId>, Objection),
+    #[serde(rename = "Object")]
+    Alarm(Option<ClusterId>, Alarm),
     /// Tells a node of another cluster that the sender knows it as one of its own voters. The reply is `()`.
     Claim,
     /// Asks whether the receiver can take a replica of this shard. The reply is a `bool`.
@@ -161,34 +161,27 @@ pub enum LeaderError {
     Unsure,
 }
 
+/// An [`Answer`] as it is sent.
 #[derive(Serialize, Deserialize)]
 pub struct RecoveryReply {
     pub report: VoterReport,
     /// It gives the recovering node the addresses of the voters.
     pub membership: Membership,
-    /// It is `None` while the node belongs to no cluster.
     pub cluster: Option<ClusterId>,
-    /// Only a member of the Raft group sends one, and only for a survey.
     #[serde(default)]
     pub roll: Option<Arc<Roll>>,
-    /// Whether the roll is of the node's whole log, and not just of what it has applied.
     #[serde(default)]
     pub is_roll_whole: bool,
-    /// See [`crate::LocalReplicas::newest_note`].
     #[serde(default)]
     pub newest_note: LogPlace,
-    /// The node doesn't know its newest note yet, so this is no answer to a roll call.
     #[serde(default)]
     pub is_reading_notes: bool,
 }
 
-impl RecoveryReply {
-    /// Whether the report may count in a recovery of `cluster`. A node that names no cluster must have nothing of one.
-    pub fn may_be_of(&self, cluster: Option<ClusterId>) -> bool {
-        match self.cluster {
-            Some(_) => self.cluster == cluster,
-            None => self.report.tip.max(self.report.witnessed) <= Some(Tip::FOUNDED),
-        }
+impl From<RecoveryReply> for Answer {
+    fn from(reply: RecoveryReply) -> Self {
+        let RecoveryReply { report, cluster, roll, is_roll_whole, newest_note, is_reading_notes, .. } = reply;
+        Self { report, cluster, roll, is_roll_whole, newest_note: (!is_reading_notes).then_some(newest_note) }
     }
 }
 

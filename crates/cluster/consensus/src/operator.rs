@@ -67,17 +67,14 @@ impl Log {
 
     /// Lets this node's roll call, if one is waiting, end without `nodes`. Returns the nodes that it waits for.
     pub(crate) fn excuse(&self, nodes: BTreeSet<NodeId>) -> Vec<NodeId> {
-        let witness = &self.context.tail.witness;
-        let absent = witness.absent.lock().clone();
-        *witness.excused.lock() = (!absent.is_empty()).then(|| (nodes, Instant::now() + REQUEST_LIMIT));
-        absent
+        self.context.absences.lock().excuse(nodes, Instant::now() + REQUEST_LIMIT)
     }
 
     /// Fails if this node is not ready, and [`Self::force_recovery`] would still do nothing for it.
     pub async fn require_forcible(&self) -> Result<(), Error> {
         self.until_opened().await;
         let Some(waiting_for) = self.waiting_for() else { return Ok(()) };
-        let reason = match self.voter.get().filter(|voter| !voter.is_misplaced()) {
+        let reason = match self.voter.get().filter(|voter| !voter.is_refused()) {
             Some(voter) => voter.why_force_is_void().map(String::from),
             None => Some(format!("it is waiting for {waiting_for}")),
         };
@@ -91,8 +88,8 @@ impl Log {
         self.until_opened().await;
         let refusal =
             |reason| Error::new(ErrorCode::Conflict, format!("this node founded no cluster: {reason}"));
-        if let Some(impasse) = self.context.impasse() {
-            return Err(refusal(format!("it is waiting for {impasse}")));
+        if let Some(cause) = self.context.refusal() {
+            return Err(refusal(format!("it is waiting for {cause}")));
         }
         let voter = self.voter.get().ok_or_else(|| self.no_quorum())?;
         let deadline = Instant::now() + REQUEST_LIMIT;
@@ -107,7 +104,7 @@ impl Log {
     /// Waits a while for the log to be read from disk.
     async fn until_opened(&self) {
         let opened = async {
-            while self.voter.get().is_none() && self.context.impasse().is_none() {
+            while self.voter.get().is_none() && self.context.refusal().is_none() {
                 sleep(OPENING_POLL).await;
             }
         };

@@ -2,10 +2,9 @@
 //!
 //! Only committed commands ever get here. So it doesn't matter which source brings one first: Raft itself,
 //! the node that this one follows, or the leader's reply to a request. If two sources disagree, the log has gone
-//! back, and the node objects.
+//! back, and the node raises an alarm.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,9 +17,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Settings;
-use crate::recovery::Tip;
-use crate::store::marks::Objection;
-use crate::witness::Witness;
+use crate::disks::{DataRecord, DiskCheck, Heard, Identity, LogRecord, ReplicasRecord, Verdict, judge};
+use crate::recovery::{Alarm, Tip};
 
 /// A command that took effect, and its position.
 pub type AppliedCommand = (Snapshot, Arc<Command>);
@@ -84,7 +82,9 @@ pub struct LogTail {
     recent: Mutex<Recent>,
     /// The cluster that the node's folders name, or else the first that it has joined.
     cluster: OnceLock<ClusterId>,
-    pub witness: Witness,
+    pub disks: DiskCheck,
+    /// The last node that answered for another cluster.
+    pub stranger: Mutex<Option<NodeId>>,
     /// How far other nodes have said that they have got.
     pub positions_of_others: Mutex<BTreeMap<NodeId, Snapshot>>,
 }
@@ -148,7 +148,8 @@ impl LogTail {
             recent: Mutex::default(),
             positions_of_others: Mutex::default(),
             cluster: OnceLock::new(),
-            witness: Witness::default(),
+            disks: DiskCheck::default(),
+            stranger: Mutex::default(),
         }
     }
 
@@ -178,19 +179,38 @@ impl LogTail {
         self.cluster_id().zip(cluster).is_some_and(|(own, other)| own != other)
     }
 
-    /// The objection that keeps this node from serving, if there is one.
-    pub fn objection(&self) -> Option<Objection> {
-        let objection = *self.witness.objection.borrow();
-        objection.filter(|objection| objection.lineage >= self.lineage())
+    /// What the node's folders say of themselves, or will once they are written.
+    pub fn identity(&self) -> Identity {
+        Identity { node: self.router.network().me(), cluster: self.cluster_id() }
     }
 
-    pub fn object(&self, lineage: Lineage) {
-        self.witness.hear_of(Objection { lineage, node: self.router.network().me() });
+    /// Judges the disks of this running node, with the parts of their record that the caller holds.
+    pub fn judge(&self, log: Option<LogRecord>, replicas: Option<ReplicasRecord>, heard: Heard) -> Verdict {
+        let identity = self.identity();
+        judge(identity.node, &DataRecord { identity, log, replicas }, self.disks.mark(), heard)
+    }
+
+    /// The alarm that keeps this node from serving, if there is one.
+    pub fn alarm(&self) -> Option<Alarm> {
+        let alarm = *self.disks.alarm.borrow();
+        alarm.filter(|alarm| alarm.lineage >= self.lineage())
+    }
+
+    pub fn raise_alarm(&self, lineage: Lineage) {
+        self.disks.raise(Alarm { lineage, node: self.router.network().me() });
+    }
+
+    /// The last entry that a log must reach if it is to include all that this node has seen.
+    pub fn witnessed(&self) -> Option<Tip> {
+        let disputed = self.alarm().map(|alarm| Tip::end_of(alarm.lineage));
+        // A node that belongs to a cluster knows at least that the founding is over.
+        let founded = self.cluster_id().map(|_| Tip::FOUNDED);
+        self.committed().max(disputed).max(founded)
     }
 
     /// The last entry of Raft's log that this node has ever known to be committed.
     pub fn committed(&self) -> Option<Tip> {
-        self.recent.lock().committed.max(self.witness.before.get().and_then(|mark| mark.committed))
+        self.recent.lock().committed.max(self.disks.mark().and_then(|mark| mark.committed))
     }
 
     /// The same, without what only the node's mark says.
@@ -206,21 +226,20 @@ impl LogTail {
     }
 
     /// Checks the `head` of a leader that a majority confirmed after this tail had reached `position`. Such a
-    /// leader has every committed command. So if it lacks one that this node has seen, the node objects.
+    /// leader has every committed command. So if it lacks one that this node has seen, the node raises an alarm.
     ///
     /// The tail must have caught up with the leader. Returns whether its cluster state may be used.
     pub fn check_confirmed(&self, head: Snapshot, position: Snapshot) -> bool {
-        let Some(before) = self.witness.before.get() else { return false };
-        let (lineage, cluster_state) = self.whole();
-        if cluster_state.cluster_id().is_none() {
-            return false;
+        let (lineage, state) = self.whole();
+        let verdict =
+            self.judge(None, None, Heard::Leader { lineage, state: &state, head, asked_at: position });
+        if let Verdict::Refuse(refusal) = verdict {
+            self.disks.refuse(refusal);
         }
-        let lacks_mark = head < before.moment.position || cluster_state.contradicts(before.moment);
-        if head < position || lineage == before.lineage && lacks_mark {
-            self.object(lineage);
+        let is_usable = verdict == Verdict::Serve && self.alarm().is_none();
+        if is_usable {
+            self.disks.confirm();
         }
-        let is_usable = self.objection().is_none() && lineage >= before.lineage;
-        self.witness.is_reassured.fetch_or(is_usable, SeqCst);
         is_usable
     }
 
@@ -228,13 +247,13 @@ impl LogTail {
     /// remembered if it is of another cluster.
     pub fn is_relevant(&self, source: NodeId, update: &LogUpdate) -> bool {
         if self.is_foreign(update.cluster) {
-            *self.witness.stranger.lock() = Some(source);
+            *self.stranger.lock() = Some(source);
         }
         self.accepts(&mut self.recent.lock(), update.cluster, update.lineage)
     }
 
     fn accepts(&self, recent: &mut Recent, cluster: Option<ClusterId>, lineage: Lineage) -> bool {
-        let is_abandoned = self.witness.before.get().is_some_and(|mark| lineage < mark.lineage);
+        let is_abandoned = self.disks.mark().is_some_and(|mark| lineage < mark.lineage);
         !self.is_foreign(cluster) && !is_abandoned && recent.accepts(lineage)
     }
 
@@ -304,7 +323,7 @@ impl LogTail {
         }
         let moment = update.moment_by(before.position());
         if moment.is_some_and(|moment| before.contradicts(moment)) || update.passes_over(before.position()) {
-            self.object(update.lineage);
+            self.raise_alarm(update.lineage);
             return None;
         }
         let LogUpdate { lineage, mut commands, head, committed, .. } = update;
@@ -359,7 +378,7 @@ impl LogTail {
             return;
         }
         if cluster_state.contradicts(before.moment()) || before.contradicts(cluster_state.moment()) {
-            return self.object(lineage);
+            return self.raise_alarm(lineage);
         }
         if cluster_state.position() <= before.position() {
             return;
@@ -460,14 +479,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_late_update_that_has_no_command_at_this_position_is_objected_to() {
+    async fn a_late_update_that_has_no_command_at_this_position_raises_an_alarm() {
         let (tail, other) = (empty_tail(), empty_tail());
         tail.accept(ticks(0, 1..=3));
         other.accept(ticks(0, 1..=2));
         let commands = vec![(Snapshot(4), Arc::new(Command::BeginReign(tideline_state::Reign(1))))];
         other.accept(LogUpdate { commands, head: Snapshot(4), ..LogUpdate::default() });
         tail.accept(other.update_from(Snapshot(1)));
-        assert!(tail.objection().is_some() && tail.position() == Snapshot(3));
+        assert!(tail.alarm().is_some() && tail.position() == Snapshot(3));
     }
 
     #[tokio::test]

@@ -10,7 +10,8 @@
 
 use std::io;
 
-use tideline_consensus::stopped::{self, IDENTITY, Identity, MARK, Mark};
+use tideline_consensus::disks::{Identity, Mark};
+use tideline_consensus::stopped;
 
 use crate::inspection::UNFINISHED;
 use crate::{Inspection, NodeFolders, Plan, refuse_for};
@@ -54,9 +55,9 @@ impl Plan {
         stopped::purge_behind_snapshot(data)?;
         let identity = Identity { node: node.id, cluster: Some(self.cluster) };
         if let Some(mark) = inspection.mark.clone() {
-            stopped::write(marks, MARK, &Mark { identity, ..mark })?;
+            Mark { identity, ..mark }.write(marks)?;
         }
-        stopped::write(data, IDENTITY, &identity)?;
+        identity.write(data)?;
         data.remove(UNFINISHED)?;
         data.sync_folder("")?;
         Ok(Applied::Migrated)

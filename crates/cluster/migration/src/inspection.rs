@@ -3,8 +3,9 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use tideline_consensus::disks::{Identity, Mark, MarksRecord};
 use tideline_consensus::recovery::Tip;
-use tideline_consensus::stopped::{self, IDENTITY, Identity, MARK, Mark, StoppedLog};
+use tideline_consensus::stopped::StoppedLog;
 use tideline_model::NodeId;
 use tideline_node::ReceiptSigner;
 use tideline_replication::Inventory;
@@ -64,8 +65,8 @@ impl Inspection {
             name: node.name.clone(),
             origin: Origin::of_log(&log)?,
             log,
-            identity: stopped::read(&*node.data, IDENTITY)?,
-            mark: stopped::read(&*node.marks, MARK)?,
+            identity: Identity::read(&*node.data)?,
+            mark: MarksRecord::read(&*node.marks)?.seen,
             signer: ReceiptSigner::saved_key(&*node.marks)?,
             inventory: Inventory::of(&node.data)?,
             is_unfinished: node.data.read(UNFINISHED)?.is_some(),
@@ -98,7 +99,7 @@ impl NodeFolders {
             let is_named = |cluster_state: &ClusterState| cluster_state.cluster_id().is_some();
             return Ok(!is_named(log.replay(is_named)?.cluster_state()));
         }
-        Ok(match stopped::read::<Mark>(&*self.marks, MARK)? {
+        Ok(match MarksRecord::read(&*self.marks)?.seen {
             Some(mark) if mark.identity.cluster.is_some() => false,
             // Seeds that have gone on with a first entry which has no id will found no cluster again.
             _ => log.tip == Some(Tip::FIRST) && log.founded.is_some() || !Inventory::is_blank(&*self.data)?,

@@ -11,19 +11,29 @@
 //! 4. The best of the voters' logs becomes the **recovery target**. Until its own log reaches the target, the
 //!    node helps no candidate whose log is behind it, not even itself.
 //!
-//! The seeds of a new cluster first agree on its id, as `founding` describes.
+//! [`Recovery`] has the rules of these steps. [`Procedure`] adds the check that the answers are of the right cluster,
+//! and the [`RollCall`]. [`Standing`] is what a recovery leaves behind. The seeds of a new cluster first agree on
+//! its id, as `founding` describes.
 //!
 //! This module only decides, and does no IO. `voter::recover` sends the requests.
 //! `docs/explanation/safety/voters.md` has the argument, and `tests/model` checks it.
 
 mod founding;
+mod procedure;
+mod roll_call;
+mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{Lineage, NodeId, Version};
+use tideline_state::{ClusterId, LogPlace, Roll};
 
 pub use founding::Founding;
+pub use procedure::{Obstacle, Procedure};
+pub use roll_call::{Attendance, RollCall};
+pub use standing::Standing;
 
 /// Each recovery uses one era, and this is far more than a cluster will ever need. A forced recovery skips to
 /// the first era of the next lineage.
@@ -77,16 +87,11 @@ impl Tip {
 
 /// A log that reaches this tip holds every entry that was committed before the fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RecoveryTarget(Option<Tip>);
+pub struct RecoveryTarget(pub(crate) Option<Tip>);
 
 impl RecoveryTarget {
     pub fn is_reached_by(self, log: Option<Tip>) -> bool {
         log >= self.0
-    }
-
-    /// Whether one of the voters that have answered has a log that reaches the target.
-    pub(crate) fn is_in_reach(self, reports: &VoterReports) -> bool {
-        self.is_reached_by(best_tip(reports))
     }
 
     pub fn lineage(self) -> Lineage {
@@ -149,6 +154,69 @@ pub struct VoterReport {
 /// The reports of the nodes that have answered one round.
 pub type VoterReports = BTreeMap<NodeId, VoterReport>;
 
+/// All that one node says in a round.
+pub struct Answer {
+    pub report: VoterReport,
+    /// It is `None` while the node belongs to no cluster.
+    pub cluster: Option<ClusterId>,
+    /// Only a member of the Raft group sends one, and only for a survey.
+    pub roll: Option<Arc<Roll>>,
+    /// Whether the roll is of the node's whole log, and not just of what it has applied.
+    pub is_roll_whole: bool,
+    /// The newest commit that the node's replicas have evidence of. It is `None` until the node has read its disk,
+    /// and the answer then doesn't count in a roll call.
+    pub newest_note: Option<LogPlace>,
+}
+
+impl Answer {
+    /// Whether it may count in a recovery of `cluster`. A node that names no cluster must have nothing of one.
+    pub fn may_be_of(&self, cluster: Option<ClusterId>) -> bool {
+        match self.cluster {
+            Some(_) => self.cluster == cluster,
+            None => self.report.tip.max(self.report.witnessed) <= Some(Tip::FOUNDED),
+        }
+    }
+}
+
+/// What a recovering node knows at one moment, besides the answers.
+#[derive(Default)]
+pub struct Circumstances {
+    /// The cluster to which the node belongs, if it knows.
+    pub cluster: Option<ClusterId>,
+    pub standing: Standing,
+    /// Whether an operator has forced the recovery.
+    pub is_forced: bool,
+    /// The nodes that an operator has told the roll call to go on without.
+    pub excused: BTreeSet<NodeId>,
+    /// Whether the roll call has waited long enough for every node, and may go on with most of them.
+    pub is_roll_call_overdue: bool,
+    /// Whether the cluster is this one node and can't grow, so that there is nobody to call.
+    pub stays_alone: bool,
+    /// Whether the node's log names it as the only voter.
+    pub votes_alone: bool,
+    /// Whether the log has one voter, and was either founded so or comes without marks. If it is another
+    /// cluster's, no quorum would show that.
+    pub may_be_foreign_and_alone: bool,
+}
+
+impl Circumstances {
+    /// Whether voters that gave these reports can't tell alone whether they have lost entries.
+    fn need_roll_call(&self, reports: &VoterReports) -> bool {
+        !(self.is_forced
+            || self.stays_alone
+            || self.standing.spares_roll_call(reports)
+            || is_conclusive(reports))
+    }
+}
+
+/// A divergence alarm: `node` has seen a committed command that the log of this lineage lacks. Nothing is served
+/// until an operator begins a later lineage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm {
+    pub lineage: Lineage,
+    pub node: NodeId,
+}
+
 /// What a recovering node does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RecoveryStep {
@@ -184,8 +252,8 @@ pub struct Recovery {
     pub surveyed: Lineage,
     /// The latest lineage that the very first round found.
     pub first_surveyed: Option<Lineage>,
-    /// The voters that have answered a round. A force is no leave to go on without these: the operator may have
-    /// given it for another node, and one that has only paused may hold the last copy of an entry.
+    /// The voters that have answered a round. A forced recovery still waits for them. The operator may have
+    /// forced it because of another node, and a voter that has only paused may hold the last copy of an entry.
     pub heard: BTreeSet<NodeId>,
 }
 
@@ -284,12 +352,12 @@ impl Recovery {
     }
 }
 
-pub(crate) fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
+fn best_log(reports: &VoterReports) -> Option<&VoterReport> {
     reports.values().max_by_key(|report| report.tip).filter(|best| best.tip.is_some())
 }
 
 /// Where the best log of the voters that have answered ends.
-pub(crate) fn best_tip(reports: &VoterReports) -> Option<Tip> {
+fn best_tip(reports: &VoterReports) -> Option<Tip> {
     best_of_voters(best_log(reports)?, reports)
 }
 
@@ -314,7 +382,7 @@ fn is_still_needed(mine: &VoterReport, voters: Option<Tip>, request: RecoveryReq
 
 /// Whether every majority of the voters has one that is known to have forgotten nothing, so that no other node
 /// can add to what they say.
-pub fn is_conclusive(reports: &VoterReports) -> bool {
+fn is_conclusive(reports: &VoterReports) -> bool {
     let is_verified =
         |voter: &&NodeId| reports.get(voter).is_some_and(|it| it.integrity == Integrity::Verified);
     let has_half = |voters: &BTreeSet<NodeId>| 2 * voters.iter().filter(is_verified).count() >= voters.len();

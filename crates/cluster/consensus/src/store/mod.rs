@@ -7,12 +7,8 @@
 //! The journal is rewritten from memory after a start, a purge or any failure, so nothing relies on a file
 //! whose sync has once failed. While the disk is failing, writers wait and get no error.
 
-mod bootstrap;
-pub mod frame;
-mod held;
 mod image;
 mod mapped;
-pub mod marks;
 mod raft;
 pub mod raft_snapshot;
 mod replay;
@@ -32,12 +28,12 @@ use tideline_state::ClusterState;
 use tokio::sync::{Notify, OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep};
 
-pub use bootstrap::BootstrapState;
 pub use image::{Image, JournalRecord, rough_bytes};
 pub use raft_snapshot::open_raft_snapshot;
 
-use self::held::Held;
 use self::replay::Replayed;
+use crate::disks::{LogRecord, Marks};
+use crate::frame;
 use crate::recovery::{Era, Tip};
 use crate::types::RaftSnapshot;
 
@@ -56,8 +52,7 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     env: Env,
-    bootstrap: BootstrapState,
-    held: Arc<Mutex<Held>>,
+    marks: Arc<Marks>,
     state: Mutex<State>,
     /// Wakes the task that writes the journal.
     work: Notify,
@@ -74,7 +69,7 @@ struct State {
     image: Image,
     /// The records that are in the image but not yet in the journal.
     unwritten: Vec<JournalRecord>,
-    /// What the bootstrap state must say before the journal is next written.
+    /// What the marks must say before the journal is next written.
     membership_to_record: Option<Tip>,
     /// Where the log ended before the disk lost some of it. It is kept until the log is whole again.
     forgotten: Option<Tip>,
@@ -101,19 +96,16 @@ struct Journal {
 impl Store {
     /// Reads the store, and starts the task that writes it. Damaged files are copied aside for the operator.
     /// If the store is intact or absent, nothing is written.
-    pub async fn open(env: &Env, bootstrap_disk: Arc<dyn Disk>) -> io::Result<Store> {
-        let bootstrap = BootstrapState::open(env, bootstrap_disk.clone()).await?;
-        let held = Arc::new(Mutex::new(Held::new(bootstrap_disk.clone())));
+    pub async fn open(env: &Env, marks: Arc<dyn Disk>) -> io::Result<Store> {
+        let marks = Marks::open(env, marks).await?;
         let disk = env.disk.clone();
         let most_bytes = env.memory.limit_bytes() / LIMIT_PER_JOURNAL_BYTE;
         let image = env.blocking(move || load(&*disk, most_bytes)).await?;
-        let last_held = env.blocking(move || Held::read(&*bootstrap_disk)).await?;
-        let forgotten = last_held.filter(|&tip| Some(tip) > image.last().map(Tip::from));
+        let forgotten = marks.at_start.log_end.filter(|&tip| Some(tip) > image.last().map(Tip::from));
         let state = Mutex::new(State { image, forgotten, ..State::default() });
         let store = Store(Arc::new(Shared {
             env: env.clone(),
-            bootstrap,
-            held,
+            marks,
             state,
             work: Default::default(),
             snapshot_owner: Default::default(),
@@ -123,8 +115,24 @@ impl Store {
         Ok(store)
     }
 
-    pub fn bootstrap_state(&self) -> &BootstrapState {
-        &self.0.bootstrap
+    pub fn marks(&self) -> &Arc<Marks> {
+        &self.0.marks
+    }
+
+    /// Where the log ends.
+    pub fn tip(&self) -> Option<Tip> {
+        self.read(|image| image.last().map(Tip::from))
+    }
+
+    pub fn record(&self) -> Option<LogRecord> {
+        self.read(|image| {
+            let founded_as = image.founding().map(|founding| founding.cluster);
+            Some(LogRecord {
+                tip: image.last()?.into(),
+                founded_as,
+                implies_commits: image.implies_commits(),
+            })
+        })
     }
 
     /// Looks at the store's contents, which may include changes that are not durable yet.
@@ -185,7 +193,7 @@ impl Store {
     ///
     /// The store goes on counting as an old one, and not as lost. Otherwise two voters that set their logs aside
     /// would stop the recovery of the third, which has everything.
-    pub async fn abandon(&self) {
+    pub async fn quarantine(&self) {
         let _guard = self.lock_snapshot().await;
         self.persist(copy_abandoned).await;
         {
@@ -295,10 +303,10 @@ impl Store {
             )
         };
         if let Some(tip) = membership_to_record {
-            self.bootstrap_state().raise(tip).await?;
+            self.marks().raise_founded(tip).await?;
         }
         let disk = self.0.env.disk.clone();
-        let held = self.0.held.clone();
+        let marks = self.0.marks.clone();
         let must_remap = open.is_none() && records.iter().any(mapped::is_in_file);
         let write = move || {
             let mut journal = match open {
@@ -306,7 +314,7 @@ impl Store {
                 None => Journal::replace(&*disk, &records)?,
             };
             // The note is only evidence, so the log doesn't stop for want of it.
-            if let Some(Err(error)) = tip.map(|tip| held.lock().note(tip)) {
+            if let Some(Err(error)) = tip.map(|tip| marks.note_log_end(tip)) {
                 tracing::debug!(%error, "can't note where the log ends");
             }
             if journal.bytes > journal.spared_bytes {
@@ -333,7 +341,7 @@ impl Store {
 }
 
 impl State {
-    /// When a change of members arrives, arranges for the previous one to be recorded in the bootstrap state.
+    /// When a change of members arrives, arranges for the previous one to be recorded in the marks.
     ///
     /// A change is proposed only once the previous one is committed, so that one is safe to record, and it is
     /// recorded before the new one is acknowledged. By the time that a voter has been removed, a majority of

@@ -11,7 +11,7 @@ use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
 use tideline_state::{ClusterState, IdempotencyTable};
 
-use super::frame;
+use crate::frame;
 use crate::types::{RaftSnapshot, SnapshotMeta};
 
 /// Wraps openraft's metadata, so that this crate can implement [`Stored`] for it.

@@ -11,11 +11,10 @@ use tideline_model::NodeId;
 use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command};
 
-use super::held::Held;
-pub use super::marks::{IDENTITY, Identity, MARK, Mark, read, write};
 use super::raft_snapshot;
 pub use super::replay::Replayed;
-use super::{Image, JOURNAL, Journal, JournalRecord, SNAPSHOT, bootstrap, copy_aside};
+use super::{Image, JOURNAL, Journal, JournalRecord, SNAPSHOT, copy_aside};
+use crate::disks::MarksRecord;
 use crate::recovery::Tip;
 use crate::types::{Entry, Membership, Vote, members};
 
@@ -43,14 +42,15 @@ impl StoppedLog {
     /// It changes no file, even if the log is damaged.
     pub fn read(data: &dyn Disk, marks: &dyn Disk) -> io::Result<Self> {
         let (image, is_intact) = load(data)?;
+        let marks = MarksRecord::read(marks)?;
         Ok(Self {
             entries: image.entries(..),
             membership: image.membership(),
             tip: image.last().map(Tip::from),
             purged: image.purged.map(Tip::from),
             compacted: image.snapshot.as_ref().and_then(|it| it.meta.last_log_id).map(Tip::from),
-            held: Held::read(marks)?,
-            founded: bootstrap::read(marks)?,
+            held: marks.log_end,
+            founded: marks.founded,
             is_whole: image.whole,
             is_damaged: !is_intact,
             snapshot: image.snapshot.map(|it| it.snapshot),

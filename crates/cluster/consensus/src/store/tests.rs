@@ -232,7 +232,7 @@ async fn a_change_of_members_is_recorded_when_the_next_is_written() {
         store.write([record]);
         store.flush().await;
         assert_eq!(
-            BootstrapState::open(&env, bootstrap_disk.clone()).await.unwrap().get().map(|tip| tip.index),
+            Marks::open(&env, bootstrap_disk.clone()).await.unwrap().founded().map(|tip| tip.index),
             recorded
         );
     }
@@ -298,10 +298,10 @@ async fn no_copy_of_an_abandoned_log_replaces_an_earlier_one() {
     let (disk, store) = filled().await;
     compact(&store, ENTRIES - 1).await;
     let mut journals = vec![disk.read(JOURNAL).unwrap()];
-    store.abandon().await;
+    store.quarantine().await;
     journals.push(disk.read(JOURNAL).unwrap());
     drop(store);
-    open(&disk).await.abandon().await;
+    open(&disk).await.quarantine().await;
     for (suffix, journal) in ["abandoned", "2.abandoned"].into_iter().zip(journals) {
         assert!(disk.read(&format!("{JOURNAL}.{suffix}")).unwrap() == journal, "{suffix} is another log");
         assert_eq!(disk.length(&format!("{SNAPSHOT}.{suffix}")).is_ok(), suffix == "abandoned");

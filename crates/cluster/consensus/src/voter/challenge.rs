@@ -44,9 +44,17 @@ const PAUSE_PERIOD: Duration = Duration::from_secs(10);
 /// How often a voter names a successor to the same leader. After that it leaves the matter to Raft's timers.
 const NOMINATIONS: u32 = 2;
 
+/// What a voter remembers of its last challenges.
+#[derive(Default)]
+pub(super) struct Challenges {
+    /// The last leader to which this node named a successor, and how often it did so.
+    nominated: Option<(Leader, u32)>,
+    append_pause: Option<AppendPause>,
+}
+
 /// Says until when the entries of a suspected leader are held back.
 #[derive(Clone, Copy)]
-pub(super) struct AppendPause {
+struct AppendPause {
     leader: Vote,
     period_began: Instant,
     until: Instant,
@@ -80,8 +88,8 @@ impl Voter {
     pub(super) async fn check_leader(&self) -> Option<Suspicion> {
         let leader = self.context.liveness.leader()?;
         let raft = self.raft()?;
-        self.read_is_late.notify_one();
-        let leads = match self.has_found_sluggish(leader) {
+        self.timing.read_is_late.notify_one();
+        let leads = match self.timing.has_found_sluggish(leader) {
             true => Err(NoReply::Lost),
             false => self.context.ask(leader.node, LogRequest::Raft(RaftRequest::Leads), CALL_TIMEOUT).await,
         };
@@ -97,7 +105,7 @@ impl Voter {
     }
 
     fn pause_appends_from(&self, leader: Vote) {
-        let append_pause = &mut self.state.lock().append_pause;
+        let append_pause = &mut self.challenges.lock().append_pause;
         let now = Instant::now();
         let going_on = append_pause.filter(|it| it.leader == leader && now < it.period_began + PAUSE_PERIOD);
         let period_began = going_on.map_or(now, |it| it.period_began);
@@ -110,7 +118,7 @@ impl Voter {
     /// A leader that is only slow goes on sending entries. If one reached another voter between the poll and
     /// the election, the chosen successor's log would no longer be the best, and it would lose.
     pub(super) async fn wait_out_append_pause(&self, leader: Vote) {
-        let append_pause = self.state.lock().append_pause;
+        let append_pause = self.challenges.lock().append_pause;
         if let Some(append_pause) = append_pause.filter(|it| it.leader == leader && Instant::now() < it.until)
         {
             sleep_until(append_pause.until).await;
@@ -137,7 +145,7 @@ impl Voter {
     }
 
     fn may_nominate(&self, leader: Leader) -> bool {
-        let nominated = &mut self.state.lock().nominated;
+        let nominated = &mut self.challenges.lock().nominated;
         let before = nominated.filter(|&(known, _)| known == leader).map_or(0, |(_, times)| times);
         *nominated = Some((leader, before + 1));
         before < NOMINATIONS

@@ -21,17 +21,27 @@ const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no
 pub(super) const NOT_ASKED: &str = "its cluster: it is the only seed, and has neither a log nor marks. If the cluster \
                                     is new, run `tideline cluster found`. If it exists, start its other nodes";
 
+/// What decides whether this process may found a cluster.
+#[derive(Default)]
+pub(super) struct Founder {
+    /// An operator has asked this node to found a cluster, and waits for the answer until this time.
+    asked_until: Option<Instant>,
+    /// The last node that took this one for a voter of a cluster that exists.
+    pub caller: Option<NodeId>,
+    has_founded: bool,
+}
+
 impl Voter {
     /// Lets a lone seed found its cluster, if it can do so by `deadline`. It fails, with the reason, on any other node.
     pub fn ask_to_found(&self, deadline: Instant) -> Result<(), &'static str> {
         self.why_founding_is_void().map_or(Ok(()), Err)?;
-        self.state.lock().may_found_until = Some(deadline);
+        self.founder.lock().asked_until = Some(deadline);
         Ok(())
     }
 
     /// Whether this process has written the log's first entries.
     pub fn has_founded(&self) -> bool {
-        self.state.lock().has_founded
+        self.founder.lock().has_founded
     }
 
     fn why_founding_is_void(&self) -> Option<&'static str> {
@@ -53,7 +63,7 @@ impl Voter {
     /// Whether only an operator's request is missing for this node to found a cluster. One that must stay a single
     /// node needs none, since no other node can hold its data.
     pub(super) fn must_be_asked(&self) -> bool {
-        let is_asked = self.state.lock().may_found_until.is_some_and(|until| Instant::now() < until);
+        let is_asked = self.founder.lock().asked_until.is_some_and(|until| Instant::now() < until);
         self.context.config.voters > 1 && self.why_founding_is_void().is_none() && !is_asked
     }
 
@@ -73,17 +83,15 @@ impl Voter {
             |(index, payload)| Entry { log_id: LogId::new(Vote::new(0, NOBODY).leader_id, index), payload };
         let entries = (0..).zip(payloads).map(entry).map(JournalRecord::Entry);
         self.store.write(entries.chain([JournalRecord::Whole]));
-        self.state.lock().has_founded = true;
+        self.founder.lock().has_founded = true;
         self.store.flush().await;
         Ok(())
     }
 
     fn require_permission(&self) -> Result<(), String> {
         let config = &self.context.config;
-        let caller = {
-            let state = self.state.lock();
-            state.caller.filter(|_| config.seeds.len() == 1 && config.voters > 1 && !state.is_forced)
-        };
+        let heeds_callers = config.seeds.len() == 1 && config.voters > 1 && !self.progress.lock().is_forced;
+        let caller = self.founder.lock().caller.filter(|_| heeds_callers);
         match caller {
             _ if !config.may_found => Err(NOT_PERMITTED.into()),
             Some(node) => Err(called_by(node)),

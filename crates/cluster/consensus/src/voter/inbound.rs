@@ -31,7 +31,7 @@ impl Voter {
         {
             self.wait_out_append_pause(append.vote).await;
         }
-        let Some(raft) = self.raft().filter(|_| !self.is_misplaced()) else {
+        let Some(raft) = self.raft().filter(|_| !self.is_refused()) else {
             self.should_start.notify_one();
             return None;
         };
@@ -82,7 +82,7 @@ impl Voter {
             return Some(SnapshotResponse::new(vote));
         }
         let file = {
-            let received = &mut self.state.lock().incoming_snapshot;
+            let received = &mut *self.incoming_snapshot.lock();
             let end = chunk.offset + chunk.bytes.len();
             if chunk.offset > received.len() {
                 return None;

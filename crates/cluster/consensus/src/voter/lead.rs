@@ -9,10 +9,12 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
+use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
-use tideline_state::{Command, Health, Outcome, Refusal, Reign, Ticket};
+use tideline_state::{Command, Health, Outcome, Refusal, Reign, Ticket, TicketTable};
 use tokio::time::{Instant, sleep};
 
+use super::confirmations::Confirmations;
 use super::{HEARTBEAT_MS, Voter, metrics};
 use crate::context::Context;
 use crate::controller;
@@ -23,6 +25,17 @@ use crate::types::Proposal;
 
 /// Commits are refused while more than this many entries are waiting for a majority.
 const MAX_UNCOMMITTED: u64 = 8192;
+
+/// What a process remembers of its leading, from one term to the next.
+#[derive(Default)]
+pub(super) struct Leadership {
+    confirmations: Confirmations,
+    /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
+    /// a name, since a node on an old disk may lead in it twice.
+    reign: Mutex<Option<(u64, Reign)>>,
+    /// Which requests this process has let into the log, and which it has turned away.
+    admissions: Mutex<TicketTable>,
+}
 
 impl Voter {
     pub async fn serve(
@@ -39,9 +52,13 @@ impl Voter {
                 self.admit(&raft, &commands, binding.map(|binding| binding.ticket)).await?;
                 self.propose(&raft, commands).await
             }
-            LeaderRequest::Read => {
-                self.confirmations.share(confirm(&raft)).await.then(Vec::new).ok_or(LeaderError::NotLeading)
-            }
+            LeaderRequest::Read => self
+                .leadership
+                .confirmations
+                .share(confirm(&raft))
+                .await
+                .then(Vec::new)
+                .ok_or(LeaderError::NotLeading),
         }
     }
 
@@ -79,7 +96,7 @@ impl Voter {
             (Some(Command::Once { ticket, .. }), _) | (_, Some(ticket)) => ticket,
             _ => return room.map_err(LeaderError::Refused),
         };
-        let admissions = &mut self.state.lock().admissions;
+        let admissions = &mut self.leadership.admissions.lock();
         match admissions.recall(ticket) {
             Some(Ok(_)) => {
                 room.map_err(|error| LeaderError::Refused(Error { code: ErrorCode::OutcomeUnknown, ..error }))
@@ -115,7 +132,7 @@ impl Voter {
     }
 
     fn reign_in(&self, term: u64) -> Reign {
-        let reign = &mut self.state.lock().reign;
+        let reign = &mut *self.leadership.reign.lock();
         reign.take_if(|(known, _)| *known != term);
         reign.get_or_insert_with(|| (term, Reign(self.context.env.random()))).1
     }
@@ -170,9 +187,8 @@ impl Voter {
         let nodes = cluster_state.nodes().map(|node| node.spec.id).chain(membership.voter_ids());
         let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
-        let objection = tail.objection();
-        let announcement =
-            Announcement { edition, membership, missing, objection, process: Some(self.process) };
+        let alarm = tail.alarm();
+        let announcement = Announcement { edition, membership, missing, alarm, process: Some(self.process) };
         liveness.accept_announcement(Arc::new(announcement));
     }
 

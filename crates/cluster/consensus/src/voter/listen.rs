@@ -8,8 +8,10 @@ use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use super::found::{NOT_ASKED, called_by};
+use crate::context::Context;
+use crate::disks::Refusal;
 use crate::message::LogRequest;
-use crate::recovery::Tip;
+use crate::recovery::{Alarm, Tip};
 use crate::types::members;
 
 /// Other voters call within the time that an election takes, and other nodes sooner.
@@ -29,14 +31,26 @@ impl Voter {
             _ => is_raft,
         };
         if is_known {
-            self.state.lock().caller = Some(from);
+            self.founder.lock().caller = Some(from);
         }
         // Raft would mix the caller's entries with those that this node has committed alone.
         if is_raft && self.has_always_voted_alone() {
-            _ = self.context.tail.witness.misplaced.set(format!(
-                "an operator: it has gone on alone, but node {from} takes it for one of several voters. \
-                 See \"A log that has gone back\" in the runbook"
-            ));
+            self.context.tail.disks.refuse(Refusal::WentOnAlone { caller: from });
+        }
+    }
+
+    /// A node of another cluster takes this one for its voter. That usually means that its disk is foreign.
+    /// But if this node has only just founded its cluster, or did so alone, and no other has joined, it was a
+    /// seed on a new machine, and the cluster is a second one.
+    pub fn hear_claim(&self, node: NodeId) {
+        let Context { tail, config, .. } = &*self.context;
+        let (lineage, cluster_state) = tail.whole();
+        // A node that is starting has yet to learn who has joined.
+        let is_alone = tail.disks.is_confirmed()
+            && cluster_state.nodes().all(|node| config.seeds.contains_key(&node.spec.id));
+        let may_be_second = self.has_founded() || config.seeds.len() == 1;
+        if may_be_second && is_alone && !config.seeds.contains_key(&node) {
+            tail.disks.raise(Alarm { lineage, node });
         }
     }
 
@@ -44,8 +58,8 @@ impl Voter {
     fn has_always_voted_alone(&self) -> bool {
         let context = &self.context;
         context.config.seeds.keys().eq([&context.me])
-            && self.store.bootstrap_state().get() == Some(Tip::FIRST)
-            && self.state.lock().is_verified
+            && self.marks().founded() == Some(Tip::FIRST)
+            && self.progress.lock().standing.is_verified()
             && self.was_founded_alone()
     }
 
@@ -60,8 +74,8 @@ impl Voter {
     pub(super) async fn listen_if_alone(&self) {
         let began = Instant::now();
         let contacts = self.context.contacts();
-        while self.is_alone() && self.context.contacts() == contacts && !self.state.lock().is_forced {
-            let caller = self.state.lock().caller;
+        while self.is_alone() && self.context.contacts() == contacts && !self.progress.lock().is_forced {
+            let caller = self.founder.lock().caller;
             let reason = match caller {
                 // The recovery asks this one. A call through a relay seems to come from this node itself.
                 Some(node) if node != self.context.me && contacts.contains(&node) => return,
@@ -70,7 +84,7 @@ impl Voter {
                 Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => called_by(node),
                 _ => return,
             };
-            self.state.lock().recovering = Some(reason);
+            self.progress.lock().waiting_for = Some(reason);
             sleep(PAUSE).await;
         }
     }
@@ -86,6 +100,6 @@ impl Voter {
 
     /// Whether the marks show no cluster.
     pub(super) fn is_new(&self) -> bool {
-        self.store.bootstrap_state().get().is_none()
+        self.marks().founded().is_none()
     }
 }

@@ -1,9 +1,15 @@
 //! Runs Raft on this node, for as long as the node is a member of the Raft group.
 //!
 //! Every node has a [`Voter`], but it stays idle until its own log names it as a member, or another voter
-//! treats it as one. It then recovers (`recover`), starts openraft, and stops it again if the node is removed
-//! from the group.
+//! treats it as one. It then goes through these steps, and again whenever Raft stops:
+//!
+//! 1. It recovers (`recover`), which the other nodes `answer`. A seed may have to `found` the cluster first, and one
+//!    that takes itself for the only voter must `listen` for others.
+//! 2. It quarantines its log, if that is the verdict.
+//! 3. It runs openraft (`inbound`, `outbound`, `compact`), and catches up with its recovery target.
+//! 4. It may be elected (`lead`), or help to replace a late leader (`challenge`, `timing`).
 
+mod answer;
 mod challenge;
 mod compact;
 mod confirmations;
@@ -11,13 +17,13 @@ mod found;
 mod inbound;
 mod lead;
 mod listen;
-mod mark;
+mod members;
 mod outbound;
 mod recover;
-mod roll_call;
 mod timing;
+mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,17 +32,18 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use tideline_model::NodeId;
-use tideline_state::{Reign, Roll, TicketTable};
-use tokio::sync::{Notify, OnceCell};
+use tideline_state::{ClusterId, Roll};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::confirmations::Confirmations;
 use crate::context::Context;
+use crate::disks::{Heard, Marks, Verdict};
 use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER, Leader, ProcessId};
-use crate::message::RaftRequest;
-use crate::recovery::{RecoveryTarget, Tip};
+use crate::marking::check_disks;
+use crate::message::{LogRequest, RaftRequest};
+use crate::recovery::{Alarm, RecoveryTarget, Standing, Tip};
 use crate::state_machine::{Raft, StateMachine};
-use crate::store::{JournalRecord, Store};
+use crate::store::Store;
 use crate::types::{LogId, Runtime, Types, members};
 
 /// Heartbeats are most of what an idle leader does, so they are not frequent. Three in a row must be lost
@@ -45,9 +52,11 @@ const HEARTBEAT_MS: u64 = 300;
 /// openraft waits for the upper end of this range and then for a random time within it, so an election starts
 /// after 1.0 to 1.3 s of silence.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 350..650;
-/// If there is no leader for this long, the only log that reached the recovery target may be gone, so the
-/// node recovers again. The wait doubles each time.
-const STALL: Duration = Duration::from_secs(4);
+/// A survey writes nothing, so it can have a short timeout.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The rounds after the survey must allow for a few syncs of a slow disk.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest pause between two recoveries.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 const HAS_RECOVERED: &str = "it has recovered, and needs no force unless it comes to wait for more voters";
 const NOT_RECOVERING: &str =
@@ -58,7 +67,8 @@ pub struct Voter {
     process: ProcessId,
     context: Arc<Context>,
     store: Store,
-    state: Mutex<State>,
+    progress: Mutex<Progress>,
+    raft: Mutex<Option<Raft>>,
     /// Held while Raft is started or stopped, and while a fence changes the vote. When Raft is running, the
     /// vote may only be changed through it.
     changing: tokio::sync::Mutex<()>,
@@ -66,73 +76,73 @@ pub struct Voter {
     should_start: Notify,
     /// Signalled when Raft must stop, so that the node recovers again.
     should_stop: Notify,
-    /// Signalled when some voter's read is late, which makes this node time the leader.
-    read_is_late: Notify,
-    confirmations: Confirmations,
-    /// Set once the data folder's file `identity` names this node and its cluster.
-    identity_is_recorded: OnceCell<()>,
+    /// The roll at the end of this node's log, and where the log ended when it was replayed.
+    replayed_roll: Mutex<Option<(Tip, Arc<Roll>)>>,
+    founder: Mutex<found::Founder>,
+    leadership: lead::Leadership,
+    challenges: Mutex<challenge::Challenges>,
+    timing: timing::LeaderTiming,
+    incoming_snapshot: Mutex<Vec<u8>>,
+    /// The other members' processes, as their last replies named them.
+    processes: Mutex<BTreeMap<NodeId, ProcessId>>,
 }
 
-#[derive(Default)]
-struct State {
-    raft: Option<Raft>,
-    /// Set by a recovery, and cleared when the log reaches it.
-    target: Option<RecoveryTarget>,
-    /// Whether the log has reached a recovery target since this process started.
-    is_verified: bool,
-    is_forced: bool,
-    /// Whether a forced recovery has set a target since this process started.
-    was_forced: bool,
-    /// The voters that have answered the last recovery. The next one inherits them, unless the target is reached first.
-    heard: BTreeSet<NodeId>,
-    replayed_roll: Option<(Tip, Arc<Roll>)>,
-    /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
-    /// a name, since a node on an old disk may lead in it twice.
-    reign: Option<(u64, Reign)>,
-    /// Whether this process has written the log's first entries.
-    has_founded: bool,
-    /// An operator has asked this node to found a cluster, and waits for the answer until this time.
-    may_found_until: Option<Instant>,
-    /// The last node that took this one for a voter of a cluster that exists.
-    caller: Option<NodeId>,
+/// How far this process has got with its recoveries.
+#[derive(Clone, Default)]
+struct Progress {
+    standing: Standing,
     /// What the recovery is waiting for, if one is under way.
-    recovering: Option<String>,
-    incoming_snapshot: Vec<u8>,
-    /// The last leader to which this node named a successor, and how often it did so.
-    nominated: Option<(Leader, u32)>,
-    append_pause: Option<challenge::AppendPause>,
-    slow_leader: Option<timing::SlowLeader>,
-    /// The other members' processes, as their last replies named them.
-    processes: BTreeMap<NodeId, ProcessId>,
-    /// Which requests this process has let into the log, and which it has turned away.
-    admissions: TicketTable,
+    waiting_for: Option<String>,
+    /// Whether an operator has forced that recovery, or the one that is about to begin.
+    is_forced: bool,
 }
 
 impl Voter {
     pub async fn open(context: Arc<Context>) -> io::Result<Arc<Self>> {
         let store = Store::open(&context.env, context.config.bootstrap_disk.clone()).await?;
-        let voter = Arc::new(Self {
-            process: ProcessId(context.env.random()),
+        let process = ProcessId(context.env.random());
+        check_disks(&context, &store).await?;
+        Ok(Arc::new(Self {
+            process,
             context,
             store,
-            state: Default::default(),
+            progress: Default::default(),
+            raft: Default::default(),
             changing: Default::default(),
             should_start: Notify::new(),
             should_stop: Notify::new(),
-            read_is_late: Notify::new(),
-            confirmations: Default::default(),
-            identity_is_recorded: OnceCell::new(),
-        });
-        voter.read_marks().await?;
-        Ok(voter)
+            replayed_roll: Default::default(),
+            founder: Default::default(),
+            leadership: Default::default(),
+            challenges: Default::default(),
+            timing: Default::default(),
+            incoming_snapshot: Default::default(),
+            processes: Default::default(),
+        }))
     }
 
-    /// Forces the recovery that is under way, or begins a forced one if a node has objected to the log. It has
-    /// no effect on a later one.
+    pub fn marks(&self) -> &Arc<Marks> {
+        self.store.marks()
+    }
+
+    /// Whether the node's disks have been refused, so that it takes no part in its cluster.
+    pub fn is_refused(&self) -> bool {
+        self.context.tail.disks.refusal().is_some()
+    }
+
+    pub fn hear_alarm(&self, cluster: Option<ClusterId>, alarm: Alarm) {
+        let tail = &self.context.tail;
+        if !tail.is_foreign(cluster) && self.raft().is_some() {
+            tail.disks.raise(alarm);
+        }
+    }
+
+    /// Forces the recovery that is under way, or begins a forced one if there is an alarm. It has no effect on a
+    /// later one.
     pub fn force(&self) {
-        let is_disputed = self.context.tail.objection().is_some() && self.raft().is_some();
-        let mut state = self.state.lock();
-        state.is_forced = state.recovering.is_some() || is_disputed;
+        let is_disputed = self.context.tail.alarm().is_some() && self.raft().is_some();
+        let mut progress = self.progress.lock();
+        progress.is_forced = progress.waiting_for.is_some() || is_disputed;
         if is_disputed {
             self.should_stop.notify_waiters();
         }
@@ -142,19 +152,19 @@ impl Voter {
     pub fn why_force_is_void(&self) -> Option<&'static str> {
         match (self.recovering(), self.raft()) {
             (Some(_), _) => None,
-            (None, Some(_)) if self.context.tail.objection().is_some() => None,
+            (None, Some(_)) if self.context.tail.alarm().is_some() => None,
             (None, Some(_)) => Some(HAS_RECOVERED),
             (None, None) => Some(NOT_RECOVERING),
         }
     }
 
     pub fn recovering(&self) -> Option<String> {
-        self.state.lock().recovering.clone()
+        self.progress.lock().waiting_for.clone()
     }
 
     /// Whether this node founded the cluster alone and has since lost its log or the end of it, which no peer can give back.
     pub fn has_lost_the_only_log(&self) -> bool {
-        self.store.bootstrap_state().get().is_some()
+        !self.is_new()
             && self.context.contacts().iter().eq([&self.context.me])
             && (self.store.forgotten().is_some() || !self.store.read(|image| image.whole))
     }
@@ -168,29 +178,28 @@ impl Voter {
         if let Some(failure) = self.store.failure() {
             return Some(format!("its disk: {failure}"));
         }
-        let is_voting = self.raft().is_some() && self.state.lock().is_verified;
+        let is_voting = self.raft().is_some() && self.progress.lock().standing.is_verified();
         (!is_voting).then(|| self.recovering().unwrap_or_else(|| "its log to catch up".into()))
     }
 
     fn raft(&self) -> Option<Raft> {
-        self.state.lock().raft.clone()
+        self.raft.lock().clone()
     }
 
     /// Whether this node may help a candidate whose log ends at `log`. The candidate may be the node itself.
     fn may_support(&self, log: Option<LogId>) -> bool {
-        self.state.lock().target.is_none_or(|target| target.is_reached_by(log.map(Tip::from)))
-            && self.store.failure().is_none()
+        self.progress.lock().standing.may_support(log.map(Tip::from)) && self.store.failure().is_none()
     }
 
     /// Whether this node may stand for election. Holding back its requests for votes is not enough, because an old
     /// log may name it as the only voter, and it would then need none.
     fn may_stand(&self) -> bool {
-        let last = self.store.read(|image| image.last());
-        self.state.lock().target.is_none_or(|target| target.is_reached_by(last.map(Tip::from)))
+        let tip = self.store.tip();
+        self.progress.lock().standing.may_support(tip)
     }
 
     /// Recovers and runs Raft whenever this node seems to be a member. It returns only if the node's
-    /// disk turns out to be another cluster's.
+    /// disks are refused.
     pub async fn run(self: Arc<Self>) {
         let me = self.context.me;
         let is_member = self.store.read(|image| members(&image.membership()).contains(&me));
@@ -201,18 +210,18 @@ impl Voter {
         }
         self.listen_if_alone().await;
         let mut pause = ANNOUNCE_INTERVAL;
-        while !self.is_misplaced() {
+        while !self.is_refused() {
             self.should_start.notified().await;
-            let Some(best) = self.recover().await else { continue };
-            self.abandon_other_history().await;
+            let Some(recovered) = self.recover().await else { continue };
+            self.check_log(recovered.target).await;
             let began = Instant::now();
             if let Some(raft) = self.start_raft().await {
-                self.tell(best, RaftRequest::Campaign);
+                self.tell(recovered.candidate, RaftRequest::Campaign);
                 tokio::select! {
                     biased;
                     () = self.should_stop.notified() => {}
                     _ = self.watch(&raft) => {}
-                    () = self.keep_timing_leader() => {}
+                    () = self.timing.keep_timing(&self.context) => {}
                     () = self.keep_compacting(&raft) => {}
                     () = self.do_voter_duties(&raft) => {}
                 }
@@ -231,25 +240,17 @@ impl Voter {
         }
     }
 
-    /// Sets the log aside if Raft can't be trusted to mend it. Raft takes a snapshot or a past change of members
-    /// for committed, although a forced recovery may have abandoned it. It would also take the first entries of a
-    /// founding that the other seeds didn't go on with for the real ones, since their terms match.
-    async fn abandon_other_history(&self) {
-        let (tip, implies_commits, founding) =
-            self.store.read(|image| (image.last().map(Tip::from), image.implies_commits(), image.founding()));
-        let is_superseded = tip == Some(Tip::FOUNDED)
-            && founding.map(|founding| founding.cluster) != self.context.tail.cluster_id();
-        {
-            let mut state = self.state.lock();
-            let is_overruled = implies_commits
-                && tip.zip(state.target).is_some_and(|(tip, target)| tip.lineage() < target.lineage());
-            if !is_superseded && !is_overruled {
-                return;
+    /// Quarantines the log if Raft can't be trusted to bring it to `target`.
+    async fn check_log(&self, target: RecoveryTarget) {
+        match self.context.tail.judge(self.store.record(), None, Heard::Voters(target)) {
+            Verdict::Recover => {}
+            Verdict::Quarantine { .. } => {
+                self.progress.lock().standing.give_up_log();
+                tracing::warn!("the log may be of another history; its files are kept as log/*.abandoned");
+                self.store.quarantine().await;
             }
-            state.is_verified = false;
+            verdict => unreachable!("a node that has recovered has accepted its disks: {verdict:?}"),
         }
-        tracing::warn!("the log may be of another history; its files are kept as log/*.abandoned");
-        self.store.abandon().await;
     }
 
     /// The work that goes on beside Raft for as long as it runs.
@@ -259,6 +260,8 @@ impl Voter {
 
     async fn start_raft(self: &Arc<Self>) -> Option<Raft> {
         let _changing = self.changing.lock().await;
+        assert!(self.raft().is_none(), "Raft is running already");
+        assert!(!self.is_new(), "Raft may write only once the marks say that the cluster exists");
         let Context { me, env, config, tail, .. } = &*self.context;
         let state_machine = StateMachine::open(env.clone(), self.store.clone(), tail.clone()).await;
         let config = raft_config(config.settings.raft_snapshot_entries, self.may_stand());
@@ -268,17 +271,14 @@ impl Voter {
         let start = Raft::new(*me, config, peers, self.store.clone(), state_machine);
         let raft = Runtime::scope(env.random(), start).await;
         let raft = raft.inspect_err(|error| tracing::error!(%error, "can't start Raft")).ok();
-        self.state.lock().raft.clone_from(&raft);
+        self.raft.lock().clone_from(&raft);
         raft
     }
 
     async fn stop_raft(&self, raft: Raft) {
         let _changing = self.changing.lock().await;
-        {
-            let mut state = self.state.lock();
-            state.raft = None;
-            state.recovering = None;
-        }
+        *self.raft.lock() = None;
+        self.progress.lock().waiting_for = None;
         if let Err(error) = raft.shutdown().await {
             tracing::warn!(%error, "Raft did not stop cleanly");
         }
@@ -316,47 +316,16 @@ impl Voter {
         }
     }
 
-    /// Waits until the log has reached the recovery target, and then records that the store can be trusted.
-    async fn reach_target(self: &Arc<Self>, raft: &Raft) {
-        let mut changes = raft.data_metrics();
-        let mut stall_timeout = STALL;
-        let mut led_at = Instant::now();
-        while !self.may_support(self.store.read(|image| image.last())) {
-            // A recovery deposes the leader, so the node recovers again only when there has been no leader for a while.
-            if self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some()
-                || self.store.failure().is_some()
-            {
-                led_at = Instant::now();
-            } else if led_at.elapsed() > stall_timeout {
-                self.recover_again(raft).await;
-                stall_timeout = LONGEST_STALL.min(stall_timeout * 2);
-                led_at = Instant::now();
+    /// Sends a request without waiting for the reply. `node` may be this node itself.
+    fn tell(self: &Arc<Self>, node: NodeId, request: RaftRequest) {
+        let voter = self.clone();
+        tokio::spawn(async move {
+            if node == voter.context.me {
+                voter.handle(request).await;
+            } else {
+                _ = voter.context.ask::<()>(node, LogRequest::Raft(request), SURVEY_TIMEOUT).await;
             }
-            _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
-        }
-        raft.runtime_config().elect(true);
-        self.store.write([JournalRecord::Whole]);
-        self.store.flush().await;
-        let mut state = self.state.lock();
-        state.target = None;
-        state.is_verified = true;
-        state.heard.clear();
-    }
-
-    /// Recovers while Raft runs. It gives up if the log reaches the present target after all, since after a
-    /// forced recovery the voters may never again be enough for an ordinary one until they have caught up.
-    async fn recover_again(self: &Arc<Self>, raft: &Raft) {
-        let mut changes = raft.data_metrics();
-        let reached = async {
-            while !self.may_support(self.store.read(|image| image.last())) {
-                _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            best = self.recover() => best.into_iter().for_each(|best| self.tell(best, RaftRequest::Campaign)),
-            () = reached => self.end_recovery(),
-        }
+        });
     }
 }
 

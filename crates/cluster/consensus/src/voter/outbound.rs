@@ -92,9 +92,9 @@ impl Peer {
     ) -> Result<T, NoReply> {
         let Self { voter, node, .. } = self;
         for request in [request.clone(), request] {
-            let request = LogRequest::RaftFor(voter.state.lock().processes.get(node).copied(), request);
+            let request = LogRequest::RaftFor(voter.processes.lock().get(node).copied(), request);
             let (process, reply): BoundReply = voter.context.ask_via(via, *node, request, timeout).await?;
-            voter.state.lock().processes.insert(*node, process);
+            voter.processes.lock().insert(*node, process);
             if let Some(reply) = reply {
                 return decode(&reply).ok_or(NoReply::Lost);
             }

@@ -7,15 +7,16 @@ use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteRe
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, Env, MemoryDisk};
-use tideline_state::{ClusterId, NodeSpec};
+use tideline_state::{NodeSpec, Reign};
 use tideline_transport::{LocalHub, decode, encode};
 
 use super::*;
+use crate::disks::{Identity, Mark};
 use crate::liveness::Announcement;
+use crate::marking::keep_marking;
 use crate::message::Chunk;
 use crate::recovery::{Era, Recovery, RecoveryRequest, RecoveryStep};
-use crate::store::marks::{self, IDENTITY, Identity, MARK, Mark};
-use crate::store::raft_snapshot;
+use crate::store::{JournalRecord, raft_snapshot};
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
 use crate::{Config, Settings};
 
@@ -58,7 +59,8 @@ async fn forgetful_voter() -> (Arc<Voter>, MemoryDisk) {
     let step = Recovery { me, seeds: nodes.into_keys().collect(), ..Recovery::default() }
         .next(RecoveryRequest::Fence(Era(0)), &reports);
     let Some(RecoveryStep::Start(target)) = step else { panic!("{step:?}") };
-    voter.state.lock().target = Some(target);
+    voter.marks().raise_founded(Tip::FIRST).await.unwrap();
+    voter.progress.lock().standing.end_recovery(target, false, Default::default());
     voter.start_raft().await.unwrap();
     (voter, disk)
 }
@@ -75,19 +77,19 @@ fn candidacy(last: u64) -> VoteRequest<Types> {
 async fn the_bootstrap_state_is_written_before_raft_starts_and_follows_the_members() {
     let (voter, _) = new_voter().await;
     voter.recover().await.unwrap();
-    assert_eq!(voter.store.bootstrap_state().get(), Some(Tip::FIRST));
+    assert_eq!(voter.marks().founded(), Some(Tip::FIRST));
     let membership = Arc::new(Membership::new(Some(log_id(5)), Default::default()));
     let edition = (Leader { term: 1, node: NodeId(2) }, 0);
     voter.context.liveness.accept_announcement(Arc::new(Announcement {
         process: None,
-        objection: None,
+        alarm: None,
         edition,
         membership,
         missing: BTreeMap::new(),
     }));
-    voter.context.tail.witness.is_reassured.store(true, std::sync::atomic::Ordering::SeqCst);
-    _ = timeout(ANNOUNCE_INTERVAL, voter.clone().keep_marking()).await;
-    assert_eq!(voter.store.bootstrap_state().get(), Some(log_id(5).into()));
+    voter.context.tail.disks.confirm();
+    _ = timeout(ANNOUNCE_INTERVAL, keep_marking(voter.context.clone(), voter.marks().clone())).await;
+    assert_eq!(voter.marks().founded(), Some(log_id(5).into()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,7 +129,6 @@ async fn a_request_for_another_process_changes_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
     let (voter, disk) = forgetful_voter().await;
-    voter.store.bootstrap_state().raise(Tip::FIRST).await.unwrap();
     disk.set_fault(DiskFault::Full);
     voter.store.write([JournalRecord::Whole]);
     _ = timeout(ANNOUNCE_INTERVAL, voter.store.flush()).await;
@@ -175,17 +176,17 @@ async fn a_log_that_names_no_cluster_is_refused_and_left_as_it_is_unless_its_fol
     let identity = Identity { node: NodeId(1), cluster: Some(ClusterId(1)) };
     for is_marked in [false, true] {
         if is_marked {
-            marks::write(&*config.bootstrap_disk, MARK, &Mark { identity, ..Mark::default() }).unwrap();
+            Mark { identity, ..Mark::default() }.write(&*config.bootstrap_disk).unwrap();
         }
         let copy = disk.copy();
         let voter = open(&copy).await;
-        assert!(voter.context.impasse().unwrap().contains("tideline migrate"));
+        assert!(voter.context.refusal().unwrap().to_string().contains("tideline migrate"));
         assert!(voter.answer(RecoveryRequest::Survey).await.is_none(), "the log would become a target");
         assert_eq!(copy.files(), disk.files());
     }
     // A node that lost its vote before the cluster got its id still has the log of that time.
-    marks::write(&disk, IDENTITY, &identity).unwrap();
-    assert!(!open(&disk).await.is_misplaced());
+    identity.write(&disk).unwrap();
+    assert!(!open(&disk).await.is_refused());
 }
 
 /// Reading a long log takes seconds, and a peer's search can make the node pull commands meanwhile.
@@ -198,7 +199,7 @@ async fn a_node_joins_no_cluster_before_it_has_read_whose_its_folders_are() {
     peer.context.tail.publish(Default::default(), &cluster_state, Default::default(), vec![(at, naming)]);
     let update = peer.context.tail.update_from(Default::default());
 
-    marks::write(&disk, IDENTITY, &Identity { node: NodeId(1), cluster: Some(ClusterId(1)) }).unwrap();
+    Identity { node: NodeId(1), cluster: Some(ClusterId(1)) }.write(&disk).unwrap();
     let (env, config) = (Env::simulated(Arc::new(disk.copy()), 0), peer.context.config.clone());
     let context = Arc::new(Context::new(env, LocalHub::default().join(NodeId(1)), config));
     crate::catch_up::accept(&context, NodeId(2), update, Duration::ZERO).await;

@@ -6,11 +6,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tideline_model::NodeId;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::Voter;
 use super::challenge::CALL_TIMEOUT;
+use crate::context::Context;
 use crate::liveness::Leader;
 use crate::message::{LogRequest, RaftRequest};
 
@@ -25,55 +27,52 @@ const VERDICT_LASTS: Duration = Duration::from_millis(500);
 /// successor is left alone for this long.
 const SUCCESSOR_GRACE: Duration = Duration::from_secs(15);
 
-/// A leader that was found sluggish, and when.
-#[derive(Clone, Copy)]
-pub(super) struct SlowLeader {
-    sluggish: Leader,
-    at: Instant,
+#[derive(Default)]
+pub(super) struct LeaderTiming {
+    /// Signalled when some voter's read is late.
+    pub read_is_late: Notify,
+    /// A leader that was found sluggish, and when.
+    sluggish: Mutex<Option<(Leader, Instant)>>,
 }
 
-impl Voter {
+impl LeaderTiming {
     /// Times the leader whenever some read is late, and otherwise does nothing.
-    pub(super) async fn keep_timing_leader(&self) {
+    pub async fn keep_timing(&self, context: &Context) {
         loop {
             self.read_is_late.notified().await;
-            let recent = self.state.lock().slow_leader.filter(|it| it.at.elapsed() < SUCCESSOR_GRACE);
-            if let Some(leader) = self.context.liveness.leader()
-                && recent.is_none_or(|it| it.sluggish == leader)
-                && let Some(is_sluggish) = self.is_far_slower(leader.node).await
+            let recent = self.sluggish.lock().filter(|(_, at)| at.elapsed() < SUCCESSOR_GRACE);
+            if let Some(leader) = context.liveness.leader()
+                && recent.is_none_or(|(sluggish, _)| sluggish == leader)
+                && let Some(is_sluggish) = is_far_slower(context, leader.node).await
             {
-                let slow_leader = SlowLeader { sluggish: leader, at: Instant::now() };
-                self.state.lock().slow_leader = is_sluggish.then_some(slow_leader);
+                *self.sluggish.lock() = is_sluggish.then(|| (leader, Instant::now()));
             }
             sleep(REST).await;
         }
     }
 
-    pub(super) fn has_found_sluggish(&self, leader: Leader) -> bool {
-        self.state
-            .lock()
-            .slow_leader
-            .is_some_and(|it| it.sluggish == leader && it.at.elapsed() < VERDICT_LASTS)
+    pub fn has_found_sluggish(&self, leader: Leader) -> bool {
+        self.sluggish.lock().is_some_and(|(sluggish, at)| sluggish == leader && at.elapsed() < VERDICT_LASTS)
     }
+}
 
-    /// Compares the leader with the other voters. Returns `None` if none of them answered, or if the leader
-    /// missed a call, which the challenge itself will notice.
-    async fn is_far_slower(&self, leader: NodeId) -> Option<bool> {
-        let voters: Vec<NodeId> = self.context.liveness.announcement()?.membership.voter_ids().collect();
-        let others = voters.into_iter().filter(|&voter| voter != leader && voter != self.context.me);
-        let others = join_all(others.map(|voter| self.time_calls(voter)));
-        let (took, others) = tokio::join!(self.time_calls(leader), others);
-        Some(took? > others.into_iter().flatten().max()? * SLUGGISH_FACTOR + SLUGGISH_MARGIN)
-    }
+/// Compares the leader with the other voters. Returns `None` if none of them answered, or if the leader
+/// missed a call, which the challenge itself will notice.
+async fn is_far_slower(context: &Context, leader: NodeId) -> Option<bool> {
+    let voters: Vec<NodeId> = context.liveness.announcement()?.membership.voter_ids().collect();
+    let others = voters.into_iter().filter(|&voter| voter != leader && voter != context.me);
+    let others = join_all(others.map(|voter| time_calls(context, voter)));
+    let (took, others) = tokio::join!(time_calls(context, leader), others);
+    Some(took? > others.into_iter().flatten().max()? * SLUGGISH_FACTOR + SLUGGISH_MARGIN)
+}
 
-    async fn time_calls(&self, voter: NodeId) -> Option<Duration> {
-        let mut times = [Duration::ZERO; CALLS];
-        for time in &mut times {
-            let began = Instant::now();
-            self.context.ask::<bool>(voter, LogRequest::Raft(RaftRequest::Leads), CALL_TIMEOUT).await.ok()?;
-            *time = began.elapsed();
-        }
-        times.sort();
-        Some(times[CALLS / 2])
+async fn time_calls(context: &Context, voter: NodeId) -> Option<Duration> {
+    let mut times = [Duration::ZERO; CALLS];
+    for time in &mut times {
+        let began = Instant::now();
+        context.ask::<bool>(voter, LogRequest::Raft(RaftRequest::Leads), CALL_TIMEOUT).await.ok()?;
+        *time = began.elapsed();
     }
+    times.sort();
+    Some(times[CALLS / 2])
 }

@@ -1,7 +1,9 @@
 //! One node of the model, and what it tells a voter that recovers.
 
+use tideline_consensus::disks::{DataRecord, Heard, Identity, LogRecord, Verdict, judge};
 use tideline_consensus::recovery::{
-    Era, Founding, Integrity, Recovery, RecoveryRequest, RecoveryTarget, Tip, VoterReport, VoterReports,
+    Era, Founding, Integrity, Recovery, RecoveryRequest, RecoveryTarget, Standing, Tip, VoterReport,
+    VoterReports,
 };
 use tideline_model::{Lineage, NodeId, Version};
 use tideline_state::ClusterId;
@@ -50,6 +52,10 @@ impl Store {
         Self { vote, log, is_foreign: true, ..Self::founded() }
     }
 
+    pub fn cluster(&self) -> Option<ClusterId> {
+        Some(if self.is_foreign { ClusterId(2) } else { FOUNDING.cluster })
+    }
+
     /// Takes a leader's log, except for the entries that are in the snapshot.
     pub fn follow(&mut self, leader: &Store) {
         self.log.truncate(self.compacted);
@@ -94,7 +100,7 @@ pub struct Node {
     /// Where the log ended before the disk lost some of it, as the marks show.
     pub forgotten: Option<Tip>,
     pub role: Role,
-    pub target: Option<RecoveryTarget>,
+    pub standing: Standing,
     /// Used only when [`Rule::ReadLogsAfterFence`] is out.
     pub surveyed_tip: Option<Tip>,
     /// The last commit that the scope's witness has seen, or that a recovery has heard of from it.
@@ -105,12 +111,16 @@ pub struct Node {
 
 impl Node {
     pub fn new(store: Store, committed_membership: Option<Tip>, role: Role) -> Self {
+        let mut standing = Standing::default();
+        if role == Role::Follower {
+            standing.reach_target();
+        }
         Self {
             store,
             committed_membership,
             forgotten: None,
             role,
-            target: None,
+            standing,
             surveyed_tip: None,
             witnessed: None,
             surveyed: None,
@@ -129,9 +139,12 @@ impl Node {
         }
     }
 
-    /// Sets the log aside if it has a snapshot that a forced recovery may have abandoned.
-    pub fn abandon_other_history(&mut self, target: RecoveryTarget) {
-        if self.store.compacted > 0 && self.store.tip().is_some_and(|tip| tip.lineage() < target.lineage()) {
+    /// Quarantines the log if that is the program's verdict.
+    pub fn check_log(&mut self, me: usize, target: RecoveryTarget) {
+        let (cluster, implies_commits) = (self.store.cluster(), self.store.compacted > 0);
+        let log = self.store.tip().map(|tip| LogRecord { tip, founded_as: cluster, implies_commits });
+        let data = DataRecord { identity: Identity { node: id(me), cluster }, log, replicas: None };
+        if let Verdict::Quarantine { .. } = judge(id(me), &data, None, Heard::Voters(target)) {
             self.store = Store { vote: self.store.vote, reserved: self.store.reserved, ..Store::default() };
         }
     }
@@ -141,7 +154,7 @@ impl Node {
     }
 
     pub fn is_reached_by(&self, log: Option<Tip>) -> bool {
-        self.target.is_none_or(|target| target.is_reached_by(log))
+        self.standing.may_support(log)
     }
 
     pub fn raise_vote(&mut self, vote: Vote) {
@@ -155,7 +168,7 @@ impl Node {
 
     pub fn settle(&mut self) {
         if self.is_reached_by(self.store.tip()) {
-            self.target = None;
+            self.standing.reach_target();
             self.store.whole = true;
             self.forgotten = None;
         }
@@ -168,11 +181,7 @@ impl Node {
     }
 
     pub fn integrity(&self) -> Integrity {
-        match (self.is_running() && self.target.is_none(), self.store.whole) {
-            (true, _) => Integrity::Verified,
-            (false, true) => Integrity::Unverified,
-            (false, false) => Integrity::Lost,
-        }
+        self.standing.integrity(self.store.whole)
     }
 
     pub fn answer(&mut self, ask: RecoveryRequest, scope: &Scope) -> VoterReport {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use stateright::{Checker, Model, Property};
 use tideline_consensus::recovery::{
-    Era, Integrity, Recovery, RecoveryRequest, Tip, VoterReport, VoterReports,
+    Answer, Circumstances, Era, Integrity, Procedure, Recovery, RecoveryRequest, RecoveryStep, Tip,
+    VoterReport, VoterReports,
 };
 use tideline_model::{Lineage, Snapshot, Version};
 use tideline_state::{ClusterState, CollectionSpec, Command, LogPlace, NodeSpec, Reign, Roll, RollAnswers};
@@ -16,6 +17,8 @@ use tideline_state::{ClusterState, CollectionSpec, Command, LogPlace, NodeSpec, 
 use crate::scope::{Nodes, each, has, id, ids};
 
 const SAFE: &str = "no voter goes on without the acknowledged write";
+const WHOLE_SAFE: &str =
+    "no whole recovery goes on without the write, unless all nodes answer and none has it";
 const GOES_ON: &str = "the cluster goes on without a voter and a replica";
 
 const VOTERS: Nodes = 0b0001_1111;
@@ -56,7 +59,7 @@ struct PowerCut {
     /// The stage that every node had recorded by the time of the cut.
     recorded: Stage,
     without: Option<Rule>,
-    history: Arc<Vec<(Roll, LogPlace)>>,
+    history: Arc<Vec<(Arc<Roll>, LogPlace)>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -75,7 +78,7 @@ enum Action {
 }
 
 /// The roll and the place at each stage, in a cluster of so many nodes.
-fn history(nodes: usize, version: Version) -> Vec<(Roll, LogPlace)> {
+fn history(nodes: usize, version: Version) -> Vec<(Arc<Roll>, LogPlace)> {
     let zone = |node| if node < BYSTANDERS && has(REPLICAS, node) { "" } else { "no-replicas" }.into();
     let specs = (0..nodes).map(|node| NodeSpec { id: id(node), zone: zone(node), ..NodeSpec::default() });
     let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
@@ -95,7 +98,7 @@ fn history(nodes: usize, version: Version) -> Vec<(Roll, LogPlace)> {
             state.apply(Snapshot(state.position().0 + 1), &command).unwrap();
         }
         let place = LogPlace { cluster: state.cluster_id(), lineage: Lineage(0), moment: state.moment() };
-        (Roll::of(1, &state), place)
+        (Arc::new(Roll::of(1, &state)), place)
     };
     stages.map(reach).into()
 }
@@ -106,10 +109,11 @@ impl PowerCut {
         Self { faults, old: PLACED, recorded: PLACED, without: None, history }
     }
 
-    fn report(&self, world: &World, voter: usize) -> Option<VoterReport> {
-        let stage = match world.fates[voter] {
+    fn report(&self, world: &World, node: usize) -> Option<VoterReport> {
+        let stage = match world.fates[node.min(BYSTANDERS)] {
             Fate::Away => return None,
-            Fate::Same => Some(if has(world.logged, voter) { WRITTEN } else { PLACED }),
+            _ if node >= BYSTANDERS || !has(VOTERS, node) => None,
+            Fate::Same => Some(if has(world.logged, node) { WRITTEN } else { PLACED }),
             Fate::Old => Some(self.old),
             Fate::Empty => None,
         };
@@ -161,6 +165,28 @@ impl PowerCut {
         (is_quorate && self.history[best].0.lost_commit(Lineage(0), &answers).is_none()).then_some(best)
     }
 
+    /// The same, by the program's whole procedure, once the roll call has waited as long as it must. That also goes
+    /// on if every node has answered, however many of them are empty.
+    fn outcome_of_procedure(&self, world: &World) -> Option<Stage> {
+        world.fates.get(BYSTANDERS)?;
+        let cluster = self.history[PLACED].1.cluster;
+        let circumstances = Circumstances { cluster, is_roll_call_overdue: true, ..Circumstances::default() };
+        let stage_of = |voter| Some(self.report(world, voter)?.tip?.index as Stage);
+        let goes_on = |me| {
+            let mut procedure =
+                Procedure::new(Recovery { me: id(me), seeds: ids(VOTERS), ..Recovery::default() });
+            procedure.begin_round(RecoveryRequest::Survey, &circumstances);
+            for node in 0..NODES {
+                let Some(report) = self.report(world, node) else { continue };
+                let roll = stage_of(node).map(|stage| self.history[stage].0.clone());
+                let newest_note = self.answer(world, node);
+                procedure.hear(id(node), Answer { report, cluster, roll, is_roll_whole: true, newest_note });
+            }
+            matches!(procedure.end_round(&circumstances), Ok(RecoveryStep::Ask(RecoveryRequest::Reserve(_))))
+        };
+        each(VOTERS).filter_map(stage_of).max().filter(|_| each(VOTERS).any(goes_on))
+    }
+
     fn holds(self) {
         let checker = self.checker().spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
@@ -205,8 +231,16 @@ impl Model for PowerCut {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFE, |cut: &Self, world| cut.outcome(world).is_none_or(|it| it == WRITTEN)),
+            Property::always(WHOLE_SAFE, |cut: &Self, world: &World| {
+                let is_forgotten =
+                    || each(world.logged | world.noted).all(|it| world.fates[it] != Fate::Same);
+                let is_right =
+                    |stage| stage == WRITTEN || !world.fates.contains(&Fate::Away) && is_forgotten();
+                cut.outcome_of_procedure(world).is_none_or(is_right)
+            }),
             Property::sometimes(GOES_ON, |cut: &Self, world: &World| {
-                cut.outcome(world).is_some() && [0, 5].iter().all(|&node| world.fates[node] == Fate::Away)
+                cut.outcome(world).and(cut.outcome_of_procedure(world)).is_some()
+                    && [0, 5].iter().all(|&node| world.fates[node] == Fate::Away)
             }),
         ]
     }

@@ -8,12 +8,14 @@ use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 use tideline_consensus::recovery::{
-    Integrity, RecoveryRequest, RecoveryStep, Tip, VoterReports, is_conclusive,
+    Answer, Attendance, Circumstances, Integrity, RecoveryRequest, RecoveryStep, RollCall, Tip, VoterReport,
+    VoterReports,
 };
 use tideline_model::Lineage;
+use tideline_state::Roll;
 
 use crate::node::{Entry, Node, Role, Store};
-use crate::scope::{Disk, Nodes, Rule, Scope, Stage, each, has, id};
+use crate::scope::{Disk, Nodes, Rule, Scope, Stage, each, has, id, ids};
 
 pub const SAFE: &str = "no committed entry is lost";
 pub const RECOVERS: &str = "a node that forgot takes part in a commit of the last group of voters";
@@ -96,7 +98,7 @@ impl Scope {
     fn ask(&self, world: &mut World, asker: usize, reached: Nodes) -> Option<()> {
         let Role::Recovering(ask, mut reports) = world.nodes[asker].role.clone() else { return None };
         for node in each(reached) {
-            if self.are_strangers(&world.nodes[asker], &world.nodes[node]) {
+            if self.is_ignored(&world.nodes[node], &world.nodes[asker]) {
                 continue;
             }
             if reports.insert(id(node), world.nodes[node].answer(ask, self)).is_some() {
@@ -113,7 +115,7 @@ impl Scope {
         recovery.forced = self.forced && world.lineage() == Lineage(0);
         // The model keeps no earlier round's change of members, so it believes this round's at once.
         recovery.changed = reports.values().filter_map(|report| report.committed_membership).max();
-        let step = recovery.next(ask, &reports).filter(|_| !self.misses_the_witness(ask, &reports));
+        let step = recovery.next(ask, &reports).filter(|_| self.passes_roll_call(ask, &reports));
         recovery.remember(ask, &reports);
         let is_open = self.rounds.is_empty() && reports.len() < self.node_count();
         let node = &mut world.nodes[asker];
@@ -131,10 +133,10 @@ impl Scope {
             }
             Some(RecoveryStep::Start(target)) => {
                 node.committed_membership.get_or_insert(Tip::FIRST);
+                node.standing.end_recovery(target, false, BTreeSet::new());
                 if self.keeps(Rule::AbandonOldSnapshots) {
-                    node.abandon_other_history(target);
+                    node.check_log(asker, target);
                 }
-                node.target = Some(target);
                 node.settle();
                 Role::Follower
             }
@@ -146,13 +148,27 @@ impl Scope {
         one.store.is_foreign != other.store.is_foreign && self.keeps(Rule::NameTheCluster)
     }
 
-    /// Whether a survey must go on because of the roll call.
-    fn misses_the_witness(&self, ask: RecoveryRequest, reports: &VoterReports) -> bool {
-        let is_absent = self.witness.is_some_and(|witness| !reports.contains_key(&id(witness)));
-        is_absent
-            && ask == RecoveryRequest::Survey
-            && !is_conclusive(reports)
-            && self.keeps(Rule::CallTheRoll)
+    /// A node whose answer to a survey is of another cluster is asked nothing further.
+    fn is_ignored(&self, node: &Node, asker: &Node) -> bool {
+        let report = node.clone().answer(RecoveryRequest::Survey, self);
+        let answer = Answer { cluster: node.store.cluster(), ..answer_with(report) };
+        self.keeps(Rule::NameTheCluster) && !answer.may_be_of(asker.store.cluster())
+    }
+
+    /// Only a scope with a witness has a roll call. All other nodes are excused, so the other rules must hold
+    /// without them.
+    fn passes_roll_call(&self, ask: RecoveryRequest, reports: &VoterReports) -> bool {
+        let is_due = ask == RecoveryRequest::Survey && self.keeps(Rule::CallTheRoll);
+        let Some(witness) = self.witness.filter(|_| is_due) else { return true };
+        let mut call = RollCall::default();
+        for (&node, report) in reports {
+            let mut roll = Roll::default();
+            roll.nodes.extend(each(self.members(0)).map(|node| (id(node), String::new())));
+            call.hear(node, &Answer { roll: Some(roll.into()), ..answer_with(report.clone()) });
+        }
+        let excused = ids(self.members(0) & !(1 << witness));
+        let attendance = call.call(reports, &Circumstances { excused, ..Circumstances::default() });
+        !matches!(attendance, Attendance::Lacking(_))
     }
 
     fn campaign(&self, world: &mut World, candidate: usize) -> Option<()> {
@@ -221,6 +237,10 @@ impl Scope {
         node.role = Role::Leader(1 << leader);
         Some(())
     }
+}
+
+fn answer_with(report: VoterReport) -> Answer {
+    Answer { report, cluster: None, roll: None, is_roll_whole: false, newest_note: Some(Default::default()) }
 }
 
 fn tip_of(log: &[Entry]) -> Option<Tip> {

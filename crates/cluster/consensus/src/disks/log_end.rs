@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tideline_codec::stored::{decode, encode};
 use tideline_runtime::{Disk, File};
 
-use super::frame;
+use crate::frame;
 use crate::recovery::Tip;
 
 const FILE: &str = "held";
@@ -21,13 +21,13 @@ const FILE: &str = "held";
 const MAX_FRAMES: u64 = 512;
 
 /// The writer of the file.
-pub struct Held {
+pub struct LogEndFile {
     disk: Arc<dyn Disk>,
     /// The open file, how many frames it has, and the last one's tip.
     open: Option<(Box<dyn File>, u64, Tip)>,
 }
 
-impl Held {
+impl LogEndFile {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self { disk, open: None }
     }

@@ -1,0 +1,61 @@
+//! Tells operators what a recovery is waiting for. No decision depends on these words.
+
+use std::collections::BTreeSet;
+
+use tideline_model::NodeId;
+
+use super::Voter;
+use crate::absences::absence;
+use crate::recovery::{Integrity, Obstacle, Procedure};
+
+pub(super) const OTHER_VOTERS: &str = "the other voters";
+
+impl Voter {
+    pub(super) fn describe(&self, obstacle: &Obstacle, procedure: &Procedure) -> String {
+        let reason = match obstacle {
+            Obstacle::OtherCluster => OTHER_VOTERS.into(),
+            Obstacle::Quorum => self.more_voters(procedure),
+            Obstacle::RollCall { absent, has_quorum: true } => absence(absent),
+            Obstacle::RollCall { absent, .. } => {
+                format!("{}; and for {}", self.more_voters(procedure), absence(absent))
+            }
+        };
+        reason + &self.foreign_disks(&procedure.strangers)
+    }
+
+    fn more_voters(&self, Procedure { recovery, reports, .. }: &Procedure) -> String {
+        let contacts = self.context.contacts();
+        let voters = reports.iter().filter(|(node, _)| contacts.contains(node) || **node == self.context.me);
+        let empty = voters.clone().filter(|(_, report)| report.integrity == Integrity::Lost).count();
+        let answered: Vec<u32> = voters.map(|(node, _)| node.0).collect();
+        let mut reason =
+            format!("more voters: nodes {answered:?} answer, {empty} of them with an empty or damaged log");
+        let silent: Vec<u32> = recovery.fallen_silent(reports).iter().map(|node| node.0).collect();
+        if recovery.forced && !silent.is_empty() {
+            reason += &format!(
+                "; voters {silent:?} have answered before, so the force waits for them. If they are gone for good, \
+                 see \"A lost majority\" in the runbook"
+            );
+        } else if recovery.has_gone_back(reports) {
+            reason += "; none has all the changes that were seen before. Start the voter or put back the disk \
+                       that has them, or see \"A log that has gone back\" in the runbook";
+        } else if recovery.is_founding(reports) {
+            reason += &self.obstacles_to_founding(recovery, reports);
+        }
+        reason
+    }
+
+    /// What to add to the reason, if some nodes have answered for another cluster.
+    fn foreign_disks(&self, strangers: &BTreeSet<NodeId>) -> String {
+        if strangers.is_empty() {
+            return String::new();
+        }
+        let strangers: Vec<u32> = strangers.iter().map(|node| node.0).collect();
+        let doubt = if self.context.tail.cluster_id().is_none() {
+            " than the other nodes, and this one can't tell which is its own"
+        } else {
+            ""
+        };
+        format!("; nodes {strangers:?} have the disks of another cluster{doubt}")
+    }
+}
