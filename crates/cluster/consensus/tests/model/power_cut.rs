@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 use tideline_consensus::recovery::{
     Answer, Circumstances, Era, Integrity, Procedure, Recovery, RecoveryRequest, RecoveryStep, Tip,
     VoterReport, VoterReports,
@@ -184,7 +184,7 @@ impl PowerCut {
             }
             matches!(procedure.end_round(&circumstances), Ok(RecoveryStep::Ask(RecoveryRequest::Reserve(_))))
         };
-        each(VOTERS).filter_map(stage_of).max().filter(|_| each(VOTERS).any(goes_on))
+        each(VOTERS).max_by_key(|&voter| stage_of(voter)).filter(|&best| goes_on(best)).and_then(stage_of)
     }
 
     fn holds(self) {
@@ -194,7 +194,8 @@ impl PowerCut {
     }
 
     fn breaks(self) {
-        println!("{:?}", self.checker().spawn_dfs().join().assert_any_discovery(SAFE).into_actions());
+        let checker = self.checker().finish_when(HasDiscoveries::AllOf([SAFE].into())).spawn_dfs().join();
+        println!("{:?}", checker.assert_any_discovery(SAFE).into_actions());
     }
 }
 
@@ -239,8 +240,8 @@ impl Model for PowerCut {
                 cut.outcome_of_procedure(world).is_none_or(is_right)
             }),
             Property::sometimes(GOES_ON, |cut: &Self, world: &World| {
-                cut.outcome(world).and(cut.outcome_of_procedure(world)).is_some()
-                    && [0, 5].iter().all(|&node| world.fates[node] == Fate::Away)
+                [0, 5].iter().all(|&node| world.fates.get(node) == Some(&Fate::Away))
+ && cut.outcome(world).and(cut.outcome_of_procedure(world)).is_some()
             }),
         ]
     }

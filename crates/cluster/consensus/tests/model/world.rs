@@ -163,6 +163,7 @@ impl Scope {
         let mut call = RollCall::default();
         for (&node, report) in reports {
             let mut roll = Roll::default();
+            roll.at.0 = 1;
             roll.nodes.extend(each(self.members(0)).map(|node| (id(node), String::new())));
             call.hear(node, &Answer { roll: Some(roll.into()), ..answer_with(report.clone()) });
         }
