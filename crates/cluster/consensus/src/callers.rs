@@ -57,8 +57,11 @@ impl Callers {
         // The log of a node that is ahead may have an address that this one has yet to learn.
         let is_at_home = follow.address.is_none() && follow.position <= self.tail.position();
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if is_at_home {
+        // Only a process whose address is in the log polls without one, even if this node's log is behind.
+        if follow.address.is_none() {
             state.at_home.insert(from, now);
+        }
+        if is_at_home {
             let is_elsewhere = state.claimed.contains_key(&from) || state.sought.contains_key(&from);
             if is_elsewhere && self.go_by_the_log(from) {
                 state.claimed.remove(&from);
