@@ -22,7 +22,7 @@ use crate::absences::Absences;
 use crate::callers::Callers;
 use crate::disks::Refusal;
 use crate::export::StateExport;
-use crate::liveness::Liveness;
+use crate::liveness::{Leader, Liveness};
 use crate::local_replicas::LocalReplicas;
 use crate::message::LogRequest;
 use crate::tail::LogTail;
@@ -48,6 +48,8 @@ pub struct Context {
     pub router: Arc<Router>,
     pub callers: Callers,
     pub replicas: OnceLock<Weak<dyn LocalReplicas>>,
+    /// The last candidate that this node has voted for. Only the choice of routes depends on it.
+    pub voted_for: Mutex<Option<Leader>>,
     pub absences: Mutex<Absences>,
     /// Set once the data folder's file `identity` names this node and its cluster.
     pub identity_is_recorded: OnceCell<()>,
@@ -79,6 +81,7 @@ impl Context {
             router,
             contacts,
             replicas: OnceLock::new(),
+            voted_for: Mutex::default(),
             absences: Mutex::default(),
             identity_is_recorded: OnceCell::new(),
             has_marked: AtomicBool::new(false),

@@ -48,6 +48,12 @@ impl LeaderRoutes {
             self.detour(request).lock().filter(|it| it.leader == leader && it.since.elapsed() < DETOUR);
         let is_usual = |route| detour.is_none_or(|detour| detour.route != route);
         routes.sort_by_key(|&route| (is_usual(route), route != leader.node && liveness.is_suspect(route)));
+        // A candidate hears first that it has won, while the old leader may be too slow even to say that it has lost.
+        if let (LeaderRequest::Read, Some(candidate)) = (request, *context.voted_for.lock())
+            && candidate > leader
+        {
+            routes.sort_by_key(|&route| route != candidate.node);
+        }
         routes
     }
 

@@ -293,8 +293,10 @@ impl Voter {
         loop {
             let RaftMetrics { vote, membership_config, .. } = metrics(raft);
             self.context.learn_members(&membership_config);
+            let candidate = Leader { term: vote.leader_id.term, node: vote.leader_id.node_id };
+            *self.context.voted_for.lock() = Some(candidate);
             if vote.committed {
-                liveness.hear_of_leader(Leader { term: vote.leader_id.term, node: vote.leader_id.node_id });
+                liveness.hear_of_leader(candidate);
             }
             // An announcement may date from just before this node was added, so the node stops only if
             // several in a row leave it out.
