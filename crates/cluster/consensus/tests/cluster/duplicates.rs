@@ -34,11 +34,19 @@ async fn the_address_of_a_duplicate_is_forgotten_once_it_has_stopped() {
 
 #[tokio::test(start_paused = true)]
 async fn a_duplicate_does_not_take_the_place_of_a_node_that_still_polls() {
-    let (poll, cluster) = (poll_from_elsewhere().await, Cluster::ready(3, 4, 0).await);
-    cluster.cut_off(&[1, 4]);
-    sleep(A_WHILE).await;
-    for _ in 0..50 {
-        cluster.log(1).handle(NodeId(4), poll.clone()).await;
-        assert_eq!(cluster.address_at(1, 4), "");
+    for is_ahead in [false, true] {
+        let (poll, cluster) = (poll_from_elsewhere().await, Cluster::ready(3, 4, 0).await);
+        cluster.wait_for("node 4's address", |log| log.cluster_state().node(NodeId(4)).is_some()).await;
+        if is_ahead {
+            cluster.cut_off(&[1]);
+            sleep(A_WHILE).await;
+            cluster.create(4, "later").await.unwrap();
+        }
+        cluster.cut_off(&[1, 4]);
+        sleep(A_WHILE).await;
+        for _ in 0..50 {
+            cluster.log(1).handle(NodeId(4), poll.clone()).await;
+            assert_eq!(cluster.address_at(1, 4), "");
+        }
     }
 }

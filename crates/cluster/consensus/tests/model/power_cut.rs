@@ -241,7 +241,7 @@ impl Model for PowerCut {
             }),
             Property::sometimes(GOES_ON, |cut: &Self, world: &World| {
                 [0, 5].iter().all(|&node| world.fates.get(node) == Some(&Fate::Away))
- && cut.outcome(world).and(cut.outcome_of_procedure(world)).is_some()
+                    && cut.outcome(world).and(cut.outcome_of_procedure(world)).is_some()
             }),
         ]
     }
