@@ -7,11 +7,11 @@ use futures::stream::FuturesOrdered;
 use serde::de::DeserializeOwned;
 use tideline_index::View;
 use tideline_model::{
-    Author, Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, Snapshot, Version, Write,
+    Author, Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Snapshot, Version, Write,
 };
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
-use tideline_state::{ShardRef, ShardState};
+use tideline_state::{ClusterState, Collection, ShardRef, ShardState};
 use tokio::sync::SemaphorePermit;
 
 use crate::messages::{HistoryRange, Request};
@@ -33,7 +33,8 @@ pub(crate) fn shards_at_once(settings: &Settings) -> usize {
 }
 
 /// A place in a collection's history: after a write, and perhaps after one id of the next write.
-type Place = (Snapshot, Option<DocId>);
+pub(crate) type Place = (Snapshot, Option<DocId>);
+pub(crate) type ShardFilter<'a> = &'a (dyn Fn(ShardId) -> bool + Sync);
 
 /// The shards' pages that have arrived so far, merged into one.
 struct JoinedPages {
@@ -71,24 +72,40 @@ impl Replication {
     pub async fn history_in_pieces(
         &self,
         collection: &str,
-        (after, after_id): (Snapshot, Option<DocId>),
+        from: Place,
         through: Snapshot,
     ) -> Result<HistoryPage> {
-        let _turn = self.work_limits.history_pages.acquire().await.expect("the semaphore is never closed");
         let cluster_state = self.log.read_index().await?;
-        let collection = cluster_state.collection(collection)?;
+        self.history_of(&cluster_state, cluster_state.collection(collection)?, from, through, &|_| true).await
+    }
+
+    pub(crate) async fn history_of(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+        (after, after_id): Place,
+        through: Snapshot,
+        is_wanted: ShardFilter<'_>,
+    ) -> Result<HistoryPage> {
+        let count = collection.shard_ids().filter(|&shard| is_wanted(shard)).count() as u64;
+        // A backup reads many pages of single shards at once. It limits their number itself, and they are smaller.
+        let (turns, chunks) = if count == 1 { (0, CHUNKS_PER_PAGE / 4) } else { (1, CHUNKS_PER_PAGE) };
+        let _turn =
+            self.work_limits.history_pages.acquire_many(turns).await.expect("the semaphore is never closed");
         let through = cluster_state.snapshot_for(collection, Some(through))?;
         let may_divide = cluster_state.version() >= Version::V5;
         if after_id.is_some() && !may_divide {
             return Err(Error::invalid("after_id: no write is divided until all nodes have been upgraded"));
         }
-        let page_bytes = (self.settings.chunk_bytes * CHUNKS_PER_PAGE).min(self.settings.memory_bytes / 4);
+        let page_bytes = (self.settings.chunk_bytes * chunks).min(self.settings.memory_bytes / 4);
         // This is never refused, so that a node which is full can still be backed up.
         let _memory = self.env.memory.charge(page_bytes);
-        let bytes = page_bytes / u64::from(collection.shard_count());
+        let bytes = page_bytes / count.max(1);
         let piece_bytes = may_divide.then_some(self.settings.piece_bytes);
         let account = RequestContext::current().account;
-        let mut touched = collection.shards_with_refs().filter(|(_, shard)| shard.last_write() > after);
+        let mut touched = collection
+            .shards_with_refs()
+            .filter(|(it, shard)| is_wanted(it.shard) && shard.last_write() > after);
         let mut joined = JoinedPages::new(through, may_divide);
         let mut asks = FuturesOrdered::new();
         loop {
@@ -112,6 +129,9 @@ impl Replication {
                 });
             }
             let Some(page) = asks.next().await else { return Ok(joined.finish()) };
+            if count == 1 {
+                return page;
+            }
             joined.add(page?, page_bytes);
         }
     }

@@ -2,29 +2,60 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tideline_model::{
     Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Version, Write,
 };
+use tideline_runtime::Charge;
 use tideline_scheduler::Lane;
-use tideline_state::{ChainLink, Collection, Command, IdBits, IdempotencyHash, RestoreBatch, ShardState};
+use tideline_state::{
+    ChainLink, ClusterState, Collection, Command, Commit, IdBits, IdempotencyHash, RestoreBatch, ShardState,
+};
+use tokio::time::timeout;
 
 use crate::Replication;
 use crate::group::Group;
 use crate::messages::WantedIds;
 use crate::parts::{Part, ShardChanges, Split, by_shard, memory_to_split};
 
+/// A batch that waits for its turn gives up if no other is committed for so long.
+const TURN_PATIENCE: Duration = Duration::from_secs(30);
+
 /// Consecutive writes of an archive, divided among the shards of the new collection.
 struct ArchivedWrites {
     /// The collection's hash chain after these writes.
     head: ChainLink,
     purges: bool,
-    /// For each shard, its own hash chain after these writes, and its changes from each of them.
-    shards: BTreeMap<ShardId, (ChainLink, Vec<ShardChanges>)>,
+    /// For each shard, its changes from each of them, and the digests of those.
+    shards: BTreeMap<ShardId, (Vec<ShardChanges>, ShareDigests)>,
+}
+
+type ShareDigests = Vec<(Snapshot, Digest)>;
+
+/// What the commit of a batch needs to know of its writes.
+#[derive(Serialize, Deserialize)]
+struct BatchSummary {
+    /// The collection's hash chain before the batch, and after it.
+    after: ChainLink,
+    head: ChainLink,
+    /// For each part. A shard's own chain can be worked out only once the batch before has been committed.
+    shares: Vec<(ShardId, ShareDigests)>,
+    /// Only the archive's last batch has these.
+    erasures: Option<Erasures>,
+}
+
+/// A batch whose parts are on their replicas. Any node can commit it.
+#[derive(Serialize, Deserialize)]
+pub struct StoredBatch {
+    collection: CollectionId,
+    /// There is none if the collection has all its writes already.
+    news: Option<(Commit, BatchSummary)>,
 }
 
 /// What consecutive writes of an archive say about erased content.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Erasures {
     /// The ids whose content is erased in one of them, and that no later one purges.
     unexplained: BTreeSet<DocId>,
@@ -37,10 +68,85 @@ impl Replication {
     pub async fn restore(
         self: &Arc<Self>,
         collection: &str,
-        mut writes: Vec<(Snapshot, Write)>,
+        writes: Vec<(Snapshot, Write)>,
         chain: Digest,
     ) -> Result<()> {
         let collection = self.log.read_index().await?.collection(collection)?.clone();
+        let (id, group) = (collection.id, &mut Group::none());
+        let first = writes.first().map_or(Snapshot(0), |(number, _)| *number);
+        if let Some((split, summary, key, _memory)) =
+            self.split_batch(&collection, ChainLink::default(), writes, chain).await?
+        {
+            let command = self.command_for(&collection, summary).await?;
+            let _permit = self.coordinating.try_acquire(split.bytes())?;
+            self.store_and_commit(id, &split, key, command, None, group).await?;
+        }
+        self.note_commit(id, first, group).await.map(drop)
+    }
+
+    /// The first half of [`Self::restore`], for the writes that follow `after`. It is nearly all the work, and doesn't
+    /// wait until the collection has got that far, so many nodes can store batches at once.
+    pub async fn store_batch(
+        self: &Arc<Self>,
+        collection: &Arc<Collection>,
+        after: ChainLink,
+        writes: Vec<(Snapshot, Write)>,
+        chain: Digest,
+    ) -> Result<StoredBatch> {
+        let mut batch = StoredBatch { collection: collection.id, news: None };
+        if let Some((split, summary, key, _memory)) = self.split_batch(collection, after, writes, chain).await? {
+            let (_permit, cluster_state) =
+                (self.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
+            let expires = cluster_state.expiry_after(self.settings.part_lifetime);
+            let commit =
+                self.store(&cluster_state, collection.id, &split, key, expires, &mut Group::none()).await?;
+            batch.news = Some((commit, summary));
+        }
+        Ok(batch)
+    }
+
+    /// Commits a batch once the one before it has been. If it fails with a retryable error, it must be stored again.
+    pub async fn commit_batch(
+        self: &Arc<Self>,
+        StoredBatch { collection: id, news }: StoredBatch,
+    ) -> Result<()> {
+        let Some((commit, summary)) = news else { return self.note_restored(id).await };
+        let (collection, head) = (self.await_turn(id, summary.after.number).await?, summary.head);
+        if collection.last_write < head.number {
+            let command = self.command_for(&collection, summary).await?;
+            if let Err(refusal) = self.log.commit(command(commit)).await? {
+                return Err(Error { code: ErrorCode::ShardUnavailable, ..refusal.into() });
+            }
+        }
+        self.note_restored(id).await
+    }
+
+    /// Waits until the collection has the write `after`, for as long as other batches are being committed.
+    async fn await_turn(&self, id: CollectionId, after: Snapshot) -> Result<Arc<Collection>> {
+        let mut collection = self.log.read_index().await?.collection_by_id(id)?.clone();
+        while collection.last_write < after {
+            let has_moved = |state: &Arc<ClusterState>| {
+                !state.collection_by_id(id).is_ok_and(|it| it.last_write <= collection.last_write)
+            };
+            if timeout(TURN_PATIENCE, self.log.changes().wait_for(has_moved)).await.is_err() {
+                return Err(Error::new(
+                    ErrorCode::Overloaded,
+                    format!("the writes up to {after} have yet to be restored"),
+                ));
+            }
+            collection = self.log.cluster_state().collection_by_id(id)?.clone();
+        }
+        Ok(collection)
+    }
+
+    /// Makes the parts of those writes that the collection lacks, if there are any.
+    async fn split_batch(
+        &self,
+        collection: &Arc<Collection>,
+        after: ChainLink,
+        mut writes: Vec<(Snapshot, Write)>,
+        chain: Digest,
+    ) -> Result<Option<(Split, BatchSummary, IdempotencyHash, Charge)>> {
         let not_restored =
             || Error::new(ErrorCode::Conflict, format!("{} is not being restored", collection.name));
         let origin = collection.origin.as_ref().ok_or_else(not_restored)?;
@@ -48,11 +154,11 @@ impl Replication {
         if writes.iter().any(|(number, _)| *number > last_write) {
             return Err(Error::invalid(format!("writes: the archive ends with write {last_write}")));
         }
-        let (id, group) = (collection.id, &mut Group::none());
-        let first = writes.first().map_or(Snapshot(0), |(number, _)| *number);
-        writes.retain(|(number, _)| *number > collection.last_write);
+        let current = ChainLink { number: collection.last_write, chain: collection.chain };
+        let after = if after.number > current.number { after } else { current };
+        writes.retain(|(number, _)| *number > after.number);
         if writes.is_empty() {
-            return self.note_commit(id, first, group).await.map(drop);
+            return Ok(None);
         }
         if writes.iter().any(|(_, write)| write.has_passages()) {
             self.log.require_version(Version::V5, "passages").await?;
@@ -60,31 +166,51 @@ impl Replication {
         if writes.iter().any(|(_, write)| write.author.is_some()) {
             self.log.require_version(Version::V5, "the authors of writes").await?;
         }
-        let after = collection.chain;
-        let split_bytes = writes.iter().map(|(_, write)| memory_to_split(&collection, write)).sum();
-        let _memory = self.reserve_to_split(split_bytes)?;
-        let salt = self.salt();
-        let is_last = chain == origin.chain;
-        let restored = collection.clone();
+        let memory =
+            self.reserve_to_split(writes.iter().map(|(_, write)| memory_to_split(collection, write)).sum())?;
+        let (salt, is_last, restored) = (self.salt(), chain == origin.chain, collection.clone());
         let divide = move || {
             let erasures = is_last.then(|| Erasures::of(&writes, restored.shard_count()));
-            Ok::<_, Error>((erasures, ArchivedWrites::new(&restored, writes)?.split(&restored, salt)))
+            let (split, head, shares) = ArchivedWrites::new(&restored, after, writes)?.split(&restored, salt);
+            Ok::<_, Error>((split, BatchSummary { after, head, shares, erasures }))
         };
-        let (erasures, (split, head, shard_heads)) = self.env.compute_in(Lane::Long, divide).await?;
-        if head.chain != chain {
-            return Err(Error::new(
-                ErrorCode::Conflict,
-                "these writes do not continue the collection's hash chain",
-            ));
+        let (split, summary) = self.env.compute_in(Lane::Long, divide).await?;
+        if summary.head.chain != chain {
+            return Err(discontinuity());
+        }
+        Ok(Some((split, summary, IdempotencyHash::drawn(salt), memory)))
+    }
+
+    /// Checks that the batch is the collection's next, and returns what makes a command of its commit. The cluster
+    /// state takes the new chains as they are, since it can't compute them from a commit that stands for many writes.
+    async fn command_for(
+        &self,
+        collection: &Collection,
+        summary: BatchSummary,
+    ) -> Result<impl Fn(Commit) -> Command + use<>> {
+        let BatchSummary { after, head, shares, erasures } = summary;
+        if after.chain != collection.chain {
+            return Err(discontinuity());
         }
         if let Some(erasures) = erasures {
-            self.require_explained(&collection, erasures).await?;
+            self.require_explained(collection, erasures).await?;
         }
-        let _permit = self.coordinating.try_acquire(split.bytes())?;
-        let command =
-            |commit| Command::Restore(RestoreBatch { commit, after, head, shard_heads: shard_heads.clone() });
-        self.store_and_commit(id, &split, IdempotencyHash::drawn(salt), command, None, group).await?;
-        self.note_commit(id, first, group).await.map(drop)
+        let extend = |link: ChainLink, (number, changes)| ChainLink {
+            number,
+            chain: link.chain.then(number, changes),
+        };
+        let new_head = |(shard, shares): (ShardId, ShareDigests)| {
+            shares.into_iter().fold(collection.shards[shard.index() as usize].head(), extend)
+        };
+        let shard_heads = Vec::from_iter(shares.into_iter().map(new_head));
+        Ok(move |commit| {
+            Command::Restore(RestoreBatch {
+                commit,
+                after: after.chain,
+                head,
+                shard_heads: shard_heads.clone(),
+            })
+        })
     }
 
     /// Makes sure that all the batches which a collection has been restored from so far are noted. A restore that is
@@ -126,9 +252,12 @@ impl Erasures {
     }
 }
 
+fn discontinuity() -> Error {
+    Error::new(ErrorCode::Conflict, "these writes do not continue the collection's hash chain")
+}
+
 impl ArchivedWrites {
-    fn new(collection: &Collection, writes: Vec<(Snapshot, Write)>) -> Result<Self> {
-        let head = ChainLink { number: collection.last_write, chain: collection.chain };
+    fn new(collection: &Collection, head: ChainLink, writes: Vec<(Snapshot, Write)>) -> Result<Self> {
         let mut run = Self { head, purges: false, shards: BTreeMap::new() };
         for (number, write) in writes {
             if number <= run.head.number || write.changes.is_empty() {
@@ -144,28 +273,28 @@ impl ArchivedWrites {
     }
 
     fn add(&mut self, collection: &Collection, number: Snapshot, write: Write) {
-        self.head = ChainLink { number, chain: self.head.chain.then(number, write.digest()) };
         self.purges |= write.purges();
-        let author = write.author.clone();
-        for (shard, changes) in by_shard(collection, write) {
-            let start = || (collection.shards[shard.0 as usize].head(), Vec::new());
-            let (head, shares) = self.shards.entry(shard).or_insert_with(start);
-            *head = ChainLink {
-                number,
-                chain: head.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))),
-            };
+        let (author, shares) = (write.author.clone(), by_shard(collection, write));
+        let digests =
+            Vec::from_iter(shares.values().map(|changes| Vec::from_iter(changes.iter().map(Change::digest))));
+        self.head =
+            ChainLink { number, chain: self.head.chain.then(number, Digest::of_set(digests.concat())) };
+        for ((shard, changes), digests) in shares.into_iter().zip(digests) {
+            let (shares, share_digests) = self.shards.entry(shard).or_default();
             shares.push(ShardChanges { restores: Some(self.head), author: author.clone(), changes });
+            share_digests.push((number, Digest::of_set(digests)));
         }
     }
 
-    /// Returns the parts, the collection's new hash chain, and the new chain of each part's shard. The
-    /// cluster state takes these chains as they are, since it can't compute them from a commit that stands
-    /// for many writes.
-    fn split(self, collection: &Collection, salt: u128) -> (Split, ChainLink, Vec<ChainLink>) {
-        let part = |(shard, (head, shares)): (ShardId, (ChainLink, Vec<ShardChanges>))| {
-            ((Part::new(collection, shard, salt, shares), (Digest::default(), Some(IdBits::default()))), head)
+    /// Returns the parts, the collection's new hash chain, and the digests of each part's shares.
+    fn split(self, collection: &Collection, salt: u128) -> (Split, ChainLink, Vec<(ShardId, ShareDigests)>) {
+        let part = |(shard, (shares, digests))| {
+            (
+                (Part::new(collection, shard, salt, shares), (Digest::default(), Some(IdBits::default()))),
+                (shard, digests),
+            )
         };
-        let (parts, shard_heads) = self.shards.into_iter().map(part).unzip();
-        (Split { purges: self.purges, parts, ..Split::default() }, self.head, shard_heads)
+        let (parts, shares) = self.shards.into_iter().map(part).unzip();
+        (Split { purges: self.purges, parts, ..Split::default() }, self.head, shares)
     }
 }

@@ -8,6 +8,7 @@ mod copy;
 mod driver;
 mod maintenance;
 mod rebuild;
+mod refill;
 mod replay;
 
 use std::collections::BTreeSet;
@@ -53,6 +54,7 @@ pub(crate) struct Replica {
     memory: Mutex<Charge>,
     /// Its share of the node's [`RemovalAccounts`](crate::removals::RemovalAccounts).
     removals: Mutex<RemovalCharges>,
+    refills: refill::Refills,
 }
 
 /// The shard as the cluster state describes it.
@@ -126,7 +128,7 @@ impl Replica {
         let wanted = watch::Sender::default();
         let memory = Mutex::new(node.env.memory.charge(EMPTY_REPLICA_BYTES));
         let removals = Mutex::new(node.removals.open());
-        let grown = Notify::new();
+        let (grown, refills) = Default::default();
         let replica = Arc::new(Self {
             shard_ref,
             me: node.me(),
@@ -137,6 +139,7 @@ impl Replica {
             grown,
             memory,
             removals,
+            refills,
         });
         replica.update_goal(cluster_state);
         tokio::spawn(driver::run(node, replica.clone()));
