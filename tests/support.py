@@ -189,14 +189,15 @@ class Relay(BaseHTTPRequestHandler):
     def relay(self):
         cluster, body = self.server.cluster, self.rfile.read(int(self.headers.get("Content-Length", 0)))
         response = cluster.http.request(self.command, cluster.urls[0] + self.path, content=body)
-        status, answer = response.status_code, response.json()
+        is_json = "json" in response.headers["content-type"]
+        status, answer = response.status_code, response.json() if is_json else response.content
         answer = self.server.meddle(self.path, json.loads(body or "{}"), answer)
         if isinstance(answer, str):
             status, answer = 500, {"error": {"code": answer, "message": "staged", "retryable": False}}
         if answer is not None:
             self.send_response(status)
             self.end_headers()
-            self.wfile.write(json.dumps(answer).encode())
+            self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
 
     do_GET = do_POST = do_PUT = do_DELETE = relay
 

@@ -52,6 +52,11 @@ def pass_seal_off_as_older(manifest):
 def test_a_change_to_any_part_of_a_manifest_is_not_verified(verify_after):
     edits = [
         lambda manifest: manifest["runs"][0].update(bytes=1),
+        lambda manifest: manifest["runs"][0]["heads"].update(bytes=1),
+        lambda manifest: manifest["runs"][0].update(partition=[1, 0]),
+        lambda manifest: manifest["runs"][0].update(erased_through=2**50),
+        lambda manifest: manifest["runs"][0].update(owes_erasure=True),
+        lambda manifest: manifest.update(recipients=["age1"]),
         lambda manifest: manifest["seal"]["settings"].update(shards=2),
         lambda manifest: manifest["seal"]["settings"].update(replicas=2),
         lambda manifest: manifest["seal"].pop("ends"),
@@ -60,7 +65,8 @@ def test_a_change_to_any_part_of_a_manifest_is_not_verified(verify_after):
         lambda manifest: manifest.pop("idempotency_keys"),
         lambda manifest: manifest.update(cover="00"),
         lambda manifest: manifest.update(note="unsigned"),
-        lambda manifest: manifest.update(version=3),
+        lambda manifest: manifest.update(version=2),
+        lambda manifest: manifest.update(version=4),
         pass_off_as_older,
         pass_seal_off_as_older,
     ]

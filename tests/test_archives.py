@@ -10,9 +10,9 @@ import subprocess
 import uuid
 from pathlib import Path
 
-import pyarrow
 import pytest
 
+from archive_reader import plain_bytes, texts
 from support import PROGRAM, TIMEOUT_S, Proxy
 
 
@@ -59,13 +59,13 @@ class Case:
         self.cluster.run("restore", self.name, "--archive", archive)
 
     def runs(self):
-        return sorted(self.folder.glob("*.zst*"))
+        return sorted(self.folder.glob("[0-9]*"))
 
     def keys_files(self):
         return sorted(self.folder.glob("idempotency-keys*"))
 
     def archived_text(self):
-        return b"".join(pyarrow.input_stream(run, compression="zstd").read() for run in self.runs()).decode()
+        return b"".join(plain_bytes(file.read_bytes()) for file in self.runs()).decode("latin-1")
 
 
 @pytest.fixture
@@ -76,8 +76,9 @@ def case(cluster):
 def test_a_backup_deletes_the_draft_that_an_interrupted_one_left(case):
     case.write("a", "secret")
     case.backup()
-    [run] = case.runs()
+    [run] = case.folder.glob("*.bodies")
     shutil.copy(run, f"{run}#1")
+    assert "secret" in case.archived_text()
     case.purge("a")
     case.backup()
     assert "secret" not in case.archived_text()
@@ -114,20 +115,48 @@ def test_a_backup_ends_although_a_purge_follows_each_of_its_seals(case):
     assert case.found() == [f"d{n:02}" for n in range(last_purged, 99)]
 
 
-def test_a_backup_that_fails_takes_its_files_back(case):
+def test_a_backup_takes_its_files_back_if_its_collection_is_replaced(case):
     case.write("a")
     seals = itertools.count()
 
-    def purge_and_then_refuse(path, _, answer):
+    def purge_and_then_replace(path, _, answer):
         if path.endswith("/seal"):
             if next(seals):
-                return "forbidden"
+                assert case.runs()
+                case.ok("DELETE", "")
+                case.ok("PUT", "", {})
+                return case.ok("GET", "/seal")
             case.purge("a")
         return answer
 
-    with Proxy(case.cluster, purge_and_then_refuse) as proxy:
+    with Proxy(case.cluster, purge_and_then_replace) as proxy:
+        assert "was replaced" in case.backup_through(proxy).stderr
+    assert not list(case.folder.iterdir())
+
+
+def test_an_interrupted_backup_is_resumed_and_erases_what_was_purged_meanwhile(case):
+    ids = [f"d{number:02}" for number in range(40)]
+    case.ok("POST", "/write", {"upsert": [{"id": name, "text": f"secret {name}"} for name in ids]})
+    with Proxy(
+        case.cluster, lambda path, _, answer: "forbidden" if "/seal/files" in path else answer
+    ) as proxy:
         assert "staged" in case.backup_through(proxy).stderr
-    assert case.runs() == []
+    written = {(file.name, file.stat().st_mtime_ns) for file in case.runs()}
+    assert "secret d00" in case.archived_text()
+    case.purge("d00")
+    assert "went on from" in case.backup()
+    assert len(written - {(file.name, file.stat().st_mtime_ns) for file in case.runs()}) == 2 < len(written)
+    assert "secret d00" not in case.archived_text() and sorted(texts(case.folder)) == ids[1:]
+    assert not list(case.folder.glob("unfinished*"))
+
+
+def test_a_backup_reads_no_old_run(case):
+    case.write("a")
+    case.backup()
+    for file in case.runs():
+        file.write_bytes(bytes(file.stat().st_size))
+    case.write("a")
+    assert "wrote 2 files" in (printed := case.backup()) and "replacing 0" in printed
 
 
 def test_a_backup_that_a_rotation_overtakes_is_signed_by_a_key_in_use(case):
@@ -159,26 +188,12 @@ def test_any_node_signs_the_files_of_a_seal_of_its_own_cluster_and_of_no_other(c
     assert case.send("POST", "/seal/files", request).status_code == 400
 
 
-def test_a_backup_replaces_a_damaged_file(case):
-    case.write("a")
-    case.write("b")
-    case.backup()
-    case.purge("b")
-    case.backup()
-    file = bytearray(case.runs()[0].read_bytes())
-    file[len(file) // 2] ^= 1
-    case.runs()[0].write_bytes(file)
-    assert "replacing 1" in case.backup()
-    case.drop_and_restore()
-    assert case.found() == ["a"]
-
-
 def test_a_backup_is_refused_while_another_writes_to_the_archive(case):
     case.write("a")
     rivals = []
 
     def begin_another(path, _, answer):
-        if "/history" in path and not rivals:
+        if "/backup/page" in path and not rivals:
             rivals.append(case.cluster.spawn("backup", case.name, "--archive", "archive").communicate()[1])
         return answer
 

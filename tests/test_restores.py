@@ -203,16 +203,17 @@ def test_a_page_of_history_does_not_grow_with_the_number_of_shards(cluster):
 
 
 @pytest.mark.parametrize("has_news", [False, True])
-def test_a_drop_during_a_backup_takes_no_keys_out_of_the_archive(case, has_news):
+def test_a_drop_during_a_backup_takes_no_keys_out_of_the_archive(cluster, has_news):
+    case = Case(cluster, shards=1)
     first = case.write("a", idempotency_key="first")
     case.backup()
     if has_news:
         case.write("b")
 
     def drop(path, _, answer):
-        if ("/history" if has_news else "/seal") in path:
+        if ("/backup/page" if has_news else "/seal") in path:
             seen.append(path)
-            # New writes are read twice.
+            # The first page is that of the archive's last write.
             if len(seen) == 1 + has_news:
                 case.ok("DELETE", "")
         return answer

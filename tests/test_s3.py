@@ -62,7 +62,7 @@ class Bucket:
         return [key.text for key in listing.iterfind(".//{*}Key")]
 
     def runs(self):
-        return {key for key in self.keys() if key.endswith(".zst")}
+        return {key for key in self.keys() if key.endswith(".bodies")}
 
     @contextmanager
     def behind(self, meddle):
@@ -179,7 +179,7 @@ def test_an_upload_may_take_longer_than_a_store_may_be_silent(case, bucket):
     uploads = []
 
     def dawdle(request, forward):
-        if request.command == "PUT" and request.path.endswith(".zst"):
+        if request.command == "PUT" and request.path.endswith(".bodies"):
             uploads.append(request.path)
             time.sleep(2)
         return forward()

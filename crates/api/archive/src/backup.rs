@@ -1,379 +1,405 @@
-//! Backs a live collection up to an archive, by adding the writes that the archive lacks.
+//! Backs a live collection up to an archive, by adding the runs that the archive lacks.
 //!
-//! New files are written first and the manifest next, and only then is anything deleted. A backup
-//! that is interrupted therefore leaves the previous one intact.
+//! New files are written first and the manifest next, and only then is anything deleted. A backup that is
+//! interrupted therefore leaves the previous one intact. An archive of an earlier version, or for other recipients,
+//! is written anew beside its old files, since the cluster has all of its history.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use futures::TryStreamExt;
-use tideline_api::{HistoryBody, KeyEndBody, Seal, SealFiles};
-use tideline_client::Client;
-use tideline_model::{Change, DocId, ErrorCode, Snapshot, Write};
+use anyhow::{Context, Result, bail, ensure};
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
+use tideline_api::{Seal, SealFiles};
+use tideline_client::{Client, Failure};
+use tideline_model::{Digest, Error, ErrorCode, Snapshot};
+use tokio::sync::Semaphore;
 
+use crate::block::ChainHead;
+use crate::copy::RunWriter;
+use crate::draft::{DRAFT, Draft, DraftKey};
+use crate::earlier::RUN_SUFFIX;
+use crate::encryption::{Identities, Recipients};
 use crate::folder::drafted;
-use crate::format::{
-    ArchiveManifest, ChainHead, KEYS, ListedFile, MANIFEST, RUN_SUFFIX, Run, RunWriter, head_of,
-};
-use crate::restore::note_erasures;
-use crate::store::Claim;
-use crate::{Archive, keys, with_retries};
+use crate::keys;
+use crate::manifest::{BODIES, HEADS, KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
+use crate::plan::{Progress, ask, plan, with_retries};
+use crate::reader::Reader;
+use crate::sequel::require_sequel;
+use crate::store::{Archive, Claim};
+use crate::wire::{CopiedRun, Message, PageEnd, PageRequest, Plan, RunRequest, Stretch};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal, or because the signing keys have changed since.
 const MAX_SEALS: usize = 64;
+/// Runs are replaced only for the purges up to this many seals. Each replacement may bring the erasure of a still newer
+/// purge, so under a stream of purges there would be no end. The first seal has all that came before the backup.
+const SEALS_THAT_ERASE: usize = 3;
+/// After so many failures of the nodes, a run goes through the command.
+const ATTEMPTS_BY_NODES: usize = 6;
+/// The draft is saved no more often than this, and for no more than a twentieth of the time.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default)]
+pub struct BackupOptions {
+    /// The keys to encrypt for. With none, the archive keeps those that it has.
+    pub recipients: Recipients,
+    /// Reads all old files, and replaces the damaged ones. Those that are missing or cut are replaced anyway.
+    pub mends: bool,
+    pub progress: Progress,
+}
 
 /// What one backup added to its archive.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct BackupSummary {
-    pub last_write: Snapshot,
+    pub seal: Seal,
     pub files: u64,
     pub bytes: u64,
-    /// How many existing files were written again, because a purge changed them or because they
-    /// were missing or damaged.
+    pub changes: u64,
+    /// How many runs were written again, because of a purge, damage, or a new version or recipient.
     pub replaced: u64,
-    /// How many earlier files of idempotency keys the store would not delete.
-    pub undeleted_keys: u64,
+    /// How many runs still hold something that was purged while the backup ran.
+    pub unerased: u64,
+    /// How many files that are no longer needed, and hold nothing purged, the store would not delete.
+    pub undeleted: u64,
     /// Whether the store keeps old versions of the files that were replaced, purged content included.
     pub keeps_old_versions: bool,
+    pub was_resumed: bool,
+    /// Whether the nodes are configured to write the archive, and if so, why one of them didn't.
+    pub by_nodes: Option<Result<(), String>>,
+}
+
+/// Copies runs from the cluster to the archive.
+struct Copier<'a> {
+    client: &'a Client,
+    writer: RunWriter<'a>,
+    plan: &'a Plan,
+    draft_key: DraftKey,
+    /// Limits the runs that pass through the command.
+    own_streams: Semaphore,
+    failure_of_nodes: OnceLock<String>,
 }
 
 struct Backup<'a> {
-    client: &'a Client,
-    archive: &'a Archive,
-    collection: &'a str,
-    notes: PurgeNotes,
-    copied: BackupSummary,
-}
-
-/// What the writes that have been copied so far say about purges.
-#[derive(Default)]
-struct PurgeNotes {
-    /// The number of the last purge of each id.
-    purges: BTreeMap<DocId, Snapshot>,
-    /// The numbers of the earlier writes whose content those purges erase.
-    purged: BTreeSet<Snapshot>,
-    /// The ids whose content came erased, and whose purge has not come yet.
-    unexplained: BTreeSet<DocId>,
+    copier: &'a Copier<'a>,
+    claim: &'a Claim,
+    options: BackupOptions,
+    /// The manifest whose runs are kept.
+    base: Option<&'a Manifest>,
+    /// The key with which this process can read back what it has encrypted.
+    own_identity: Identities,
+    draft: Draft,
+    save_at: Instant,
+    summary: BackupSummary,
 }
 
 /// Brings the archive up to date with a collection. Of two backups of a collection that write to an
 /// archive at once, one fails.
-pub async fn backup(client: &Client, collection: &str, archive: &Archive) -> Result<BackupSummary> {
-    // A misspelt name must not leave a folder in the archive.
-    with_retries(|| client.collection(collection)).await?;
-    let claim = archive.claim(collection).await?;
-    let mut backup = Backup {
+pub async fn backup(
+    client: &Client,
+    collection: &str,
+    archive: &Archive,
+    mut options: BackupOptions,
+) -> Result<BackupSummary> {
+    // This comes before the claim, so that a misspelt name leaves no folder in the archive. It comes before the seal,
+    // and each page is compared with it, so that the seal and the pages are of one history.
+    let plan = &plan(client, collection, archive).await?;
+    let claim = &archive.claim(collection).await?;
+    let old = claim.manifest.as_ref().map(|json| Reader::decode(archive, collection, json)).transpose()?;
+    let current = old.as_ref().and_then(Reader::manifest);
+    if let Some(current) = current.filter(|_| options.recipients.is_empty()) {
+        options.recipients = current.recipients.clone();
+    }
+    let (recipients, own_identity) = options.recipients.with_ephemeral_key();
+    let settings = serde_json::to_vec(&(&plan.history, &options.recipients))?;
+    let copier = &Copier {
         client,
-        archive,
-        collection,
-        notes: PurgeNotes::default(),
-        copied: BackupSummary::default(),
+        writer: RunWriter { archive, collection, recipients: &recipients, run_bytes: plan.run_bytes },
+        plan,
+        draft_key: DraftKey(Digest::of_fields([&settings, claim.manifest.as_deref().unwrap_or_default()])),
+        own_streams: Semaphore::new(plan.streams),
+        failure_of_nodes: OnceLock::new(),
     };
     let seal = with_retries(|| client.seal(collection)).await?;
-    if let Some(old) = &claim.manifest {
-        backup.require_sequel(old, &seal).await?;
+    if let Some(old) = &old {
+        require_sequel(old, &seal, |stretch| copier.page(copier.first_page(stretch, seal.last_write)))
+            .await?;
     }
+    let base = current.filter(|it| it.recipients == options.recipients);
+    let (draft, summary) = Default::default();
+    let save_at = Instant::now() + SAVE_EVERY;
+    let mut backup = Backup { copier, claim, options, base, own_identity, draft, save_at, summary };
     let files_before = archive.files(collection).await?;
-    match backup.write_files(claim.manifest.as_ref(), seal).await {
-        Ok((manifest, keys)) => backup.finish(manifest, keys, &claim).await,
+    backup.begin(old.as_ref(), &seal, &files_before).await?;
+    match backup.write_files(seal).await {
+        Ok(manifest) => backup.finish(manifest).await,
         Err(error) => {
-            // If this fails too, the next backup deletes the files.
-            _ = backup.take_back(&claim, &files_before).await;
+            // If this fails too, the next backup copies more, or deletes the files.
+            _ = backup.give_up(&error, &files_before).await;
             Err(error)
         }
     }
 }
 
-impl Backup<'_> {
-    /// Fails unless the cluster's history continues the archive's. That shows only at the end of
-    /// the hash chain, and nothing of another history may be stored even for a moment. So the new
-    /// writes are read once just for this.
-    async fn require_sequel(&self, old: &ArchiveManifest, seal: &Seal) -> Result<()> {
-        ensure!(old.seal.created == seal.created && old.seal.through <= seal.through, self.other_history());
-        if let Some(record) = record_missing_from(seal, old) {
-            bail!("{}: only the archive has {record}. Back up into a new one", self.other_history());
-        }
-        let mut head = head_of(&old.runs)?;
-        let mut after = head.number;
-        while after < seal.last_write {
-            let page = self.page(after, seal.last_write).await?;
-            after = page.through;
-            for write in page.writes {
-                let (number, write) = write.into_parts()?;
-                head = head.then(number, &write)?;
+impl Copier<'_> {
+    fn first_page(&self, stretch: Stretch, sealed: Snapshot) -> PageRequest {
+        PageRequest { history: self.plan.history.clone(), sealed, stretch, after_id: None }
+    }
+
+    async fn page(&self, request: PageRequest) -> Result<Message<PageEnd>> {
+        let reply = with_retries(|| ask(self.client, self.writer.collection, "page", &request)).await?;
+        Message::decode(&reply.into(), |_| 2)
+    }
+
+    async fn first_run(&self, gap: Stretch, sealed: Snapshot) -> Result<CopiedRun> {
+        let RunWriter { archive, collection, recipients, .. } = self.writer;
+        if self.plan.nodes > 0 {
+            let (location, draft) = (archive.address()?, self.draft_key.file_name());
+            let request = RunRequest {
+                first_page: self.first_page(gap, sealed),
+                location,
+                draft,
+                recipients: recipients.clone(),
+            };
+            let send = |_| ask(self.client, collection, "run", &request);
+            match tideline_client::retry(send, |failures, _| failures < ATTEMPTS_BY_NODES).await {
+                Ok(reply) => return Ok(serde_json::from_slice(&reply)?),
+                Err(failure) => _ = self.failure_of_nodes.set(failure.to_string()),
             }
         }
-        ensure!(head.chain.to_string() == seal.chain, self.other_history());
+        let _stream = self.own_streams.acquire().await?;
+        self.writer.copy(self.first_page(gap, sealed), |request| self.page(request)).await
+    }
+}
+
+impl Backup<'_> {
+    /// Finds the runs that can be kept: those of an interrupted backup, or else those of the last one.
+    async fn begin(
+        &mut self,
+        old: Option<&Reader>,
+        seal: &Seal,
+        files: &BTreeMap<String, u64>,
+    ) -> Result<()> {
+        let Copier { writer: RunWriter { archive, collection, .. }, draft_key, .. } = self.copier;
+        let saved = match files.contains_key(&draft_key.file_name()) {
+            true => {
+                archive.get(collection, &draft_key.file_name()).await?.and_then(|it| draft_key.decode(&it))
+            }
+            false => None,
+        };
+        self.summary.was_resumed = saved.is_some();
+        // Writes that have changed nothing are in no run.
+        let end = |base: &Manifest| if base.seal.chain == seal.chain { seal } else { &base.seal }.last_write;
+        self.draft =
+            saved.or_else(|| self.base.map(|it| Draft::new(it.runs.clone(), end(it)))).unwrap_or_default();
+        let mut damaged = BTreeMap::new();
+        match old {
+            Some(old) if self.base.is_none() => self.summary.replaced = old.runs().len() as u64,
+            Some(old) if self.options.mends => damaged = old.damaged_files(&Progress::default()).await,
+            _ => {}
+        }
+        let is_sound = |(name, file): (String, &ListedFile)| {
+            files.get(&name) == Some(&file.bytes) && !damaged.contains_key(&name)
+        };
+        self.summary.replaced += self.draft.reopen(|run| run.owes_erasure || !run.files().all(is_sound));
         Ok(())
     }
 
-    /// Writes every run that the new manifest needs. Returns that manifest, signed, and its file of keys.
-    async fn write_files(
-        &mut self,
-        old: Option<&ArchiveManifest>,
-        mut seal: Seal,
-    ) -> Result<(ArchiveManifest, Option<Vec<u8>>)> {
+    /// Writes every file that the new manifest needs, and returns that manifest, signed.
+    async fn write_files(&mut self, mut seal: Seal) -> Result<Manifest> {
+        let client = self.copier.client;
         // The keys come first, so that a drop which lets the writes be copied can't take them away.
-        let (mut keys, mut keys_through) = (keys::fetch(self.client, &seal).await?, seal.last_write);
-        let mut runs = match old {
-            Some(old) => self.mend(old).await?,
-            None => Vec::new(),
-        };
-        for _ in 0..MAX_SEALS {
-            let mut manifest = self.extend(runs, seal).await?;
-            manifest.runs = self.erase(&manifest).await?;
-            if manifest.seal.last_write != keys_through {
-                (keys, keys_through) =
-                    (keys::fetch(self.client, &manifest.seal).await?, manifest.seal.last_write);
+        let (mut keys, mut keys_through) = (keys::fetch(client, &seal).await?, seal.last_write);
+        for round in 0..MAX_SEALS {
+            self.draft.extend_to(seal.last_write, self.copier.plan.shards);
+            let mut is_overtaken = self.fill_gaps(seal.last_write).await?;
+            if round < SEALS_THAT_ERASE {
+                self.summary.replaced += self.draft.reopen(|run| run.owes_erasure);
+                is_overtaken |= self.fill_gaps(seal.last_write).await?;
             }
-            if self.sign(&mut manifest, keys.as_deref()).await? {
-                return Ok((manifest, keys));
+            if !is_overtaken {
+                if seal.last_write != keys_through {
+                    (keys, keys_through) = (keys::fetch(client, &seal).await?, seal.last_write);
+                }
+                if let Some(manifest) = self.signed_manifest(seal.clone(), keys.clone()).await? {
+                    return Ok(manifest);
+                }
             }
-            (seal, runs) = (self.seal_after(&manifest.seal).await?, manifest.runs);
+            seal = self.seal_after(&seal).await?;
         }
-        bail!("rotations of the signing keys kept overtaking the backup of {}", self.collection)
+        bail!("purges or rotations of the signing keys kept overtaking the backup of {}", seal.collection)
     }
 
-    /// Has a node sign the manifest's files. Returns `false` if that needs a newer seal.
-    async fn sign(&self, manifest: &mut ArchiveManifest, keys: Option<&[u8]>) -> Result<bool> {
-        if !manifest.signs_files() {
-            return Ok(true);
+    /// Copies all that the draft lacks, many runs at once. Returns whether a purge after the seal has erased some of it.
+    async fn fill_gaps(&mut self, sealed: Snapshot) -> Result<bool> {
+        let (copier, work) = (self.copier, self.draft.work_left());
+        if copier.plan.nodes > 0 && !self.draft.gaps.is_empty() {
+            self.save().await?;
         }
-        manifest.idempotency_keys = keys.map(ListedFile::of);
+        let streams = copier.plan.streams * copier.plan.nodes.max(1);
+        let mut waiting = VecDeque::from_iter(self.draft.gaps.iter().copied());
+        let (mut running, mut is_overtaken) = (FuturesUnordered::new(), false);
+        loop {
+            for gap in waiting.drain(..waiting.len().min(streams - running.len())) {
+                running.push(copier.first_run(gap, sealed).map_ok(move |copied| (gap, copied)));
+            }
+            let Some((gap, copied)) = running.try_next().await? else { break };
+            is_overtaken |= copied.end.is_overtaken;
+            copied.run.iter().for_each(|run| self.summary.add(run));
+            waiting.extend(self.draft.fill(gap, copied, self.draft.gaps.len() < streams));
+            (self.options.progress.0)(1.0 - self.draft.work_left() / work, self.summary.changes);
+            if Instant::now() >= self.save_at {
+                self.save().await?;
+            }
+        }
+        self.draft.note_purges();
+        Ok(is_overtaken)
+    }
+
+    async fn save(&mut self) -> Result<()> {
+        let (Copier { writer, draft_key, .. }, began) = (self.copier, Instant::now());
+        writer.archive.put(writer.collection, &draft_key.file_name(), draft_key.encode(&self.draft)).await?;
+        self.save_at = Instant::now() + SAVE_EVERY.max(20 * began.elapsed());
+        Ok(())
+    }
+
+    /// Stores the last files, and has a node sign the list of all. Returns `None` if that needs a newer seal.
+    async fn signed_manifest(&self, mut seal: Seal, keys: Option<Vec<u8>>) -> Result<Option<Manifest>> {
+        let mut runs = self.draft.runs.clone();
+        runs.sort_by_key(|run| (run.first_write, run.partition));
+        let mut manifest = Manifest {
+            version: Manifest::VERSION,
+            recipients: self.options.recipients.clone(),
+            runs,
+            idempotency_keys: self.put_side_file(KEYS, keys).await?,
+            // They hold a secret, and the manifest is never encrypted.
+            scope_chains: self
+                .put_side_file(SCOPE_CHAINS, seal.scope_chains.take().map(String::into_bytes))
+                .await?,
+            seal,
+        };
+        match self.read_back(&manifest).await {
+            Err(error) if error.is::<object_store::Error>() => return Err(error),
+            checked => checked.context(Unsound)?,
+        }
         let request = SealFiles { seal: manifest.seal.clone(), files: manifest.files_digest().to_string() };
-        match with_retries(|| self.client.seal_files(&request)).await {
-            Err(failure) if failure.code() == Some(ErrorCode::Conflict) => return Ok(false),
+        match with_retries(|| self.copier.client.seal_files(&request)).await {
+            Err(failure) if failure.code() == Some(ErrorCode::Conflict) => return Ok(None),
             signed => manifest.seal = signed?,
         }
-        Ok(true)
+        Ok(Some(manifest))
+    }
+
+    async fn put_side_file(&self, prefix: &str, plain: Option<Vec<u8>>) -> Result<Option<ListedFile>> {
+        let (writer, Some(plain)) = (&self.copier.writer, plain) else { return Ok(None) };
+        let (listed, file) = writer.finish(plain).await?;
+        writer.archive.put(writer.collection, &listed.name(prefix, ""), file).await?;
+        Ok(Some(listed))
+    }
+
+    /// Checks that the new heads lead from the last backup's hash chain to the seal's. That is impossible only if an
+    /// earlier process has encrypted some of them.
+    async fn read_back(&self, manifest: &Manifest) -> Result<()> {
+        let mut head = ChainHead::default();
+        if let Some(base) = self.base {
+            head = ChainHead { number: base.seal.last_write, chain: base.seal.chain.parse()? };
+            let old_changes = |runs: &[Run]| {
+                runs.iter().filter(|it| it.last_write <= head.number).map(|it| it.changes).sum::<u64>()
+            };
+            ensure!(
+                old_changes(&manifest.runs) == old_changes(&base.runs),
+                "a replaced run has other changes"
+            );
+        }
+        if self.summary.was_resumed && !manifest.recipients.is_empty() {
+            return Ok(());
+        }
+        let archive = self.copier.writer.archive.clone().with_identities(self.own_identity.clone());
+        Reader::of(&archive, manifest.clone()).writes_after(head).try_for_each(|_| async { Ok(()) }).await
     }
 
     async fn seal_after(&self, seal: &Seal) -> Result<Seal> {
-        let newer = with_retries(|| self.client.seal(self.collection)).await?;
-        let is_same = newer.created == seal.created && newer.through >= seal.through;
-        ensure!(is_same, "{} was replaced during the backup", self.collection);
+        let newer = with_retries(|| self.copier.client.seal(&seal.collection)).await?;
+        let replaced =
+            Error::new(ErrorCode::Conflict, format!("{} was replaced during the backup", seal.collection));
+        ensure!(
+            newer.created == seal.created && newer.last_write >= seal.last_write,
+            Failure::Refused(replaced)
+        );
         Ok(newer)
-    }
-
-    /// Returns the archive's runs, after fetching again those that are missing or damaged.
-    async fn mend(&mut self, old: &ArchiveManifest) -> Result<Vec<Run>> {
-        let soundness = self.archive.check_runs(self.collection, &old.runs).await;
-        let mut runs = Vec::new();
-        for (place, (run, is_sound)) in old.runs.iter().zip(soundness).enumerate() {
-            if !is_sound {
-                runs.extend(self.copy(head_of(&runs)?, run.last_write, &run.chain).await?);
-                self.copied.replaced += 1;
-                continue;
-            }
-            if !self.notes.unexplained.is_empty() {
-                for (_, write) in self.read(old, place).await? {
-                    note_erasures(&write, &mut self.notes.unexplained);
-                }
-            }
-            runs.push(run.clone());
-        }
-        Ok(runs)
-    }
-
-    /// Adds the writes up to the seal. If a later purge has already erased some of their content,
-    /// the archive needs that purge too, so this goes on to a newer seal. Each such round copies
-    /// only what was written during the one before.
-    async fn extend(&mut self, mut runs: Vec<Run>, mut seal: Seal) -> Result<ArchiveManifest> {
-        for _ in 0..MAX_SEALS {
-            runs.extend(self.copy(head_of(&runs)?, seal.last_write, &seal.chain).await?);
-            let Some(id) = self.notes.unexplained.first() else {
-                return Ok(ArchiveManifest::new(seal, runs));
-            };
-            let newer = self.seal_after(&seal).await?;
-            ensure!(
-                newer.chain != seal.chain,
-                "the cluster lacks the content of {id}, and no purge explains it: purge that id"
-            );
-            seal = newer;
-        }
-        bail!("purges of {} kept overtaking the backup", self.collection)
-    }
-
-    /// Returns the manifest's runs, after rewriting those that hold what its purges erase. The
-    /// cluster is not asked for them, since it would also leave out what still newer purges erase.
-    async fn erase(&mut self, manifest: &ArchiveManifest) -> Result<Vec<Run>> {
-        let cluster_by = manifest.schema().cluster_by;
-        let mut runs = Vec::new();
-        for (place, run) in manifest.runs.iter().enumerate() {
-            let head = head_of(&runs)?;
-            let is_touched = self.notes.touch(head.number, run.last_write);
-            let writes = if is_touched { self.read(manifest, place).await? } else { Vec::new() };
-            if !writes.iter().any(|(at, write)| self.notes.erase_from(at.number, write)) {
-                runs.push(run.clone());
-                continue;
-            }
-            let mut writer = RunWriter::after(head);
-            for (ChainHead { number, .. }, write) in writes {
-                let write = self.notes.erased(number, write, cluster_by.as_deref());
-                runs.extend(self.store(writer.push((number, write).into())?).await?);
-            }
-            runs.extend(self.store(writer.end_run()?).await?);
-            ensure!(head_of(&runs)?.chain.to_string() == run.chain, "an erasure changed the hash chain");
-            self.copied.replaced += 1;
-        }
-        Ok(runs)
-    }
-
-    /// Copies the writes after `head` and up to `through` into new files. It fails unless they lead
-    /// to the hash chain `chain`.
-    async fn copy(&mut self, head: ChainHead, through: Snapshot, chain: &str) -> Result<Vec<Run>> {
-        let mut writer = RunWriter::after(head);
-        let mut after = head.number;
-        let mut runs = Vec::new();
-        while after < through {
-            let page = self.page(after, through).await?;
-            after = page.through;
-            self.notes.add(&page);
-            for write in page.writes {
-                runs.extend(self.store(writer.push(write)?).await?);
-            }
-        }
-        runs.extend(self.store(writer.end_run()?).await?);
-        let reached = if runs.is_empty() { head } else { head_of(&runs)? };
-        ensure!(reached.chain.to_string() == chain, "{} was replaced during the backup", self.collection);
-        Ok(runs)
-    }
-
-    async fn page(&self, after: Snapshot, through: Snapshot) -> Result<HistoryBody> {
-        let page = with_retries(|| self.client.history(self.collection, after, through)).await?;
-        ensure!(page.through > after, "the node gave an empty page of history");
-        Ok(page)
-    }
-
-    async fn read(&self, manifest: &ArchiveManifest, place: usize) -> Result<Vec<(ChainHead, Write)>> {
-        Ok(pin!(self.archive.runs(manifest, place..place + 1)).try_next().await?.unwrap_or_default())
-    }
-
-    async fn store(&mut self, ended: Option<(Run, Vec<u8>)>) -> Result<Option<Run>> {
-        let Some(ended) = ended else { return Ok(None) };
-        self.copied.files += 1;
-        self.copied.bytes += ended.0.bytes;
-        self.archive.put_run(self.collection, ended).await.map(Some)
     }
 
     /// Replaces the manifest, and deletes the files that it doesn't need. They are listed first, so
     /// that those of a backup which begins just afterwards are safe even without a lock.
-    async fn finish(
-        mut self,
-        manifest: ArchiveManifest,
-        keys: Option<Vec<u8>>,
-        claim: &Claim,
-    ) -> Result<BackupSummary> {
-        let files = self.archive.files(self.collection).await?;
-        let is_there = |run: &Run| files.get(&run.file_name()) == Some(&run.bytes);
-        let is_unchanged = self.archive.manifest(self.collection).await? == claim.manifest;
-        ensure!(
-            is_unchanged && manifest.runs.iter().all(is_there),
-            "another backup is writing to this archive"
-        );
-        let keys_name = manifest.keys_file_name().filter(|_| keys.is_some());
-        if let Some((name, keys)) = keys_name.as_ref().zip(keys) {
-            self.archive.put(self.collection, name, keys).await?;
+    async fn finish(mut self, manifest: Manifest) -> Result<BackupSummary> {
+        let Copier { writer: RunWriter { archive, collection, .. }, plan, failure_of_nodes, .. } =
+            self.copier;
+        let mut files = archive.files(collection).await?;
+        let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
+        ensure!(are_all_there, "another backup is writing to this archive");
+        archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
+        let is_newly_encrypted = self.base.is_none() && !manifest.recipients.is_empty();
+        let must_erase = plan.has_purges || self.draft.has_met_purges || is_newly_encrypted;
+        for name in files.keys() {
+            let Some(has_documents) = holds_documents(name) else { continue };
+            match archive.delete(collection, name).await {
+                Err(error) if has_documents && must_erase => return Err(error),
+                deleted => self.summary.undeleted += u64::from(deleted.is_err()),
+            }
         }
-        self.archive.put_manifest(&manifest, claim).await?;
-        let old_keys =
-            files.keys().filter(|&name| name.starts_with(KEYS) && Some(name) != keys_name.as_ref());
-        // They hold no document, so a store that allows no deletion at all still takes backups.
-        for name in old_keys {
-            self.copied.undeleted_keys +=
-                u64::from(self.archive.delete(self.collection, name).await.is_err());
-        }
-        self.delete_unlisted(files.into_keys(), &manifest.runs).await?;
         Ok(BackupSummary {
-            last_write: manifest.seal.last_write,
-            keeps_old_versions: claim.keeps_old_versions(),
-            ..self.copied
+            unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,
+            seal: manifest.seal,
+            keeps_old_versions: self.claim.keeps_old_versions(),
+            by_nodes: (plan.nodes > 0).then(|| failure_of_nodes.get().cloned().map_or(Ok(()), Err)),
+            ..self.summary
         })
     }
 
-    /// Deletes the files that a failed backup has added. Without a lock they are left to the next
-    /// backup, because one that runs now may have written the same files.
-    async fn take_back(&self, claim: &Claim, files_before: &BTreeMap<String, u64>) -> Result<()> {
-        if claim.lock.is_none() {
-            return Ok(());
+    /// Saves the draft of a backup that has failed, unless there is no going on from it. Then it deletes the files
+    /// that it has added. Without a lock they are left to the next backup, because one that runs now may need them.
+    async fn give_up(&mut self, error: &anyhow::Error, files_before: &BTreeMap<String, u64>) -> Result<()> {
+        let Copier { writer: RunWriter { archive, collection, .. }, draft_key, .. } = self.copier;
+        let code = error.downcast_ref().and_then(Failure::code);
+        if !error.is::<Unsound>() && !matches!(code, Some(ErrorCode::Conflict | ErrorCode::NotFound)) {
+            return if self.summary.files > 0 { self.save().await } else { Ok(()) };
         }
-        let files = self.archive.files(self.collection).await?.into_keys();
-        let runs = claim.manifest.as_ref().map_or(&[][..], |manifest| &manifest.runs);
-        self.delete_unlisted(files.filter(|name| !files_before.contains_key(name)), runs).await
-    }
-
-    /// Deletes those of `names` that are drafts, or are files of runs other than `runs`.
-    async fn delete_unlisted(&self, names: impl Iterator<Item = String>, runs: &[Run]) -> Result<()> {
-        let listed: BTreeSet<String> = runs.iter().map(Run::file_name).collect();
-        for name in names.filter(|name| !listed.contains(name)) {
-            let is_draft = drafted(&name).is_some_and(|name| name == MANIFEST || name.ends_with(RUN_SUFFIX));
-            if is_draft || name.ends_with(RUN_SUFFIX) {
-                self.archive.delete(self.collection, &name).await?;
-            }
+        let is_own = |name: &String| {
+            self.claim.lock.is_some() && !files_before.contains_key(name) && holds_documents(name).is_some()
+        };
+        let names = BTreeSet::from_iter(archive.files(collection).await?.into_keys());
+        for name in names.iter().filter(|&name| *name == draft_key.file_name() || is_own(name)) {
+            archive.delete(collection, name).await?;
         }
         Ok(())
     }
+}
 
-    fn other_history(&self) -> String {
-        let location = &self.archive.location;
-        let collection = self.collection;
-        format!("{location} holds another history of {collection} than the cluster, and was left as it was")
+/// The error of a backup whose own files have failed their check.
+#[derive(Debug)]
+struct Unsound;
+
+impl std::fmt::Display for Unsound {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the backup doesn't hold what was sealed")
     }
 }
 
-/// Describes something that an archive records beside the writes, and that would be lost with its manifest.
-fn record_missing_from(seal: &Seal, old: &ArchiveManifest) -> Option<String> {
-    if let Some(key) = old.seal.signers.iter().find(|key| !seal.signers.contains(key)) {
-        return Some(format!("the signing key {key}"));
-    }
-    if seal.settings.token_rule != old.seal.settings.token_rule {
-        return Some(format!("the token rule {}", u32::from(old.schema().token_rule)));
-    }
-    let attributes = seal.settings.clone().into_schema().attributes;
-    if let Some((name, _)) =
-        old.schema().attributes.iter().find(|(name, kind)| attributes.get(*name) != Some(kind))
-    {
-        return Some(format!("the attribute {name}"));
-    }
-    let (old_ends, ends) = (old.seal.ends_of_keys()?, seal.ends_of_keys()?);
-    let mut retired = old_ends.iter().filter(|(_, end)| end.retired_at.is_some());
-    // After the restore of an archive without ends, a key is unknown, and not in use again.
-    let is_in_use = |end: &KeyEndBody| end.retired_at.is_none() && end.in_use_through > Snapshot(0);
-    let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(is_in_use))?;
-    Some(format!("the retirement of the signing key {key}"))
-}
-
-impl PurgeNotes {
-    fn add(&mut self, page: &HistoryBody) {
-        self.purged.extend(&page.purged);
-        for write in &page.writes {
-            self.unexplained.extend(write.erased.iter().chain(&write.erased_patch).map(|it| it.id.clone()));
-            for id in &write.purge {
-                self.unexplained.remove(id);
-                self.purges.insert(id.clone(), write.number);
-            }
+impl BackupSummary {
+    fn add(&mut self, run: &Run) {
+        self.changes += run.changes;
+        for (_, file) in run.files() {
+            self.files += 1;
+            self.bytes += file.bytes;
         }
     }
+}
 
-    /// Whether the purges concern a write after `after` and up to `through`.
-    fn touch(&self, after: Snapshot, through: Snapshot) -> bool {
-        self.purged.range(Snapshot(after.0 + 1)..).next().is_some_and(|&number| number <= through)
-    }
-
-    /// Whether the write still has content that the purges erase.
-    fn erase_from(&self, number: Snapshot, write: &Write) -> bool {
-        write.changes.iter().any(|change| self.erase(number, change))
-    }
-
-    fn erased(&self, number: Snapshot, write: Write, cluster_by: Option<&str>) -> Write {
-        let erased = |change| if self.erase(number, &change) { change.erased(cluster_by) } else { change };
-        Write { changes: write.changes.into_iter().map(erased).collect(), ..write }
-    }
-
-    fn erase(&self, number: Snapshot, change: &Change) -> bool {
-        matches!(change, Change::Upsert(_) | Change::Patch(_))
-            && self.purges.get(change.id()).is_some_and(|&purge| purge > number)
-    }
+/// Whether a file of this name holds documents, or `None` if no backup would have left such a file behind.
+fn holds_documents(name: &str) -> Option<bool> {
+    let meant = drafted(name).unwrap_or(name);
+    let is_run = [HEADS, BODIES, RUN_SUFFIX].iter().any(|suffix| meant.ends_with(suffix));
+    let is_other = [KEYS, SCOPE_CHAINS, DRAFT].iter().any(|prefix| meant.starts_with(prefix));
+    (is_run || is_other || drafted(name) == Some(MANIFEST)).then_some(is_run)
 }

@@ -354,3 +354,6 @@ fn read_body(id: &DocId, records: &mut Input, vectors: &mut Input, schema: &Sche
     let passages = (0..count).map(passage).collect::<Result<_>>()?;
     Ok(Document { id: id.clone(), text, vector, passages, attributes })
 }
+
+#[cfg(test)]
+mod tests;

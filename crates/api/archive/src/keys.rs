@@ -10,10 +10,11 @@ use std::time::SystemTime;
 use anyhow::{Result, ensure};
 use tideline_api::{ArchivedKey, IdempotencyKeys, Seal};
 use tideline_client::Client;
-use tideline_model::{Change, Digest, Snapshot, Write};
+use tideline_model::{Digest, Snapshot, Write};
 
-use crate::format::ChainHead;
-use crate::with_retries;
+use crate::block::ChainHead;
+use crate::merge::CheckedWrite;
+use crate::plan::with_retries;
 
 /// Returns the file of the sealed collection's keys, or `None` if it has none.
 pub async fn fetch(client: &Client, seal: &Seal) -> Result<Option<Vec<u8>>> {
@@ -51,7 +52,6 @@ pub struct KeyCheck {
     now: u64,
     /// The lowest number of any key's write.
     first: Snapshot,
-    needs_digests: bool,
     /// The writes from `first` on, and the one before them.
     writes: Vec<SeenWrite>,
 }
@@ -59,7 +59,6 @@ pub struct KeyCheck {
 #[derive(Clone, Copy, Default)]
 struct SeenWrite {
     head: ChainHead,
-    /// It is zero if all keys have their chains.
     digest: Digest,
     has_patches: bool,
 }
@@ -69,27 +68,22 @@ impl KeyCheck {
     pub fn new(file: Vec<u8>, is_signed: bool) -> Result<Self> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let (first, writes) = (Snapshot(u64::MAX), vec![SeenWrite::default()]);
-        let check = Self { file, is_signed, now, first, needs_digests: false, writes };
-        let (mut first, mut needs_digests) = (first, false);
+        let check = Self { file, is_signed, now, first, writes };
+        let mut first = first;
         for page in check.pages()? {
             for key in page?.keys {
                 first = first.min(key.number);
-                needs_digests |= key.chain.is_none();
             }
         }
-        Ok(Self { first, needs_digests, ..check })
+        Ok(Self { first, ..check })
     }
 
     /// Takes the archive's next write.
-    pub fn note(&mut self, head: ChainHead, write: &Write) {
-        let mut seen = SeenWrite { head, ..SeenWrite::default() };
-        if head.number < self.first {
+    pub fn note(&mut self, write: &CheckedWrite) {
+        if write.at.number < self.first {
             self.writes.clear();
-        } else if self.needs_digests {
-            let is_patch = |change: &Change| matches!(change, Change::Patch(_) | Change::ErasedPatch { .. });
-            (seen.digest, seen.has_patches) = (write.digest(), write.changes.iter().any(is_patch));
         }
-        self.writes.push(seen);
+        self.writes.push(SeenWrite { head: write.at, digest: write.digest, has_patches: write.has_patches });
     }
 
     /// Sends the keys that count to the collection that is being restored. All writes must have been noted.

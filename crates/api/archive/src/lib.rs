@@ -2,45 +2,50 @@
 //! meant to outlive this program.
 //!
 //! [`backup`] and [`restore`] work on a live cluster, through its HTTP API. [`verify`] checks a
-//! receipt against an archive, and needs no cluster. `format.rs` describes the files, and
+//! receipt against an archive, and needs no cluster. `manifest.rs` describes the files, and
 //! `docs/guides/reruns.md` explains what each operation proves.
 
+mod allowed;
 mod backup;
+mod batch;
 mod binary;
 mod block;
+mod check;
+mod copy;
+mod draft;
+mod earlier;
 mod encryption;
 mod folder;
-mod format;
 mod keys;
 mod manifest;
 mod merge;
 mod partition;
+mod plan;
 mod reader;
+mod refill;
 mod restore;
 mod s3;
+mod sequel;
 mod spill;
 mod store;
+mod trust;
 mod verify;
 mod versions;
+pub mod wire;
 
-pub use backup::{BackupSummary, backup};
+pub use allowed::AllowedArchives;
+pub use anyhow::Error;
+pub use backup::{BackupOptions, BackupSummary, backup};
 pub use block::{Block, ChainHead, EncodedBlocks, Head, WriteHeads};
+pub use copy::RunWriter;
 pub use encryption::{Identities, Recipients};
 pub use keys::KeyCounts;
 pub use merge::CheckedWrite;
 pub use partition::Partition;
+pub use plan::{Progress, with_retries};
 pub use reader::{Reader, RunSummary};
+pub use refill::restore_lost_shard;
 pub use restore::{RestoreOptions, RestoreSummary, restore};
 pub use store::Archive;
+pub use trust::Trust;
 pub use verify::verify;
-
-const ATTEMPTS: usize = 40;
-
-/// Retries a request for about a minute, which is longer than an election or a node's restart
-/// takes.
-pub async fn with_retries<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
-where
-    F: Future<Output = tideline_client::Result<T>>,
-{
-    tideline_client::retry(|_| send(), |failures, _| failures < ATTEMPTS).await
-}

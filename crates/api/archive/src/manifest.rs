@@ -74,10 +74,42 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Every file but the manifest, with its name.
+    pub fn files(&self) -> impl Iterator<Item = (String, &ListedFile)> {
+        let others = [(KEYS, &self.idempotency_keys), (SCOPE_CHAINS, &self.scope_chains)];
+        let others =
+            others.into_iter().filter_map(|(prefix, file)| file.as_ref().map(|it| (it.name(prefix, ""), it)));
+        self.runs.iter().flat_map(Run::files).chain(others)
+    }
+
     /// The digest that the seal signs. A node knows nothing of its form, so a later version may define another.
     pub fn files_digest(&self) -> Digest {
         let Self { version, seal: _, recipients, runs, idempotency_keys, scope_chains } = self;
-        let values = serde_json::to_vec(&(version, recipients, runs, idempotency_keys, scope_chains));
+        let run = |run: &Run| {
+            let Run {
+                partition,
+                first_write,
+                last_write,
+                changes,
+                erased_through,
+                owes_erasure,
+                heads,
+                bodies,
+            } = run.clone();
+            (
+                partition,
+                first_write,
+                last_write,
+                changes,
+                erased_through,
+                owes_erasure,
+                heads.pair(),
+                bodies.map(ListedFile::pair),
+            )
+        };
+        let [keys, chains] = [idempotency_keys, scope_chains].map(|file| file.clone().map(ListedFile::pair));
+        let values =
+            serde_json::to_vec(&(version, recipients, Vec::from_iter(runs.iter().map(run)), keys, chains));
         Digest::of_fields([&b"tideline files"[..], &values.expect("plain data")])
     }
 }
@@ -85,6 +117,10 @@ impl Manifest {
 impl ListedFile {
     pub fn of(file: &[u8]) -> Self {
         Self { bytes: file.len() as u64, digest: Digest::of(file).to_string() }
+    }
+
+    fn pair(self) -> (u64, String) {
+        (self.bytes, self.digest)
     }
 
     pub fn name(&self, prefix: &str, suffix: &str) -> String {
@@ -105,6 +141,10 @@ impl Run {
 
     pub fn bodies_file(&self) -> Option<(String, &ListedFile)> {
         self.bodies.as_ref().map(|file| (file.name(&self.prefix(), BODIES), file))
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (String, &ListedFile)> {
+        [self.heads_file()].into_iter().chain(self.bodies_file())
     }
 
     fn prefix(&self) -> String {

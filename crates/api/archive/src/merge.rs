@@ -18,6 +18,7 @@ use crate::reader::Reader;
 const READ_AHEAD: usize = 16;
 
 /// A write whose changes lead from the hash chain before it to its own.
+#[derive(Clone)]
 pub struct CheckedWrite {
     pub at: ChainHead,
     pub digest: Digest,

@@ -13,7 +13,7 @@ use tideline_model::{Schema, Snapshot, Write};
 use tokio::task::spawn_blocking;
 
 use crate::block::{Block, ChainHead, EncodedBlocks, WriteHeads};
-use crate::format::{ArchiveManifest, head_of};
+use crate::earlier::{ArchiveManifest, head_of};
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, SCOPE_CHAINS};
 use crate::partition::Partition;
 use crate::store::Archive;
@@ -23,13 +23,13 @@ use crate::store::Archive;
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) archive: Archive,
-    pub(crate) contents: Arc<Contents>,
+    contents: Arc<Contents>,
     schema: Arc<Schema>,
     runs: Arc<[RunSummary]>,
 }
 
 #[derive(PartialEq)]
-pub(crate) enum Contents {
+enum Contents {
     Current(Box<Manifest>),
     Earlier(Box<ArchiveManifest>),
 }
@@ -45,18 +45,42 @@ pub struct RunSummary {
     pub changes: u64,
 }
 
+/// The error for a file of idempotency keys that is missing or damaged, in an archive that may be sound otherwise.
+#[derive(Debug)]
+pub(crate) struct BadKeys;
+
+impl std::fmt::Display for BadKeys {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the idempotency keys can't be read")
+    }
+}
+
 impl Archive {
+    /// Reads only the manifest, which needs no secret key.
     pub async fn reader(&self, collection: &str) -> Result<Reader> {
-        let reader = self.reader_if_any(collection).await?;
-        reader.with_context(|| format!("{} has no backup of {collection}", self.location))
+        let json = self.get(collection, MANIFEST).await?;
+        Reader::decode(
+            self,
+            collection,
+            &json.with_context(|| format!("{} has no backup of {collection}", self.location))?,
+        )
     }
 
-    pub(crate) async fn reader_if_any(&self, collection: &str) -> Result<Option<Reader>> {
-        let Some(json) = self.get(collection, MANIFEST).await? else { return Ok(None) };
-        let contents = Contents::decode(&json).with_context(|| format!("{collection}/{MANIFEST}"))?;
-        ensure!(contents.seal().collection == collection, "{collection}/{MANIFEST} is of another collection");
-        let (schema, runs) = (Arc::new(contents.seal().settings.clone().into_schema()), contents.runs());
-        Ok(Some(Reader { archive: self.clone(), contents: Arc::new(contents), schema, runs }))
+    /// Also reads the file of idempotency keys, which is checked if it is signed.
+    pub async fn reader_and_keys(&self, collection: &str) -> Result<(Reader, Option<Vec<u8>>)> {
+        let mut reader = self.reader(collection).await?;
+        reader.require_identity().await?;
+        loop {
+            let error = match reader.idempotency_keys().await {
+                Ok(keys) => return Ok((reader, keys)),
+                Err(error) => error,
+            };
+            // A backup that has just ended has deleted the file, and its manifest names another.
+            let older = std::mem::replace(&mut reader, self.reader(collection).await?);
+            if older.contents == reader.contents {
+                return Err(error.context(BadKeys));
+            }
+        }
     }
 }
 
@@ -103,6 +127,44 @@ impl Contents {
 }
 
 impl Reader {
+    pub(crate) fn decode(archive: &Archive, collection: &str, json: &[u8]) -> Result<Self> {
+        let contents = Contents::decode(json).with_context(|| format!("{collection}/{MANIFEST}"))?;
+        ensure!(contents.seal().collection == collection, "{collection}/{MANIFEST} is of another collection");
+        Ok(Self::new(archive, contents))
+    }
+
+    /// A reader of a backup whose manifest is not yet stored.
+    pub(crate) fn of(archive: &Archive, manifest: Manifest) -> Self {
+        Self::new(archive, Contents::Current(manifest.into()))
+    }
+
+    fn new(archive: &Archive, contents: Contents) -> Self {
+        let (schema, runs) = (Arc::new(contents.seal().settings.clone().into_schema()), contents.runs());
+        Self { archive: archive.clone(), contents: Arc::new(contents), schema, runs }
+    }
+
+    /// The manifest, unless it is of an earlier version.
+    pub(crate) fn manifest(&self) -> Option<&Manifest> {
+        if let Contents::Current(manifest) = &*self.contents { Some(manifest) } else { None }
+    }
+
+    /// Every file that the manifest lists, with its name.
+    pub(crate) fn files(&self) -> Vec<(String, ListedFile)> {
+        match &*self.contents {
+            Contents::Current(manifest) => {
+                manifest.files().map(|(name, file)| (name, file.clone())).collect()
+            }
+            Contents::Earlier(manifest) => manifest.files().collect(),
+        }
+    }
+
+    /// Fails if the archive is encrypted, and none of the secret keys fits.
+    pub(crate) async fn require_identity(&self) -> Result<()> {
+        let files = self.manifest().filter(|_| self.is_encrypted()).into_iter().flat_map(Manifest::files);
+        let Some(first) = Vec::from_iter(files.take(1)).pop() else { return Ok(()) };
+        self.file(first).await.map(drop)
+    }
+
     pub fn seal(&self) -> &Seal {
         self.contents.seal()
     }
@@ -126,7 +188,7 @@ impl Reader {
     }
 
     pub fn is_encrypted(&self) -> bool {
-        matches!(&*self.contents, Contents::Current(manifest) if !manifest.recipients.is_empty())
+        self.manifest().is_some_and(|manifest| !manifest.recipients.is_empty())
     }
 
     /// Reads a run's heads.
@@ -146,19 +208,22 @@ impl Reader {
 
     /// Reads the bodies of some of a run's blocks, which must be in order, with all that lies between them.
     pub async fn bodies(&self, place: usize, blocks: &[Block]) -> Result<Vec<Bytes>> {
-        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(Vec::new()) };
-        let (start, bytes) = match &*self.contents {
-            Contents::Current(_) => {
-                let (name, range) = (self.bodies_name(place), first.bodies.start..last.bodies.end);
-                let bytes =
-                    self.archive.get_range(&self.seal().collection, &name, range, self.is_encrypted());
-                (first.bodies.start, bytes.await.with_context(|| self.path(&name))?)
-            }
-            Contents::Earlier(manifest) => (0, self.converted(manifest, place).await?.bodies.into()),
-        };
+        let (bytes, start) =
+            (self.joined_bodies(place, blocks).await?, blocks.first().map_or(0, |it| it.bodies.start));
         let own =
             |it: &Block| bytes.slice((it.bodies.start - start) as usize..(it.bodies.end - start) as usize);
         Ok(blocks.iter().map(own).collect())
+    }
+
+    pub(crate) async fn joined_bodies(&self, place: usize, blocks: &[Block]) -> Result<Bytes> {
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(Bytes::new()) };
+        let (name, range) = (self.bodies_name(place), first.bodies.start..last.bodies.end);
+        if let Contents::Earlier(manifest) = &*self.contents {
+            let all = Bytes::from(self.converted(manifest, place).await?.bodies);
+            return Ok(all.slice(range.start as usize..range.end as usize));
+        }
+        let bytes = self.archive.get_range(&self.seal().collection, &name, range, self.is_encrypted());
+        bytes.await.with_context(|| self.path(&name))
     }
 
     /// Decodes the heads of one of the run's blocks.
@@ -220,7 +285,7 @@ impl Reader {
         spawn_blocking(convert).await?.with_context(|| self.heads_path(place))
     }
 
-    async fn require(&self, name: &str) -> Result<Vec<u8>> {
+    pub(crate) async fn require(&self, name: &str) -> Result<Vec<u8>> {
         let file = self.archive.get(&self.seal().collection, name).await.with_context(|| self.path(name))?;
         file.with_context(|| format!("{} is missing", self.path(name)))
     }
@@ -243,7 +308,7 @@ impl Reader {
         }
     }
 
-    fn path(&self, name: &str) -> String {
+    pub(crate) fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.seal().collection)
     }
 }

@@ -1,26 +1,42 @@
 //! Restores a collection from an archive into a live cluster.
+//!
+//! The command reads only the heads. It checks their hash chain and cuts them into batches of whole writes. Many
+//! batches are decoded, stored and indexed at once, and only their commits wait for each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tideline_api::{ArchivedWrite, BeginRestore, RestoreRequest};
+use tideline_api::BeginRestore;
 use tideline_client::{Client, CollectionBody, Failure};
-use tideline_model::{Change, DocId, ErrorCode, Write};
+use tideline_model::ErrorCode;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::format::{ArchiveManifest, ChainHead};
+use crate::batch::Batch;
 use crate::keys::{KeyCheck, KeyCounts};
-use crate::store::BadKeys;
-use crate::{ATTEMPTS, Archive, with_retries};
+use crate::plan::{ATTEMPTS, Progress, plan, with_retries};
+use crate::reader::{BadKeys, Reader};
+use crate::store::Archive;
+use crate::trust::Trust;
+use crate::wire::Plan;
 
-#[derive(Clone, Copy, Debug, Default)]
+const LEAST_BATCH_WEIGHT: u64 = 8 << 20;
+/// The blocks at a batch's ends are read for its neighbours too, so it should have several of each partition.
+const WEIGHT_PER_PARTITION: u64 = 512 << 10;
+/// More batches than this would only wait for their commits.
+const MOST_IN_FLIGHT: usize = 128;
+
+#[derive(Clone, Default)]
 pub struct RestoreOptions {
     /// The default is that of a new collection, and so is that of `replicas`.
     pub shards: Option<u32>,
     pub replicas: Option<u32>,
     /// Leaves out the archive's idempotency keys, so that a write which is sent again takes effect again.
     pub without_idempotency_keys: bool,
+    pub trust: Trust,
+    pub progress: Progress,
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +45,22 @@ pub struct RestoreSummary {
     pub keys: KeyCounts,
     /// Whether the archive's signature covers its idempotency keys.
     pub are_keys_signed: bool,
+    /// Whether the nodes are configured to read the archive, and if so, why one of them didn't.
+    pub by_nodes: Option<Result<(), String>>,
+}
+
+/// The batches that are under way, oldest first.
+struct Pipeline {
+    client: Client,
+    reader: Reader,
+    plan: Plan,
+    in_flight: VecDeque<(Arc<Batch>, AbortOnDropHandle<Result<()>>)>,
+    /// How many may be under way. A failure halves it, and each success adds a little.
+    window: f64,
+    failure_of_nodes: Option<String>,
+    progress: Progress,
+    /// How many changes the collection has, and how many the archive.
+    changes: (u64, u64),
 }
 
 /// Restores the collection under its old name and with its old write numbers, on any number of
@@ -39,47 +71,37 @@ pub async fn restore(
     archive: &Archive,
     options: RestoreOptions,
 ) -> Result<RestoreSummary> {
-    let (manifest, mut key_check) = match options.without_idempotency_keys {
-        true => (archive.require_manifest(collection).await?, None),
-        false => manifest_and_key_check(archive, collection).await?,
+    let (reader, key_check) = open(archive, collection, &options).await?;
+    options.trust.require(client, reader.seal()).await?;
+    reader.require_files().await?;
+    let begun = begin(client, &reader, &options).await?;
+    let plan = plan(client, collection, archive).await?;
+    let mut pipeline = Pipeline::new(client.clone(), reader.clone(), plan, options.progress);
+    let partly =
+        || format!("{collection} is only partly restored, and stays closed until a restore finishes");
+    let keys = match begun.restoring {
+        true => pipeline.send_all(&begun, key_check).await.with_context(partly)?,
+        false => KeyCounts::default(),
     };
-    let begun = begin(client, &manifest, options).await?;
-    let mut runs = pin!(archive.runs(&manifest, 0..manifest.runs.len()));
-    let (mut unexplained, mut keys) = (BTreeSet::new(), KeyCounts::default());
-    while let Some(writes) = runs.try_next().await? {
-        for (head, write) in &writes {
-            note_erasures(write, &mut unexplained);
-            key_check.iter_mut().for_each(|check| check.note(*head, write));
-        }
-        let Some(&(head, _)) = writes.last().filter(|(head, _)| head.number > begun.snapshot) else {
-            continue;
-        };
-        // Sending the last run opens the collection, so every erasure must be explained before
-        // that, and the keys must be in place.
-        if head.chain.to_string() == manifest.seal.chain {
-            if let Some(id) = unexplained.first() {
-                bail!("the content of {id} is missing from the archive, and no purge explains it");
-            }
-            if let Some(check) = key_check.take() {
-                keys = check.send(client, &manifest.seal).await?;
-            }
-        }
-        send(client, collection, writes).await?;
-    }
     let restored = with_retries(|| client.collection(collection)).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
-    Ok(RestoreSummary { collection: restored, keys, are_keys_signed: manifest.signs_files() })
+    let by_nodes = (pipeline.plan.nodes > 0).then(|| pipeline.failure_of_nodes.map_or(Ok(()), Err));
+    Ok(RestoreSummary { collection: restored, keys, are_keys_signed: reader.signs_files(), by_nodes })
 }
 
-async fn manifest_and_key_check(
+async fn open(
     archive: &Archive,
     collection: &str,
-) -> Result<(ArchiveManifest, Option<KeyCheck>)> {
+    options: &RestoreOptions,
+) -> Result<(Reader, Option<KeyCheck>)> {
+    if options.without_idempotency_keys {
+        let reader = archive.reader(collection).await?;
+        return reader.require_identity().await.map(|()| (reader, None));
+    }
     let read = async {
-        let (manifest, file) = archive.manifest_and_keys(collection).await?;
-        let check = file.map(|file| KeyCheck::new(file, manifest.signs_files())).transpose();
-        let damaged = || BadKeys(format!("the file of {collection}'s idempotency keys is damaged"));
-        anyhow::Ok((manifest, check.with_context(damaged)?))
+        let (reader, file) = archive.reader_and_keys(collection).await?;
+        let check = file.map(|file| KeyCheck::new(file, reader.signs_files())).transpose();
+        anyhow::Ok((reader, check.context(BadKeys)?))
     };
     read.await.map_err(|error| match error.is::<BadKeys>() {
         true => error.context("only --without-idempotency-keys restores this archive"),
@@ -87,17 +109,14 @@ async fn manifest_and_key_check(
     })
 }
 
-async fn begin(
-    client: &Client,
-    manifest: &ArchiveManifest,
-    options: RestoreOptions,
-) -> Result<CollectionBody> {
-    let begin =
-        BeginRestore { seal: manifest.seal.clone(), shards: options.shards, replicas: options.replicas };
+async fn begin(client: &Client, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
+    let mut seal = reader.seal().clone();
+    if let Some(file) = reader.scope_chains().await? {
+        seal.scope_chains = Some(String::from_utf8(file)?);
+    }
+    let begin = BeginRestore { seal, shards: options.shards, replicas: options.replicas };
     let failure = match with_retries(|| client.begin_restore(&begin)).await {
-        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && manifest.signs_files() => {
-            failure
-        }
+        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && reader.signs_files() => failure,
         outcome => return Ok(outcome?),
     };
     match client.cluster().await {
@@ -107,34 +126,102 @@ async fn begin(
     }
 }
 
-/// Sends a run's writes. If the node lacks the memory for so many at once, it sends them in halves.
-async fn send(client: &Client, collection: &str, writes: Vec<(ChainHead, Write)>) -> Result<()> {
-    let chains: BTreeMap<_, _> = writes.iter().map(|(head, _)| (head.number, head.chain)).collect();
-    let writes = writes.into_iter().map(|(head, write)| ArchivedWrite::from((head.number, write)));
-    let mut batches = vec![Vec::from_iter(writes)];
-    while let Some(writes) = batches.pop() {
-        let count = writes.len();
-        let mut request = RestoreRequest { chain: chains[&writes[count - 1].number].to_string(), writes };
-        let is_too_much = |failure: &Failure| count > 1 && failure.code() == Some(ErrorCode::MemoryFull);
-        let should_retry = |failures, failure: &Failure| failures < ATTEMPTS && !is_too_much(failure);
-        match tideline_client::retry(|_| client.restore(collection, &request), should_retry).await {
-            Err(failure) if is_too_much(&failure) => {
-                batches.push(request.writes.split_off(count / 2));
-                batches.push(request.writes);
-            }
-            outcome => outcome?,
-        }
+impl Pipeline {
+    fn new(client: Client, reader: Reader, plan: Plan, progress: Progress) -> Self {
+        let (changes, in_flight, window) = ((0, reader.changes()), VecDeque::new(), MOST_IN_FLIGHT as f64);
+        Self { client, reader, plan, in_flight, window, failure_of_nodes: None, progress, changes }
     }
-    Ok(())
-}
 
-/// Tracks the ids whose content is erased and whose purge has not been seen yet.
-pub(crate) fn note_erasures(write: &Write, unexplained: &mut BTreeSet<DocId>) {
-    for change in &write.changes {
-        match change {
-            Change::Erased { id, .. } | Change::ErasedPatch { id, .. } => _ = unexplained.insert(id.clone()),
-            Change::Purge(id) => _ = unexplained.remove(id),
-            Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => {}
+    async fn send_all(
+        &mut self,
+        begun: &CollectionBody,
+        mut key_check: Option<KeyCheck>,
+    ) -> Result<KeyCounts> {
+        let partitions =
+            self.reader.runs().iter().map(|run| run.partition.modulus).fold(begun.shards, u32::max);
+        let weight = (u64::from(partitions) * WEIGHT_PER_PARTITION)
+            .max(LEAST_BATCH_WEIGHT)
+            .min(2 * self.plan.run_bytes);
+        let (mut writes, mut batch) = (pin!(self.reader.writes()), Batch::default());
+        while let Some(write) = writes.try_next().await? {
+            key_check.iter_mut().for_each(|check| check.note(&write));
+            if write.at.number <= begun.snapshot {
+                (self.changes.0, batch) = (self.changes.0 + write.changes, Batch::after(write.at));
+            } else if let Some(full) = batch.push_within(write, weight) {
+                self.start(full).await?;
+            }
         }
+        // The last batch opens the collection. By now every erasure is explained, and the keys must be in place too.
+        let keys = match key_check {
+            Some(check) => check.send(&self.client, self.reader.seal()).await?,
+            None => KeyCounts::default(),
+        };
+        self.start(batch).await?;
+        while !self.in_flight.is_empty() {
+            self.finish_oldest().await?;
+        }
+        Ok(keys)
+    }
+
+    fn is_read_by_nodes(&self) -> bool {
+        self.plan.nodes > 0 && self.failure_of_nodes.is_none()
+    }
+
+    /// Makes the first try at a batch, as soon as the window has room for it.
+    async fn start(&mut self, batch: Batch) -> Result<()> {
+        let by_nodes =
+            if self.is_read_by_nodes() { self.plan.nodes * self.plan.streams.div_ceil(2) } else { 0 };
+        self.window = self.window.min(by_nodes.max(2 * self.plan.streams) as f64);
+        while self.in_flight.len() >= self.window as usize {
+            self.finish_oldest().await?;
+        }
+        let (client, reader, batch) = (self.client.clone(), self.reader.clone(), Arc::new(batch));
+        let (sent, is_read_by_nodes) = (batch.clone(), self.is_read_by_nodes());
+        let send = async move {
+            sent.message(&reader, is_read_by_nodes, None)
+                .await?
+                .send(&client, &reader.seal().collection)
+                .await?;
+            Ok(())
+        };
+        self.in_flight.push_back((batch, AbortOnDropHandle::new(tokio::spawn(send))));
+        Ok(())
+    }
+
+    async fn finish_oldest(&mut self) -> Result<()> {
+        let (batch, first_try) = self.in_flight.pop_front().expect("the window is never empty");
+        match first_try.await? {
+            Ok(()) => self.window += 0.25,
+            Err(error) => {
+                let failure = error.downcast::<Failure>()?;
+                if !failure.is_retryable() {
+                    self.failure_of_nodes.get_or_insert(failure.to_string());
+                }
+                self.window = (self.window / 2.0).max(1.0);
+                self.send_alone(batch.clone()).await?;
+            }
+        }
+        self.changes.0 += batch.writes.iter().map(|write| write.changes).sum::<u64>();
+        (self.progress.0)(self.changes.0 as f64 / self.changes.1 as f64, self.changes.0);
+        Ok(())
+    }
+
+    /// Sends the batch whose turn it is, with its bodies. If a node lacks the memory for it, it is sent in halves.
+    async fn send_alone(&self, batch: Arc<Batch>) -> Result<()> {
+        let mut batches = vec![batch];
+        while let Some(batch) = batches.pop() {
+            let message = batch.message(&self.reader, false, None).await?;
+            let is_too_much =
+                |failure: &Failure| batch.writes.len() > 1 && failure.code() == Some(ErrorCode::MemoryFull);
+            let should_retry = |failures, failure: &Failure| failures < ATTEMPTS && !is_too_much(failure);
+            let send = |_| message.send(&self.client, &self.reader.seal().collection);
+            match tideline_client::retry(send, should_retry).await {
+                Err(failure) if is_too_much(&failure) => {
+                    batches.extend(batch.halves().map(Arc::new).into_iter().rev())
+                }
+                outcome => _ = outcome?,
+            }
+        }
+        Ok(())
     }
 }

@@ -8,20 +8,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
-use tideline_model::Write;
 use tokio::sync::OnceCell;
 
 use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
-use crate::format::{ArchiveManifest, ChainHead, ListedFile, MANIFEST, Run, head_of};
+use crate::manifest::MANIFEST;
 use crate::s3::{self, Prefix};
 
-/// How many runs are fetched and checked ahead of the one being used.
-const READ_AHEAD: usize = 8;
 const FORBIDDEN: u16 = 403;
 const NOT_IMPLEMENTED: u16 = 501;
 
@@ -37,20 +33,10 @@ pub struct Archive {
     pub(crate) identities: Identities,
 }
 
-/// The error for a file of idempotency keys that is missing or damaged, in an archive that may be sound otherwise.
-#[derive(Debug)]
-pub(crate) struct BadKeys(pub String);
-
-impl std::fmt::Display for BadKeys {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.0)
-    }
-}
-
 /// A backup's claim on one collection of an archive.
 pub(crate) struct Claim {
     /// The manifest that the backup will replace.
-    pub manifest: Option<ArchiveManifest>,
+    pub manifest: Option<Vec<u8>>,
     /// What keeps other backups out. An object store has no locks.
     pub lock: Option<File>,
     /// Makes an object store refuse the new manifest if another backup has replaced the old one.
@@ -121,73 +107,17 @@ impl Archive {
         collections_in(self.store().await?, self.folder.as_deref()).await
     }
 
-    /// Reads a collection's manifest and verifies its seal. It is `None` until the first backup has
-    /// completed.
-    pub(crate) async fn manifest(&self, collection: &str) -> Result<Option<ArchiveManifest>> {
-        let Some(json) = self.get(collection, MANIFEST).await? else { return Ok(None) };
-        let manifest = ArchiveManifest::decode(&json).with_context(|| format!("{collection}/{MANIFEST}"))?;
-        ensure!(manifest.seal.collection == collection, "{collection}/{MANIFEST} is of another collection");
-        Ok(Some(manifest))
+    /// The location as another process would name it.
+    pub(crate) fn address(&self) -> Result<String> {
+        let folder = self.folder.as_ref().map(std::path::absolute).transpose()?;
+        Ok(folder.map_or_else(|| self.location.clone(), |it| it.display().to_string()))
     }
 
-    pub(crate) async fn require_manifest(&self, collection: &str) -> Result<ArchiveManifest> {
-        self.manifest(collection)
-            .await?
-            .with_context(|| format!("{} has no backup of {collection}", self.location))
-    }
-
-    /// Reads a collection's manifest and its file of idempotency keys, which is checked if it is signed.
-    pub(crate) async fn manifest_and_keys(
-        &self,
-        collection: &str,
-    ) -> Result<(ArchiveManifest, Option<Vec<u8>>)> {
-        let mut manifest = self.require_manifest(collection).await?;
-        loop {
-            let Some(name) = manifest.keys_file_name() else { return Ok((manifest, None)) };
-            let file = self.get(collection, &name).await?;
-            if !manifest.signs_files() || file.as_deref().map(ListedFile::of) == manifest.idempotency_keys {
-                return Ok((manifest, file));
-            }
-            // A backup that has just ended has deleted the file, and its manifest names another.
-            let newer = self.require_manifest(collection).await?;
-            let fault = if file.is_some() { "is not the file that the seal signs" } else { "is missing" };
-            ensure!(newer != manifest, BadKeys(format!("{collection}/{name} {fault}")));
-            manifest = newer;
+    pub(crate) async fn has(&self, collection: &str, name: &str) -> Result<bool> {
+        match self.store().await?.head(&path(collection, name)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => Ok(found.map(|_| true)?),
         }
-    }
-
-    /// Reads the runs with these indexes in the manifest. A run is verified every time that it is
-    /// read.
-    pub(crate) fn runs(
-        &self,
-        manifest: &ArchiveManifest,
-        places: impl Iterator<Item = usize>,
-    ) -> impl Stream<Item = Result<Vec<(ChainHead, Write)>>> {
-        let read = move |place: usize| async move {
-            let collection = &manifest.seal.collection;
-            let run = manifest.runs[place].clone();
-            let name = run.file_name();
-            let head = head_of(&manifest.runs[..place])?;
-            let schema = manifest.schema();
-            let file = self
-                .get(collection, &name)
-                .await?
-                .with_context(|| format!("{collection}/{name} is missing"))?;
-            let writes = tokio::task::spawn_blocking(move || run.decode(&file, head, &schema)).await?;
-            writes.with_context(|| format!("{collection}/{name}"))
-        };
-        stream::iter(places).map(read).buffered(READ_AHEAD)
-    }
-
-    /// For each run, whether its file can be read and has the right checksum.
-    pub(crate) async fn check_runs(&self, collection: &str, runs: &[Run]) -> Vec<bool> {
-        let check = |run| self.is_sound(collection, run);
-        let checks: Vec<_> = runs.iter().map(check).collect();
-        stream::iter(checks).buffered(READ_AHEAD).collect().await
-    }
-
-    async fn is_sound(&self, collection: &str, run: &Run) -> bool {
-        matches!(self.get(collection, &run.file_name()).await, Ok(Some(file)) if run.is_in(&file))
     }
 
     /// Begins a backup of the collection. It fails if another is known to be under way.
@@ -204,18 +134,15 @@ impl Archive {
                 found.map(|it| PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version }))?
             }
         };
-        Ok(Claim { manifest: self.manifest(collection).await?, lock, condition })
+        Ok(Claim { manifest: self.get(collection, MANIFEST).await?, lock, condition })
     }
 
-    pub(crate) async fn put_run(&self, collection: &str, (run, file): (Run, Vec<u8>)) -> Result<Run> {
-        self.put(collection, &run.file_name(), file).await?;
-        Ok(run)
-    }
-
-    pub(crate) async fn put_manifest(&self, manifest: &ArchiveManifest, claim: &Claim) -> Result<()> {
+    pub(crate) async fn put_manifest(&self, collection: &str, json: Vec<u8>, claim: &Claim) -> Result<()> {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
-        let collection = &manifest.seal.collection;
-        let json = manifest.encode()?;
+        ensure!(
+            self.get(collection, MANIFEST).await? == claim.manifest,
+            "another backup is writing to this archive"
+        );
         if self.folder.is_some() {
             return self.put(collection, MANIFEST, json).await;
         }

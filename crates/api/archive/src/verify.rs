@@ -32,7 +32,8 @@ pub async fn verify(
     }
     for (collection, (places, answers)) in by_collection {
         let verify = async {
-            verify_collection(archive.reader(&collection).await?, answers, trusted, ids_in_memory).await
+            let (reader, keys) = archive.reader_and_keys(&collection).await?;
+            verify_collection(reader, keys.is_some(), answers, trusted, ids_in_memory).await
         };
         match verify.await {
             Ok(own) => verdicts.extend(places.into_iter().zip(own)),
@@ -44,11 +45,12 @@ pub async fn verify(
 
 async fn verify_collection(
     reader: Reader,
+    has_keys: bool,
     answers: Vec<SavedAnswer>,
     trusted: Option<&SignerList>,
     ids_in_memory: NonZero<u64>,
 ) -> Result<Vec<Result<Verdict>>> {
-    let has_unsigned_keys = reader.idempotency_keys().await?.is_some() && !reader.signs_files();
+    let has_unsigned_keys = has_keys && !reader.signs_files();
     reader.scope_chains().await?;
     let snapshots = BTreeSet::from_iter(answers.iter().map(|answer| answer.receipt.snapshot));
     let through = snapshots.last().copied().unwrap_or_default();

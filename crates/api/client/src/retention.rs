@@ -10,7 +10,7 @@ use tideline_api::{
 };
 use tideline_model::{DocId, Snapshot};
 
-use crate::{Client, Result, perform, read};
+use crate::{Client, Result, perform, read, send};
 
 impl Client {
     /// Reruns a search. The node is allowed as much time as this client's timeout.
@@ -59,9 +59,7 @@ impl Client {
     }
 
     pub async fn seal(&self, collection: &str) -> Result<Seal> {
-        let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
-        // During an upgrade from 0.6.0, a node of that release gives its whole seal only to these headers.
-        read(request.header("tideline-key-ends", "true").header("tideline-cover", "true")).await
+        read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
     }
 
     /// Has a seal signed again, with the digest of its archive's files. This fails with `conflict` if the
@@ -83,6 +81,12 @@ impl Client {
             page.add_piece(read(next).await?);
         }
         Ok(page)
+    }
+
+    /// One of the requests of a backup or a restore, whose bodies `tideline-archive` encodes.
+    pub async fn exchange(&self, collection: &str, route: [&str; 2], body: Vec<u8>) -> Result<Vec<u8>> {
+        let request = self.request(Method::POST, &["v1", "collections", collection, route[0], route[1]]);
+        Ok(send(request.body(body)).await?.bytes().await?.into())
     }
 
     pub async fn idempotency_keys(&self, collection: &str, after: Option<&str>) -> Result<IdempotencyKeys> {

@@ -116,6 +116,11 @@ impl BodyMemory {
         Self { max_body_bytes, ..self.clone() }
     }
 
+    /// Like [`Self::allowing`], for bodies that are only copied. Whoever decodes one reserves the memory for that.
+    pub fn for_binary(&self, max_body_bytes: usize) -> Self {
+        Self { weigh: |bytes| bytes.len(), ..self.allowing(max_body_bytes) }
+    }
+
     /// Like [`Self::allowing`], but a small node takes no more beyond the usual limit than a body's share covers.
     pub fn allowing_if_room(&self, max_body_bytes: usize) -> Self {
         self.allowing((self.max_share_bytes / 3 * 2).clamp(MAX_BODY_BYTES, max_body_bytes))

@@ -5,6 +5,7 @@
 //! [`Node`], and their results back into JSON. `body` and `responses` limit the memory that all of
 //! this takes.
 
+mod archiving;
 mod audit;
 mod auth;
 mod body;
@@ -23,11 +24,13 @@ mod weighing;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tideline_archive::AllowedArchives;
 use tideline_model::Digest;
 use tideline_node::Node;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::archiving::Archiving;
 pub use crate::audit::AuditLog;
 pub use crate::auth::AllowedHosts;
 use crate::auth::KeyHistory;
@@ -47,6 +50,7 @@ const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 struct App {
     name: String,
     node: Arc<Node>,
+    archiving: Arc<Archiving>,
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
     key_history: KeyHistory,
@@ -72,6 +76,7 @@ pub struct HttpOptions {
     pub root_key_hash: Option<Digest>,
     pub monitor_key_hash: Option<Digest>,
     pub audit: Option<AuditLog>,
+    pub archives: AllowedArchives,
 }
 
 /// Serves HTTP until `stop` resolves. It then closes the listener, and gives running requests a few
@@ -83,12 +88,13 @@ pub async fn serve(
     models: EmbeddingModels,
     stop: impl Future<Output = ()>,
 ) {
-    let HttpOptions { listener, allowed_hosts, root_key_hash, monitor_key_hash, audit } = options;
+    let HttpOptions { listener, archives, allowed_hosts, root_key_hash, monitor_key_hash, audit } = options;
     let tasks = TaskTracker::new();
     let stopping = CancellationToken::new();
     let env = node.env.clone();
     let scheduler = node.engine.scheduler().clone();
     let app = Arc::new(App {
+        archiving: Archiving::start(node.clone(), name.clone(), archives),
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         key_history: KeyHistory::load(&node).await,

@@ -48,6 +48,17 @@ pub struct Access {
     #[arg(long, env = "TIDELINE_ALLOWED_HOSTS", value_name = "NAMES", value_delimiter = ',')]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allowed_hosts: Vec<String>,
+    // Gains: backups and restores get faster with each node. Off because only the operator can say where a node may
+    // write. Set it whenever all nodes can reach the archive. See journal/archive-format-2.md.
+    /// Folders and s3://bucket/prefix locations in and beneath which the node may write and read archives itself
+    #[arg(long, env = "TIDELINE_ARCHIVES", value_name = "LOCATIONS", value_delimiter = ',')]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
+    // Gains: the same, for the restore of an encrypted archive. Off because the node then holds the key to all of its
+    // backups. Set it for the time of a large restore. See journal/archive-format-2.md.
+    /// The file with the secret key for those archives, if they are encrypted
+    #[arg(long, env = "TIDELINE_ARCHIVE_IDENTITY", value_name = "FILE")]
+    pub archive_identity: Option<PathBuf>,
 }
 
 impl Access {
@@ -59,6 +70,8 @@ impl Access {
             tls_certificate: self.tls_certificate.or(other.tls_certificate),
             tls_key: self.tls_key.or(other.tls_key),
             audit: self.audit.or(other.audit),
+            archives: if self.archives.is_empty() { other.archives } else { self.archives },
+            archive_identity: self.archive_identity.or(other.archive_identity),
             insecure: self.insecure || other.insecure,
             allowed_hosts: if self.allowed_hosts.is_empty() {
                 other.allowed_hosts
@@ -69,7 +82,11 @@ impl Access {
     }
 
     pub(crate) fn start_paths_from(&mut self, folder: &Path) {
-        for path in [&mut self.tls_certificate, &mut self.tls_key, &mut self.audit].into_iter().flatten() {
+        for path in
+            [&mut self.tls_certificate, &mut self.tls_key, &mut self.audit, &mut self.archive_identity]
+                .into_iter()
+                .flatten()
+        {
             *path = folder.join(&path);
         }
     }

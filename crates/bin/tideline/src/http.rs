@@ -4,6 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use tideline_archive::{AllowedArchives, Identities};
 use tideline_launcher::Access;
 use tideline_model::Digest;
 use tideline_server::{AllowedHosts, AuditLog, HttpOptions, Listener};
@@ -40,7 +41,16 @@ pub async fn open(listen: &str, access: Access, home: &Path, stores: &[&Path]) -
     let audit =
         audit.map(|at| AuditLog::open(&at, stores).with_context(|| format!("can't open {}", at.display())));
     let allowed_hosts = AllowedHosts { own: vec![listen.to_owned()], configured: access.allowed_hosts };
-    Ok(HttpOptions { listener, allowed_hosts, root_key_hash, monitor_key_hash, audit: audit.transpose()? })
+    let identities = Identities::read(access.archive_identity.as_slice())?;
+    let archives = AllowedArchives::new(access.archives, identities).context("archives")?;
+    Ok(HttpOptions {
+        listener,
+        archives,
+        allowed_hosts,
+        root_key_hash,
+        monitor_key_hash,
+        audit: audit.transpose()?,
+    })
 }
 
 /// Parses the hash of a key. The error doesn't quote the value, in case someone gave the secret

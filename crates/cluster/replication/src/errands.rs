@@ -19,6 +19,11 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) type ErrandHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
 impl Replication {
+    /// How many cores the node has for its work.
+    pub fn cores(&self) -> usize {
+        self.settings.cores
+    }
+
     pub fn take_errands(&self, handler: ErrandHandler) {
         assert!(self.errand_handler.set(handler).is_ok(), "a node has one server");
     }

@@ -20,9 +20,11 @@
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! ```
 
+mod backups;
 mod calls;
 mod chains;
 mod conditions;
+mod errands;
 mod exports;
 mod followed;
 mod group;
@@ -73,6 +75,7 @@ use tideline_transport::Network;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
+pub use backups::BackupPage;
 pub use conditions::{Check, Checked};
 use exports::Exports;
 use followed::FollowedFile;
@@ -87,6 +90,7 @@ use removals::RemovalAccounts;
 use replay_turns::ReplayTurns;
 pub use replica::EMPTY_REPLICA_BYTES;
 use replica::Replica;
+pub use restore::StoredBatch;
 pub use salvage::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 pub use settings::Settings;
 use space::SpaceReservations;
@@ -106,6 +110,7 @@ pub struct Replication {
     removals: RemovalAccounts,
     lowered_limit: LoweredLimit,
     exports: Exports,
+    errand_handler: OnceLock<errands::ErrandHandler>,
     divisions: split::Divisions,
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<group::WaitingWrite>,
@@ -181,6 +186,7 @@ impl Replication {
             lowered_limit: LoweredLimit::default(),
             exports: Exports::new(settings.copy_bytes_per_second),
             divisions: Default::default(),
+            errand_handler: OnceLock::new(),
             joining,
             replica_table: watch::Sender::default(),
             retired: Mutex::default(),

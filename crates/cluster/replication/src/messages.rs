@@ -59,6 +59,8 @@ pub(crate) enum Request {
     PastPurges(Vec<ShardRef>),
     /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.
     AllPurges(PurgeRange),
+    /// Work for the node's HTTP server, which also makes the reply. This needs cluster version 5.
+    Errand(Bytes),
     /// Asks a shard that has applied this write for the homes of some ids, on behalf of this node. The reply is a
     /// `Result<Homes>`. This needs cluster version 5.
     Homes(ShardRef, Snapshot, Arc<[DocId]>, NodeId),
@@ -176,6 +178,7 @@ impl Request {
             | Request::History(_)
             | Request::Purges(_)
             | Request::AllPurges(_)
+            | Request::Errand(_)
             | Request::Scopes(..)
             | Request::Chains(_) => Service::Copy,
         }

@@ -94,7 +94,9 @@ impl Replication {
         chain: Digest,
     ) -> Result<StoredBatch> {
         let mut batch = StoredBatch { collection: collection.id, news: None };
-        if let Some((split, summary, key, _memory)) = self.split_batch(collection, after, writes, chain).await? {
+        if let Some((split, summary, key, _memory)) =
+            self.split_batch(collection, after, writes, chain).await?
+        {
             let (_permit, cluster_state) =
                 (self.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
             let expires = cluster_state.expiry_after(self.settings.part_lifetime);

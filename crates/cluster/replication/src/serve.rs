@@ -72,6 +72,7 @@ impl Replication {
             Request::Scopes(shard, writes, question) => {
                 encode(&self.read_about_scopes(shard, writes, question, from).await)
             }
+            Request::Errand(errand) => self.errand_handler.get()?(errand).await?,
             Request::Chains(range) => encode(&self.read_chains(range, from).await),
             Request::History(range) => {
                 let context = RequestContext::new(range.account);

@@ -255,7 +255,7 @@ impl Replication {
     }
 
     /// Sends the parts to all their replicas, and returns the commit as soon as each part is on a majority.
-    async fn store(
+    pub(crate) async fn store(
         self: &Arc<Self>,
         cluster_state: &ClusterState,
         id: CollectionId,

@@ -59,7 +59,8 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
         | ("GET", "/v1/collections/{name}/idempotency")
-        | ("POST", "/v1/collections/{name}/seal/files")
+        | ("POST", "/v1/collections/{name}/seal/files" | "/v1/collections/{name}/backup/plan")
+        | ("POST", "/v1/collections/{name}/backup/page" | "/v1/collections/{name}/backup/run")
         | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {
             Permission::Collection(AccessRole::Admin)
         }

@@ -147,7 +147,7 @@ pub async fn begin_restore(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (BeginRestore { seal, shards, replicas }, _share) = app.other_bodies.read(body, parse).await?;
+    let (BeginRestore { seal, shards, replicas }, _share) = app.write_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     check_name(&name)?;
     if seal.collection != name {

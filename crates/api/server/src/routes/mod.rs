@@ -1,6 +1,7 @@
 //! The table of routes. `/openapi.json` is generated from the same table, so the two can't drift
 //! apart. The doc comment of each handler is its description there.
 
+mod archives;
 mod batch;
 mod cluster;
 mod collections;
@@ -84,6 +85,10 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(history::seal_files))
         .routes(routes!(history::read))
         .routes(routes!(history::begin_restore, history::restore))
+        .routes(routes!(archives::plan_backup))
+        .routes(routes!(archives::read_blocks))
+        .routes(routes!(archives::write_run))
+        .routes(routes!(archives::restore_blocks))
         .routes(routes!(idempotency::read, idempotency::restore))
         .routes(routes!(keys::whoami))
         .routes(routes!(keys::list))

@@ -34,8 +34,12 @@ impl Load {
     }
 
     pub(crate) async fn back_up(&self, node: usize, collection: &str) {
-        let work =
-            async { Ok(backup(self.caller.client(node), collection, &self.archive).await?.last_write) };
+        let work = async {
+            Ok(backup(self.caller.client(node), collection, &self.archive, Default::default())
+                .await?
+                .seal
+                .last_write)
+        };
         self.record(collection, ArchiveStep::Backup, work).await;
     }
 

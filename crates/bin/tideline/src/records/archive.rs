@@ -1,10 +1,16 @@
-//! `tideline backup` and `tideline restore`.
+//! `tideline backup`, `restore` and `check-archive`.
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tideline_archive::{Archive, BackupSummary, KeyCounts, RestoreOptions, RestoreSummary};
+use tideline_archive::{
+    Archive, BackupOptions, BackupSummary, Identities, KeyCounts, Recipients, RestoreOptions, RestoreSummary,
+    Trust,
+};
 use tideline_client::Failure;
 use tideline_model::ErrorCode;
 
+use super::{backups_made, progress};
 use crate::connection::ConnectionArguments;
 
 #[derive(clap::Args)]
@@ -14,6 +20,17 @@ pub struct Backup {
     /// The archive: a folder, or s3://bucket/prefix with the usual AWS_* environment variables
     #[arg(long)]
     archive: String,
+    // Gains: a stolen archive shows no document. Off because somebody must make the key, and keep it for as long as
+    // the archive. Set it whenever others can read the storage. See journal/archive-format-2.md for its cost.
+    /// Encrypt for this public key from age-keygen. Later backups keep the recipients, and other ones make them write
+    /// the whole archive anew
+    #[arg(long = "recipient", value_name = "KEY")]
+    recipients: Vec<String>,
+    // Gains: a file that is damaged within is replaced. Off because it reads the whole archive. Turn it on when
+    // `check-archive` has found damage. See journal/archive-format-2.md.
+    /// Also read all old files, and replace those that are damaged
+    #[arg(long)]
+    mend: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -35,20 +52,50 @@ pub struct Restore {
     /// last day that is sent again then takes effect again
     #[arg(long)]
     without_idempotency_keys: bool,
+    /// Restore only this shard of a collection that exists, because all its replicas are lost
+    #[arg(long, value_name = "NUMBER", requires = "collections", conflicts_with_all = ["shards", "replicas"])]
+    lost_shard: Option<u32>,
+    /// The file with the secret key, for an archive that is encrypted
+    #[arg(long = "identity", env = "TIDELINE_IDENTITY", value_name = "FILE")]
+    identities: Vec<PathBuf>,
+    /// Trust the keys in use in this output of `tideline signers`. The cluster's own are trusted anyway, and so is
+    /// each backup that you made on this machine
+    #[arg(long, value_name = "FILE")]
+    signers: Option<PathBuf>,
+    /// Trust an archive that this key has signed
+    #[arg(long, value_name = "KEY")]
+    signer: Vec<String>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
+#[derive(clap::Args)]
+pub struct CheckArchive {
+    /// The collections to check [default: all in the archive]
+    collections: Vec<String>,
+    /// The archive: a folder, or s3://bucket/prefix with the usual AWS_* environment variables
+    #[arg(long)]
+    archive: String,
+    /// The file with the secret key. Without it, only the checksums of an encrypted archive are checked
+    #[arg(long = "identity", env = "TIDELINE_IDENTITY", value_name = "FILE")]
+    identities: Vec<PathBuf>,
+}
+
 /// Backs up each collection in turn. If one fails, the others are still backed up.
-pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> Result<()> {
-    let client = connection.client()?;
+pub async fn backup(Backup { mut collections, archive, recipients, mend, connection }: Backup) -> Result<()> {
+    let (client, recipients) = (connection.client()?, Recipients::parse(&recipients)?);
     let archive = Archive::create(&archive)?;
     let mut failed = Vec::new();
     if collections.is_empty() {
         collections = client.collections().await?.into_iter().map(|collection| collection.name).collect();
     }
     for name in collections {
-        match tideline_archive::backup(&client, &name, &archive).await {
+        let options = BackupOptions {
+            recipients: recipients.clone(),
+            mends: mend,
+            progress: progress::shown_as(&name),
+        };
+        match tideline_archive::backup(&client, &name, &archive, options).await {
             Ok(summary) => print_backed_up(&name, summary),
             Err(error) => {
                 eprintln!("{name}: {error:#}");
@@ -61,40 +108,86 @@ pub async fn backup(Backup { mut collections, archive, connection }: Backup) -> 
 }
 
 fn print_backed_up(name: &str, summary: BackupSummary) {
-    let BackupSummary { last_write, files, bytes, replaced, undeleted_keys, keeps_old_versions } = summary;
-    println!("{name}: up to write {last_write}; wrote {files} files of {bytes} bytes, replacing {replaced}");
+    let BackupSummary { seal, files, bytes, replaced, unerased, undeleted, keeps_old_versions, .. } = summary;
+    println!(
+        "{name}: up to write {}; wrote {files} files of {bytes} bytes, replacing {replaced}",
+        seal.last_write
+    );
+    println!("{name}: signed by {}", seal.signer);
+    if summary.was_resumed {
+        println!("{name}: went on from an interrupted backup");
+    }
+    print_by_nodes(name, summary.by_nodes);
+    if let Err(error) = backups_made::note(&seal) {
+        eprintln!("{name}: a restore into another cluster will need --signer: {error:#}");
+    }
+    if unerased > 0 {
+        eprintln!(
+            "{name}: {unerased} runs hold content that was purged while this backup ran, and the next one erases it"
+        );
+    }
     if replaced > 0 && keeps_old_versions {
         eprintln!(
             "{name}: the bucket keeps old versions of the replaced files, with any purged content, until you delete them"
         );
     }
-    if undeleted_keys > 0 {
-        eprintln!("{name}: could not delete {undeleted_keys} files of earlier idempotency keys");
+    if undeleted > 0 {
+        eprintln!("{name}: could not delete {undeleted} files that are no longer needed");
     }
+}
+
+fn print_by_nodes(name: &str, outcome: Option<Result<(), String>>) {
+    match outcome {
+        Some(Ok(())) => println!("{name}: the nodes used the archive directly"),
+        Some(Err(cause)) => {
+            eprintln!("{name}: some files went through this command, which is slower: {cause}")
+        }
+        None => {}
+    }
+}
+
+/// Opens an archive, and lists its collections unless some are `named`.
+async fn open(location: &str, identities: &[PathBuf], named: Vec<String>) -> Result<(Archive, Vec<String>)> {
+    let archive = Archive::open(location)?.with_identities(Identities::read(identities)?);
+    let collections = if named.is_empty() { archive.collections().await? } else { named };
+    ensure!(!collections.is_empty(), "{location} holds no backup");
+    Ok((archive, collections))
 }
 
 /// Restores each collection in turn. It goes on past one whose name is taken, since that may be one which an
 /// earlier run has restored and a backup has saved again.
 pub async fn restore(arguments: Restore) -> Result<()> {
-    let Restore {
-        mut collections,
-        archive: location,
-        shards,
-        replicas,
-        without_idempotency_keys,
-        connection,
-    } = arguments;
-    let options = RestoreOptions { shards, replicas, without_idempotency_keys };
-    let client = connection.client()?;
-    let archive = Archive::open(&location)?;
-    if collections.is_empty() {
-        collections = archive.collections().await?;
-        ensure!(!collections.is_empty(), "{location} holds no backup");
-    }
+    let Restore { shards, replicas, without_idempotency_keys, .. } = arguments;
+    let read_list = |path: PathBuf| {
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+        read().with_context(|| format!("can't read the list of signers {}", path.display()))
+    };
+    let list = arguments.signers.map(read_list).transpose()?;
+    let trust = Trust { keys: arguments.signer, list, own_backups: backups_made::signatures() };
+    let client = arguments.connection.client()?;
+    let (archive, collections) =
+        open(&arguments.archive, &arguments.identities, arguments.collections).await?;
     let mut refused = Vec::new();
     for name in collections {
-        match tideline_archive::restore(&client, &name, &archive, options).await {
-            Ok(summary) => print_restored(&name, summary),
+        let (trust, progress) = (trust.clone(), progress::shown_as(&name));
+        let options = RestoreOptions { shards, replicas, without_idempotency_keys, trust, progress };
+        let outcome = match arguments.lost_shard {
+            Some(shard) => {
+                let restored =
+                    tideline_archive::restore_lost_shard(&client, &name, shard, &archive, options).await;
+                restored.map(|was_lost| {
+                    println!(
+                        "{name}: shard {shard} {}",
+                        if was_lost { "serves again" } else { "is not lost" }
+                    )
+                })
+            }
+            None => tideline_archive::restore(&client, &name, &archive, options)
+                .await
+                .map(|it| print_restored(&name, it)),
+        };
+        match outcome {
+            Ok(()) => {}
             Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Conflict) => {
                 eprintln!("{name}: {error:#}");
                 refused.push(name);
@@ -106,8 +199,12 @@ pub async fn restore(arguments: Restore) -> Result<()> {
     Ok(())
 }
 
-fn print_restored(name: &str, RestoreSummary { collection, keys, are_keys_signed }: RestoreSummary) {
+fn print_restored(
+    name: &str,
+    RestoreSummary { collection, keys, are_keys_signed, by_nodes }: RestoreSummary,
+) {
     println!("{name}: up to write {}, on {} shards", collection.snapshot, collection.shards);
+    print_by_nodes(name, by_nodes);
     let KeyCounts { confirmed, in_doubt, dropped } = keys;
     if !are_keys_signed && keys != KeyCounts::default() {
         eprintln!(
@@ -121,4 +218,39 @@ fn print_restored(name: &str, RestoreSummary { collection, keys, are_keys_signed
              write with one of them is refused as a conflict"
         );
     }
+}
+
+/// Checks each collection in turn, and names every damaged file.
+pub async fn check(CheckArchive { collections, archive, identities }: CheckArchive) -> Result<()> {
+    let (archive, mut collections) = open(&archive, &identities, collections).await?;
+    for name in std::mem::take(&mut collections) {
+        if let Err(error) = check_one(&archive, &name, !identities.is_empty()).await {
+            eprintln!("{name}: {error:#}");
+            collections.push(name);
+        }
+    }
+    ensure!(collections.is_empty(), "not sound: {}", collections.join(", "));
+    Ok(())
+}
+
+async fn check_one(archive: &Archive, name: &str, has_identity: bool) -> Result<()> {
+    let reader = archive.reader(name).await?;
+    let damaged = reader.damaged_files(&progress::shown_as(name)).await;
+    damaged.values().for_each(|error| eprintln!("{error:#}"));
+    ensure!(
+        damaged.is_empty(),
+        "{} files are missing or damaged; `tideline backup --mend` replaces them",
+        damaged.len()
+    );
+    let is_readable = has_identity || !reader.is_encrypted();
+    if is_readable {
+        reader.check_content(&progress::shown_as(name)).await?;
+    }
+    let (seal, checked) =
+        (reader.seal(), if is_readable { "every file and document is" } else { "every encrypted file is" });
+    println!(
+        "{name}: {checked} sound, up to write {}; signed by {} at {}",
+        seal.last_write, seal.signer, seal.sealed_at
+    );
+    Ok(())
 }

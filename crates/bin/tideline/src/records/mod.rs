@@ -2,6 +2,8 @@
 //! legal holds. `docs/guides/reruns.md` and `backups-and-purges.md` explain them.
 
 mod archive;
+mod backups_made;
+mod progress;
 mod receipt;
 mod retention;
 
@@ -19,6 +21,8 @@ pub enum Command {
     Backup(archive::Backup),
     /// Restore collections from an archive, on any number of shards
     Restore(archive::Restore),
+    /// Read all of an archive, with no cluster, and name each file that is damaged
+    CheckArchive(archive::CheckArchive),
     /// Erase documents, with all their versions, from every replica
     Purge(retention::Purge),
     /// Place or release a legal hold, which blocks purging and dropping
@@ -32,6 +36,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Signers(arguments) => receipt::signers(arguments).await,
         Command::Backup(arguments) => archive::backup(arguments).await,
         Command::Restore(arguments) => archive::restore(arguments).await,
+        Command::CheckArchive(arguments) => archive::check(arguments).await,
         Command::Purge(arguments) => retention::purge(arguments).await,
         Command::Hold(arguments) => retention::hold(arguments).await,
     }

@@ -406,7 +406,12 @@ impl ReplicaDriver {
         } else {
             self.node.env.failures.report("catch_up", &error.within(shard));
         }
-        sleep(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PAUSE)).await;
+        let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_PAUSE);
+        if is_lost {
+            Box::pin(self.await_refill(pause)).await
+        } else {
+            sleep(pause).await
+        }
         self.failures = self.failures.saturating_add(1);
     }
 

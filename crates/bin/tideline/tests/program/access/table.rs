@@ -79,8 +79,12 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/seal"),
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/seal/files"),
     ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/history"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/plan"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/page"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/run"),
     ("111 3y 33y 333 33 3 3 33", "PUT /v1/collections/{name}/restore"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/restore"),
+    ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/restore/blocks"),
     ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/idempotency"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/idempotency"),
     // This comes last, because the other routes need the collection.

@@ -1,7 +1,7 @@
 //! Checks backups and restores: under load, after an interruption, and on S3.
 
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use tideline_client::SearchOptions;
@@ -13,6 +13,13 @@ use super::{
     copy_folder, files_under, outcome_of, require_reruns, save, small_cluster, tideline, verify, work,
 };
 use crate::support::{PROGRAM, Record, Serve, Workload, eventually, with_retries};
+
+fn bodies_in(archive: &Path) -> Vec<PathBuf> {
+    files_under(archive)
+        .into_iter()
+        .filter(|file| file.extension().is_some_and(|it| it == "bodies"))
+        .collect()
+}
 
 #[tokio::test]
 async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold() {
@@ -33,12 +40,12 @@ async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold()
         .during(while_a_node_dies)
         .await;
 
-    // Each backup replaces the idempotency keys, whose file is named by its digest.
+    // Each backup replaces the files of idempotency keys and of the scopes' chains, whose names have no ending.
     let mut first_files = files_under(&archive);
-    first_files.retain(|file| !file.to_string_lossy().contains("idempotency-keys"));
+    first_files.retain(|file| file.extension().is_some());
     replies.extend(work(&mut record, &mut adversary, &clients[..2], 5).await);
     record.write(&clients[0], &Write::default()).await;
-    assert!(operate("backup", &url).await.contains("wrote 1 files"));
+    assert!(operate("backup", &url).await.contains("replacing 0"));
     assert!(operate("backup", &url).await.contains("wrote 0 files"));
     assert!(first_files.iter().all(|file| file.exists()), "an increment leaves the earlier files alone");
     drop(cluster);
@@ -76,13 +83,23 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
         replies.extend(work(&mut record, &mut adversary, std::slice::from_ref(&old.client), 4).await);
         operate("backup", &old.url).await.unwrap();
     }
-    let last_run = &files_under(&archive)[2];
-    let aside = folder.path().join("aside");
-    std::fs::rename(last_run, &aside).unwrap();
-    assert!(operate("restore", &new.url).await.unwrap_err().contains("is missing"));
+    // A write of this size has a batch to itself, so all those before it are restored before its damage shows.
+    let large = serde_json::json!({"upsert": [{"id": "large", "text": " ".repeat(9 << 20)}]});
+    old.ok("POST /v1/collections/cases/write", large).await;
+    old.ok("POST /v1/collections/cases/write", serde_json::json!({"delete": ["large"]})).await;
+    let earlier = bodies_in(&archive);
+    operate("backup", &old.url).await.unwrap();
+    let last_run = &bodies_in(&archive).into_iter().find(|file| !earlier.contains(file)).unwrap();
+    let sound = std::fs::read(last_run).unwrap();
+    std::fs::write(last_run, vec![0; sound.len()]).unwrap();
+    let refusal = operate("restore", &new.url).await.unwrap_err();
+    assert!(
+        refusal.contains(last_run.file_name().unwrap().to_str().unwrap()) && refusal.contains("partly"),
+        "{refusal}"
+    );
 
     let half = new.client.collection("cases").await.unwrap();
-    assert!(half.restoring && half.snapshot == record.snapshots[8]);
+    assert!(half.restoring && half.snapshot == record.latest());
     let refusals = [
         new.client.search("cases", &Search::top(1, Ranking::Listing), &SearchOptions::default()).await.err(),
         new.client.rerun(&replies[0].receipt).await.err(),
@@ -91,7 +108,7 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
     ];
     assert_eq!(refusals.map(|refusal| refusal?.code()), [Some(ErrorCode::Conflict); 4]);
 
-    std::fs::rename(&aside, last_run).unwrap();
+    std::fs::write(last_run, sound).unwrap();
     operate("restore", &new.url).await.unwrap();
     require_reruns(std::slice::from_ref(&new.client), &replies).await;
     assert!(operate("restore", &old.url).await.unwrap_err().contains("exists"), "it overwrites nothing");
@@ -116,6 +133,7 @@ async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_a
     let early = super::ask(&serve.client, &adversary.search()).await;
     tideline(&backup).await.unwrap();
     work(&mut record, &mut adversary, clients, 4).await;
+    let first_run = bodies_in(&archive).remove(0);
     let late = super::ask(&serve.client, &adversary.search()).await;
 
     // A trial backup to a copy reveals the name of the next file. A folder with that name then
@@ -123,14 +141,15 @@ async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_a
     let rehearsal = folder.path().join("rehearsal");
     copy_folder(&archive, &rehearsal);
     tideline(&format!("backup --archive {} --url {}", rehearsal.display(), serve.url)).await.unwrap();
-    let obstacle = archive.join(files_under(&rehearsal)[1].strip_prefix(&rehearsal).unwrap());
+    let in_archive = |file: PathBuf| archive.join(file.strip_prefix(&rehearsal).unwrap());
+    let obstacle = bodies_in(&rehearsal).into_iter().map(in_archive).find(|file| !file.exists()).unwrap();
     std::fs::create_dir(&obstacle).unwrap();
     tideline(&backup).await.unwrap_err();
     verify(folder.path(), &early, &archive).await.unwrap();
     assert!(verify(folder.path(), &late, &archive).await.unwrap_err().contains("the archive ends"));
 
     std::fs::remove_dir(&obstacle).unwrap();
-    std::fs::remove_file(&files_under(&archive)[0]).unwrap();
+    std::fs::remove_file(first_run).unwrap();
     assert!(tideline(&backup).await.unwrap().contains("replacing 1"));
     verify(folder.path(), &late, &archive).await.unwrap();
 }

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tideline_api::{SearchResponse, Secret};
 use tideline_model::ErrorCode;
 
-use super::{copy_folder, require_reruns, tideline};
+use super::{copy_folder, files_under, require_reruns, restore_trusting, tideline};
 use crate::support::{Serve, with_retries};
 
 fn fixtures() -> Vec<PathBuf> {
@@ -85,13 +85,14 @@ async fn old_archives_verify_restore_and_rerun() {
         let folder = copy.path().display();
         let url = &serve.url;
         tideline(&format!("verify {folder}/replies.jsonl --archive {folder}/archive")).await.unwrap();
-        tideline(&format!("restore --shards 5 --archive {folder}/archive --url {url}")).await.unwrap();
+        restore_trusting(&copy.path().join("archive"), &format!("--shards 5 --url {url}")).await.unwrap();
         require_answers(&serve, &fixture).await;
 
-        // A further backup signs the old files too.
+        // A further backup leaves only files of today's version.
         serve.ok("POST /v1/collections/cases/write", serde_json::json!({"delete": ["absent"]})).await;
         let backup = tideline(&format!("backup --archive {folder}/archive --url {url}")).await.unwrap();
-        assert!(backup.contains("wrote 1 files"), "{backup}");
+        let is_old = |file: &PathBuf| file.extension().is_some_and(|it| it == "zst");
+        assert!(!files_under(&copy.path().join("archive")).iter().any(is_old), "{backup}");
         assert!(!copy.path().join("archive/cases/idempotency-keys").exists());
         tideline(&format!("verify {folder}/replies.jsonl --archive {folder}/archive")).await.unwrap();
     }

@@ -9,12 +9,13 @@ use serde_json::{Value, json};
 use tideline_api::Receipt;
 use tideline_signature::SecretKey;
 
+use super::rewriting::rewrite;
 use super::signers::{back_up, fill, receipt_of, reseal, signers, signing_key, verify};
-use super::{edit_manifest, make_old, save, tideline};
+use super::{copy_folder, edit_manifest, restore_trusting, save, tideline};
 use crate::support::{Serve, with_retries};
 
 async fn restore(serve: &Serve, archive: &Path) {
-    tideline(&format!("restore cases --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
+    restore_trusting(archive, &format!("cases --url {}", serve.url)).await.unwrap();
 }
 
 fn forged(answer: &Value, stolen: &SecretKey) -> Value {
@@ -34,7 +35,7 @@ fn assert_says(verdict: String, words: &str) {
 /// Makes an archive as 0.4.0 and earlier wrote them. `data` is the node's folder.
 async fn back_up_without_ends(serve: &Serve, data: &Path, archive: &Path) {
     back_up(serve, archive).await;
-    make_old(archive, &signing_key(data));
+    rewrite(archive, 1, &signing_key(data)).await;
 }
 
 /// Returns an answer from before a rotation, the key that signed it, and an answer from after.
@@ -73,11 +74,13 @@ async fn a_thief_who_seals_the_archive_again_gains_no_snapshot() {
     let (_, stolen, after) = rotate_between_answers(&firm, folder.path()).await;
     back_up(&firm, &archive).await;
     restore(&other, &archive).await;
-    edit_manifest(&archive, |manifest| {
+    let altered = folder.path().join("altered");
+    copy_folder(&archive, &altered);
+    edit_manifest(&altered, |manifest| {
         manifest["seal"]["ends"][stolen.public().to_string()]["retired_at"] = Value::Null
     });
-    assert_says(verdict(&after, &archive, &other).await, "has been altered");
-    make_old(&archive, &stolen);
+    assert_says(verdict(&after, &altered, &other).await, "has been altered");
+    rewrite(&archive, 1, &stolen).await;
     reseal(&archive, &stolen, |_| ());
     assert_says(verdict(&forged(&after, &stolen), &archive, &other).await, "was retired");
 }

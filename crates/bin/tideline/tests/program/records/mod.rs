@@ -2,6 +2,7 @@
 
 mod attributes;
 mod backups;
+mod encryption;
 mod fixtures;
 mod key_ends;
 mod lookalikes;
@@ -11,9 +12,11 @@ mod purges;
 mod reruns;
 mod resends;
 mod restores;
+mod rewriting;
 mod signers;
 mod tampering;
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
@@ -50,6 +53,7 @@ async fn tideline(arguments: &str) -> Result<String, String> {
 
 /// A conditional verdict counts as output. Exactly those must have the exit code 3.
 async fn outcome_of(command: &mut Command) -> Result<String, String> {
+    command.env("XDG_STATE_HOME", env!("CARGO_TARGET_TMPDIR"));
     let output = command.env("TIDELINE_LOG", "off").kill_on_drop(true).output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     let (code, printed) = (output.status.code(), text(output.stdout));
@@ -106,6 +110,14 @@ async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result
     tideline(&format!("verify {reply} --archive {} --signers {signers}", archive.display())).await
 }
 
+/// Restores an archive of `cases`, whichever key has signed it.
+async fn restore_trusting(archive: &Path, arguments: &str) -> Result<String, String> {
+    let manifest = std::fs::read(archive.join("cases/manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let signer = manifest["seal"]["signer"].as_str().unwrap();
+    tideline(&format!("restore {arguments} --archive {} --signer {signer}", archive.display())).await
+}
+
 fn forged_seal(seal: Seal, key: &SecretKey) -> serde_json::Value {
     json!(seal.signed(key))
 }
@@ -117,18 +129,14 @@ fn edit_manifest(archive: &Path, edit: impl FnOnce(&mut serde_json::Value)) {
     std::fs::write(path, manifest.to_string()).unwrap();
 }
 
-/// Turns an archive into one that 0.4.0 could have written, and `key` have sealed: it has no ends of
-/// signing keys, and nothing signs its files.
-fn make_old(archive: &Path, key: &SecretKey) {
-    edit_manifest(archive, |manifest| {
-        if let Some(digest) = manifest["idempotency_keys"]["digest"].as_str() {
-            let file = archive.join(format!("cases/idempotency-keys-{digest:.16}"));
-            std::fs::rename(file, archive.join("cases/idempotency-keys")).unwrap();
-        }
-        let seal = serde_json::from_value(manifest["seal"].take()).unwrap();
-        let seal = Seal { version: None, ends: None, files: None, ..seal }.signed(key);
-        *manifest = json!({"version": 1, "seal": seal, "runs": manifest["runs"]});
-    });
+/// Whether one of the byte strings is in the file, or in any zstd frame within it.
+fn holds_any(file: &Path, sought: &[&[u8]]) -> bool {
+    let file = std::fs::read(file).unwrap_or_default();
+    let mut plain = file.clone();
+    for start in (0..file.len()).filter(|&start| file[start..].starts_with(b"\x28\xb5\x2f\xfd")) {
+        _ = zstd::Decoder::new(&file[start..]).unwrap().single_frame().read_to_end(&mut plain);
+    }
+    sought.iter().any(|sought| plain.windows(sought.len()).any(|window| window == *sought))
 }
 
 /// All files below a folder, sorted. It tolerates files that appear or disappear meanwhile.

@@ -7,7 +7,7 @@ use tideline_client::{Client, Failure, PatchRequest, PatchResponse};
 use tideline_corpus::Adversary;
 use tideline_model::{ErrorCode, Include, Search, Snapshot};
 
-use super::{ask, files_under, require_reruns, small_cluster, tideline, verify};
+use super::{ask, files_under, holds_any, require_reruns, small_cluster, tideline, verify};
 use crate::support::{Record, Serve, cluster_of, eventually, with_retries};
 
 async fn create(client: &Client) {
@@ -189,13 +189,7 @@ async fn a_purge_erases_patches_from_the_disk_and_the_archive() {
     assert_eq!(attributes(client, "b").await["tags"], json!(["y", "cold"]));
     let request = serde_json::from_value(json!({"filter": {"eq": {"tags": "cold"}}, "count": true})).unwrap();
     let reply = client.search_with_receipt("cases", &request).await.unwrap();
-    let leaks = || {
-        let holds_tag = |file: &&std::path::PathBuf| {
-            let bytes = std::fs::read(file).unwrap_or_default();
-            zstd::decode_all(&*bytes).unwrap_or(bytes).windows(6).any(|window| window == b"qzxwjk")
-        };
-        files_under(folder.path()).iter().filter(holds_tag).count()
-    };
+    let leaks = || files_under(folder.path()).iter().filter(|file| holds_any(file, &[b"qzxwjk"])).count();
     let backup = format!("backup --archive {} {url}", archive.display());
     tideline(&backup).await.unwrap();
     assert!(leaks() >= 2, "the test can see the tag");

@@ -9,7 +9,7 @@ use tideline_client::{Client, CollectionSettings};
 use tideline_corpus::{Adversary, Limits};
 use tideline_model::{DocId, ErrorCode, Query, RankKey, Ranking, Search, Snapshot};
 
-use super::{copy_folder, files_under, require_reruns, small_cluster, tideline, verify, work};
+use super::{copy_folder, files_under, holds_any, require_reruns, small_cluster, tideline, verify, work};
 use crate::support::{PROGRAM, Record, Serve, eventually, with_retries};
 
 /// Byte strings to look for on disk. Short texts and attributes are stored uncompressed, and so is
@@ -17,12 +17,7 @@ use crate::support::{PROGRAM, Record, Serve, eventually, with_retries};
 const SECRETS: [&[u8]; 4] = [b"xqzwjk", b"vkjqzx", b"jzqxvw", &1234.567f32.to_le_bytes()];
 
 pub fn leaks(folder: &Path) -> Vec<PathBuf> {
-    let holds_secret = |file: &PathBuf| {
-        let bytes = std::fs::read(file).unwrap_or_default();
-        let bytes = zstd::decode_all(&*bytes).unwrap_or(bytes);
-        SECRETS.iter().any(|secret| bytes.windows(secret.len()).any(|window| window == *secret))
-    };
-    files_under(folder).into_iter().filter(holds_secret).collect()
+    files_under(folder).into_iter().filter(|file| holds_any(file, &SECRETS)).collect()
 }
 
 async fn write(client: &Client, body: Value) {
@@ -32,7 +27,7 @@ async fn write(client: &Client, body: Value) {
 }
 
 /// Writes two versions of a privileged memo, among other documents.
-async fn fill(client: &Client) {
+pub async fn fill(client: &Client) {
     let settings =
         json!({"dimensions": 2, "metric": "dot", "shards": 2, "attributes": {"matter": "keyword"}});
     let settings: CollectionSettings = serde_json::from_value(settings).unwrap();

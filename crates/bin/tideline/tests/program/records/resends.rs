@@ -5,8 +5,9 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
+use super::rewriting::rewrite;
 use super::signers::{back_up, fill, signing_key};
-use super::{copy_folder, make_old, tideline};
+use super::{copy_folder, restore_trusting};
 use crate::support::{Serve, with_retries};
 
 const WRITE: &str = "POST /v1/collections/cases/write";
@@ -23,7 +24,7 @@ async fn start(data: &Path) -> Serve {
 
 async fn drop_and_restore(serve: &Serve, archive: &Path) {
     serve.ok("DELETE /v1/collections/cases", json!({})).await;
-    tideline(&format!("restore --archive {} --url {}", archive.display(), serve.url)).await.unwrap();
+    restore_trusting(archive, &format!("cases --url {}", serve.url)).await.unwrap();
 }
 
 #[tokio::test]
@@ -36,7 +37,7 @@ async fn an_unsigned_key_counts_if_the_history_has_its_write_and_is_refused_if_t
     serve.ok(WRITE, tag("hot")).await;
     serve.ok(WRITE, tag("privileged")).await;
     back_up(&serve, &archive).await;
-    make_old(&archive, &signing_key(folder.path()));
+    rewrite(&archive, 1, &signing_key(folder.path())).await;
     // The second round shows that a signed backup turns no doubt into trust.
     for _ in 0..2 {
         drop_and_restore(&serve, &archive).await;
@@ -62,7 +63,7 @@ async fn keys_of_another_history_swallow_nothing_whether_the_cluster_or_the_arch
         serve.ok(WRITE, upsert(&format!("lost-{number}"))).await;
     }
     back_up(&serve, &archive).await;
-    make_old(&archive, &signing_key(&data));
+    rewrite(&archive, 1, &signing_key(&data)).await;
 
     let serve = start(&earlier).await;
     let ids = Vec::from_iter((0..20).map(|number| format!("since-{number}")));
@@ -70,7 +71,7 @@ async fn keys_of_another_history_swallow_nothing_whether_the_cluster_or_the_arch
         serve.ok(WRITE, upsert(id)).await;
     }
     back_up(&serve, &other).await;
-    make_old(&other, &signing_key(&earlier));
+    rewrite(&other, 1, &signing_key(&earlier)).await;
     std::fs::copy(other.join("cases/idempotency-keys"), archive.join("cases/idempotency-keys")).unwrap();
     drop_and_restore(&serve, &archive).await;
     for id in &ids {

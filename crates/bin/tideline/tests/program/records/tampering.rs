@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tideline_api::{ArchivedWrite, Seal, SearchResponse};
-use tideline_model::{Digest, Document, Ranking, Search, TextQuery};
+use tideline_api::SearchResponse;
+use tideline_model::{Document, Ranking, Search, TextQuery};
 use tideline_signature::SecretKey;
 
-use super::signers::signing_key;
-use super::{ask, copy_folder, files_under, forged_seal, save, tideline, verify};
+use super::rewriting::{rewrite, run_of, sign_files, writes_in};
+use super::signers::{reseal, signing_key};
+use super::{ask, copy_folder, edit_manifest, restore_trusting, save, tideline, verify};
 use crate::support::Serve;
 
 type Edit = fn(&mut Vec<Value>);
@@ -22,52 +23,32 @@ enum Care {
     NewSeal,
 }
 
-/// Signs the manifest's files, as `docs/reference/receipts.md` defines their digest.
-fn sign_files(manifest: &mut Value, key: &SecretKey) {
-    let (run, keys) = (&manifest["runs"][0], &manifest["idempotency_keys"]);
-    let run = ["last_write", "chain", "changes", "bytes", "digest"].map(|field| &run[field]);
-    let list = json!([2, [run], [keys["bytes"], keys["digest"]]]).to_string();
-    let files = Some(Digest::of_fields([b"tideline files", list.as_bytes()]).to_string());
-    let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
-    manifest["seal"] = forged_seal(Seal { files, ..seal }, key);
-}
-
 /// Applies an edit to an archive, which must have exactly one run. The forger may make backups, and so
 /// can have any files signed with the node's key, though no other hash chain.
-fn forge(archive: &Path, edit: Edit, care: Care, node_key: &SecretKey) {
-    let [run_path, _keys, manifest_path] = &files_under(archive)[..] else { panic!("three files") };
-    let lines = zstd::decode_all(&*std::fs::read(run_path).unwrap()).unwrap();
-    let mut writes: Vec<Value> = serde_json::Deserializer::from_slice(&lines).into_iter().flatten().collect();
+async fn forge(archive: &Path, version: u32, edit: Edit, care: Care, node_key: &SecretKey) {
+    let mut writes = writes_in(archive).await;
+    let (_, old_chain, old_files) = run_of(&writes, version);
     edit(&mut writes);
-    let lines: String = writes.iter().map(|write| format!("{write}\n")).collect();
-    let file = zstd::encode_all(lines.as_bytes(), 0).unwrap();
-    std::fs::write(run_path, &file).unwrap();
-
-    let mut manifest: Value = serde_json::from_slice(&std::fs::read(manifest_path).unwrap()).unwrap();
-    let writes = writes
-        .into_iter()
-        .map(|it| serde_json::from_value::<ArchivedWrite>(it).unwrap().into_parts().unwrap());
-    let (chain, changes) = writes.fold((Digest::default(), 0), |(chain, changes), (number, write)| {
-        (chain.then(number, write.digest()), changes + write.changes.len())
+    let (mut run, chain, files) = run_of(&writes, version);
+    for ((old_name, _), (name, file)) in old_files.into_iter().zip(files) {
+        std::fs::write(archive.join("cases").join(if care == Care::None { old_name } else { name }), file)
+            .unwrap();
+    }
+    if version == 2 && care < Care::Chains {
+        run["chain"] = json!(old_chain);
+    }
+    edit_manifest(archive, |manifest| {
+        if care >= Care::Checksums {
+            manifest["runs"] = json!([run]);
+            sign_files(manifest, node_key);
+        }
+        if care >= Care::Chains {
+            manifest["seal"]["chain"] = json!(chain);
+        }
+        if care >= Care::NewSeal {
+            sign_files(manifest, &SecretKey::from_seed(&[7; 32]));
+        }
     });
-    let run = &mut manifest["runs"][0];
-    let digest = Digest::of(&file).to_string();
-    if care >= Care::Checksums {
-        let name = format!("{:016}-{digest:.16}.jsonl.zst", run["last_write"].as_u64().unwrap());
-        std::fs::rename(run_path, run_path.with_file_name(name)).unwrap();
-        run["digest"] = json!(digest);
-        run["bytes"] = json!(file.len());
-        run["changes"] = json!(changes);
-        sign_files(&mut manifest, node_key);
-    }
-    if care >= Care::Chains {
-        manifest["runs"][0]["chain"] = json!(chain.to_string());
-        manifest["seal"]["chain"] = json!(chain.to_string());
-    }
-    if care >= Care::NewSeal {
-        sign_files(&mut manifest, &SecretKey::from_seed(&[7; 32]));
-    }
-    std::fs::write(manifest_path, manifest.to_string()).unwrap();
 }
 
 fn upserts(write: &mut Value) -> &mut Vec<Value> {
@@ -110,29 +91,36 @@ async fn archived_search(folder: &Path, serve: &Serve) -> SearchResponse {
 
 #[tokio::test]
 async fn an_archive_with_anything_changed_added_or_missing_fails() {
+    tokio::join!(forgeries_fail(2), forgeries_fail(3));
+}
+
+async fn forgeries_fail(version: u32) {
     let (folder, serve) = Serve::in_new_folder().await;
     let folder = folder.path();
     let reply = archived_search(folder, &serve).await;
-    let forged = |edit, care| {
+    rewrite(&folder.join("archive"), version, &signing_key(folder)).await;
+    let forged = async |edit: Edit, care| {
         let copy = tempfile::tempdir().unwrap();
         copy_folder(&folder.join("archive"), copy.path());
-        forge(copy.path(), edit, care, &signing_key(folder));
+        forge(copy.path(), version, edit, care, &signing_key(folder)).await;
         copy
     };
-    verify(folder, &reply, forged(|_| {}, Care::Chains).path()).await.expect("the forger's tools are sound");
+    verify(folder, &reply, forged(|_| {}, Care::Chains).await.path())
+        .await
+        .expect("the forger's tools are sound");
     for (what, edit) in EDITS {
         for care in [Care::None, Care::Checksums, Care::Chains, Care::NewSeal] {
-            let outcome = verify(folder, &reply, forged(edit, care).path()).await;
+            let outcome = verify(folder, &reply, forged(edit, care).await.path()).await;
             assert!(
                 outcome.as_ref().is_err_and(|why| why.contains("NOT VERIFIED")),
-                "{what}, {care:?}: {outcome:?}"
+                "{what}, {care:?}, version {version}: {outcome:?}"
             );
         }
     }
     let (_folder, other) = Serve::in_new_folder().await;
-    let unexplained = forged(|writes| erase_b(writes, "b"), Care::Checksums);
-    let restore = format!("restore --archive {} --url {}", unexplained.path().display(), other.url);
-    assert!(tideline(&restore).await.unwrap_err().contains("no purge explains it"));
+    let unexplained = forged(|writes| erase_b(writes, "b"), Care::Checksums).await;
+    let refusal = restore_trusting(unexplained.path(), &format!("--url {}", other.url)).await.unwrap_err();
+    assert!(refusal.contains("no purge explains it"), "{refusal}");
 
     // Only the seal's key can reveal an invented purge. The verdict says both that something was
     // purged and that the key was not checked.
@@ -140,7 +128,7 @@ async fn an_archive_with_anything_changed_added_or_missing_fails() {
         erase_b(writes, "b");
         writes[2]["purge"] = json!(["b"]);
     };
-    let resealed = forged(invent_purge, Care::NewSeal);
+    let resealed = forged(invent_purge, Care::NewSeal).await;
     let unchecked = format!("verify {}/reply.json --archive {}", folder.display(), resealed.path().display());
     let verdict = tideline(&unchecked).await.unwrap();
     let [first, second, ..] = Vec::from_iter(verdict.lines())[..] else { panic!("{verdict}") };
@@ -157,4 +145,36 @@ async fn an_archive_with_anything_changed_added_or_missing_fails() {
 
     let without_hits = SearchResponse { hits: Vec::new(), ..reply };
     verify(folder, &without_hits, &folder.join("archive")).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_restore_takes_an_archive_only_if_something_else_vouches_for_its_signer() {
+    let ((folder, serve), (_folder, other)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let archive = folder.path().join("archive");
+    archived_search(folder.path(), &serve).await;
+    let (own_key, forger) = (signing_key(folder.path()), SecretKey::from_seed(&[7; 32]));
+    let list =
+        format!(" --signers {}", save(folder.path(), "list.json", &serve.client.signers().await.unwrap()));
+    let is_restored = async |into: &Serve, flags: &str| {
+        _ = into.client.drop_collection("cases").await;
+        let outcome =
+            tideline(&format!("restore --archive {} --url {}{flags}", archive.display(), into.url)).await;
+        assert_eq!(outcome.is_ok(), into.client.collection("cases").await.is_ok());
+        outcome.inspect_err(|refusal| assert!(refusal.contains("--signer "), "{refusal}")).is_ok()
+    };
+    assert!(is_restored(&other, "").await, "this user has made the backup");
+
+    reseal(&archive, &forger, |_| ());
+    assert!(
+        !is_restored(&other, "").await && !is_restored(&other, &list).await && !is_restored(&serve, "").await
+    );
+    assert!(is_restored(&other, &format!(" --signer {}", forger.public())).await);
+
+    // This stands for a backup that somebody else has made.
+    reseal(&archive, &own_key, |_| ());
+    assert!(
+        !is_restored(&other, "").await && is_restored(&other, &list).await && is_restored(&serve, "").await
+    );
+    serve.client.rotate_signers().await.unwrap();
+    assert!(!is_restored(&serve, &list).await, "the key may have been stolen");
 }

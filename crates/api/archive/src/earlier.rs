@@ -1,7 +1,7 @@
-//! The files of an archive. Every later release must be able to read them.
+//! Reads the archives of versions 1 and 2, which are JSON. Every later release must be able to.
 //!
 //! ```text
-//! <collection>/manifest.json                  an `ArchiveManifest`; replacing it is what ends a backup
+//! <collection>/manifest.json                  an `ArchiveManifest`
 //! <collection>/<write>-<digest>.jsonl.zst     a run of writes, one `ArchivedWrite` a line, in zstd
 //! <collection>/idempotency-keys-<digest>      optional; see `keys.rs`
 //! ```
@@ -19,19 +19,14 @@ use serde::{Deserialize, Serialize};
 use tideline_api::{ArchivedWrite, MAX_RESTORE_BYTES, Seal, SealedKeyEnds};
 use tideline_model::{Digest, Schema, Snapshot, Write};
 
-pub use crate::block::ChainHead;
-pub use crate::manifest::{KEYS, ListedFile, MANIFEST};
+use crate::block::ChainHead;
+use crate::manifest::{KEYS, ListedFile};
 
 const FIRST_VERSION: u32 = 1;
 /// From this version on, the seal's signature covers every file.
 const SIGNED_FILES: u32 = 2;
 pub const RUN_SUFFIX: &str = ".jsonl.zst";
-const ZSTD_LEVEL: i32 = 3;
-/// The limits on one run. Runs are kept small because each is restored in one commit, and is
-/// fetched again as a whole after a purge. A single write is never split, even if it is larger.
-const RUN_BYTES: usize = 8 << 20;
-const RUN_WRITES: usize = 2048;
-/// No longer run is written or read. It leaves room for the rest of the request that restores it.
+/// No longer run was ever written.
 const MAX_RUN_BYTES: usize = MAX_RESTORE_BYTES - 1024;
 
 /// The table of contents of an archive.
@@ -72,18 +67,6 @@ impl ChainHead {
 }
 
 impl ArchiveManifest {
-    /// The version follows the seal's, since a node of 0.6.0 can sign no files.
-    pub fn new(seal: Seal, runs: Vec<Run>) -> Self {
-        let version = if seal.version.is_some() { SIGNED_FILES } else { FIRST_VERSION };
-        Self { version, seal, key_ends: None, cover: None, runs, idempotency_keys: None }
-    }
-
-    pub fn encode(&self) -> Result<Vec<u8>> {
-        let mut stored = self.clone();
-        (stored.key_ends, stored.cover) = (stored.seal.key_ends.take(), stored.seal.cover.take());
-        Ok(serde_json::to_vec_pretty(&stored)?)
-    }
-
     /// Reads a manifest, and checks its signatures. The caller must decide whether to trust their key.
     pub fn decode(json: &[u8]) -> Result<Self> {
         #[derive(Deserialize)]
@@ -124,16 +107,13 @@ impl ArchiveManifest {
         Digest::of_fields([&b"tideline files"[..], &values])
     }
 
-    /// The name of the file of idempotency keys. In version 1 that file need not exist.
-    pub fn keys_file_name(&self) -> Option<String> {
-        if !self.signs_files() {
-            return Some(KEYS.to_owned());
-        }
-        self.idempotency_keys.as_ref().map(|file| format!("{KEYS}-{:.16}", file.digest))
-    }
-
-    pub fn schema(&self) -> Schema {
-        self.seal.settings.clone().into_schema()
+    /// Every file that the manifest lists, with its name.
+    pub fn files(&self) -> impl Iterator<Item = (String, ListedFile)> {
+        let runs = self
+            .runs
+            .iter()
+            .map(|it| (it.file_name(), ListedFile { bytes: it.bytes, digest: it.digest.clone() }));
+        runs.chain(self.idempotency_keys.clone().map(|it| (it.name(KEYS, ""), it)))
     }
 }
 
@@ -179,51 +159,6 @@ impl Run {
     }
 }
 
-/// Divides a stream of writes into runs, and compresses each into a file.
-pub struct RunWriter {
-    head: ChainHead,
-    lines: Vec<u8>,
-    writes: usize,
-    changes: u64,
-}
-
-impl RunWriter {
-    pub fn after(head: ChainHead) -> Self {
-        Self { head, lines: Vec::new(), writes: 0, changes: 0 }
-    }
-
-    /// Adds a write. If it doesn't fit in the current run, that run is finished first, and is
-    /// returned with its file.
-    pub fn push(&mut self, write: ArchivedWrite) -> Result<Option<(Run, Vec<u8>)>> {
-        let line = serde_json::to_vec(&write)?;
-        ensure!(line.len() < MAX_RUN_BYTES, "write {} is too large to be restored", write.number);
-        let is_full = self.writes >= RUN_WRITES || self.lines.len() + line.len() > RUN_BYTES;
-        let ended = if is_full { self.end_run()? } else { None };
-        let (number, write) = write.into_parts()?;
-        self.head = self.head.then(number, &write)?;
-        self.lines.extend(line);
-        self.lines.push(b'\n');
-        self.writes += 1;
-        self.changes += write.changes.len() as u64;
-        Ok(ended)
-    }
-
-    /// Finishes the current run and returns it with its file, or returns `None` if it is empty.
-    pub fn end_run(&mut self) -> Result<Option<(Run, Vec<u8>)>> {
-        let Self { head, lines, writes: 1.., changes } = std::mem::replace(self, Self::after(self.head))
-        else {
-            return Ok(None);
-        };
-        let file = zstd::bulk::compress(&lines, ZSTD_LEVEL)?;
-        let bytes = file.len() as u64;
-        let digest = Digest::of(&file).to_string();
-        Ok(Some((
-            Run { last_write: head.number, chain: head.chain.to_string(), changes, bytes, digest },
-            file,
-        )))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use tideline_api::MAX_BODY_BYTES;
@@ -237,14 +172,15 @@ mod tests {
         let erased = format!(r#"{{"id":"abc","content":"{}","scopes":[]}},"#, Digest::default());
         let length = MAX_BODY_BYTES / r#"{"id":"abc"},"#.len() * erased.len();
         let write = ArchivedWrite { number: Snapshot(7), delete: vec!["a".into()], ..Default::default() };
-        let mut writer = RunWriter::after(ChainHead::default());
-        writer.push(write).unwrap();
-        let (run, line) = writer.end_run().unwrap().unwrap();
+        let line = zstd::bulk::compress(&serde_json::to_vec(&write).unwrap(), 1).unwrap();
+        let (number, write) = write.into_parts().unwrap();
+        let chain = ChainHead::default().then(number, &write).unwrap().chain.to_string();
 
         let mut blanks = Vec::new();
         zstd::stream::copy_encode(std::io::repeat(b' ').take(length as u64), &mut blanks, 1).unwrap();
         let file = [blanks, line].concat();
-        let run = Run { digest: Digest::of(&file).to_string(), bytes: file.len() as u64, ..run };
+        let ListedFile { bytes, digest } = ListedFile::of(&file);
+        let run = Run { last_write: number, chain, changes: 1, bytes, digest };
         assert_eq!(run.decode(&file, ChainHead::default(), &Schema::default()).unwrap().len(), 1);
     }
 }

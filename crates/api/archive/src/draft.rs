@@ -1,0 +1,124 @@
+//! What a backup has copied and what it has yet to. It does no IO.
+//!
+//! The runs and the gaps together cover each id exactly once, for every write up to `through`. New writes, a missing
+//! file and a purge all become gaps, so one loop serves them all. The draft is saved in the archive now and then, and
+//! a backup that finds its own goes on from there.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Snapshot};
+
+use crate::manifest::Run;
+use crate::partition::Partition;
+use crate::wire::{CopiedRun, Stretch};
+
+pub const DRAFT: &str = "unfinished-backup";
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Draft {
+    pub runs: Vec<Run>,
+    pub gaps: BTreeSet<Stretch>,
+    through: Snapshot,
+    /// The copied stretches that have purges, each with the writes whose content those erase.
+    purges: Vec<(Stretch, BTreeSet<Snapshot>)>,
+    pub has_met_purges: bool,
+}
+
+/// A digest of all that a draft depends on: the cluster's history, the manifest that it extends, and the recipients.
+/// It can't be worked out from the archive, so a draft can't be planted there either.
+pub struct DraftKey(pub Digest);
+
+impl DraftKey {
+    pub fn file_name(&self) -> String {
+        format!("{DRAFT}-{:.16}", Digest::of(&self.0.0).to_string())
+    }
+
+    pub fn encode(&self, draft: &Draft) -> Vec<u8> {
+        let json = serde_json::to_vec(draft).expect("plain data");
+        [&Digest::of_fields([&self.0.0[..], &json]).0[..], &json].concat()
+    }
+
+    pub fn decode(&self, file: &[u8]) -> Option<Draft> {
+        let (digest, json) = file.split_first_chunk()?;
+        (Digest::of_fields([&self.0.0[..], json]).0 == *digest).then(|| serde_json::from_slice(json).ok())?
+    }
+}
+
+impl Draft {
+    pub fn new(runs: Vec<Run>, through: Snapshot) -> Self {
+        Self { runs, through, ..Self::default() }
+    }
+
+    /// Adds a gap for each shard, up to this write.
+    pub fn extend_to(&mut self, through: Snapshot, shards: u32) {
+        let after = self.through;
+        if after < through {
+            self.gaps.extend(Partition::all(shards).map(|partition| Stretch { partition, after, through }));
+            self.through = through;
+        }
+    }
+
+    /// Turns these runs back into gaps, and says how many they were.
+    pub fn reopen(&mut self, is_unfit: impl Fn(&Run) -> bool) -> u64 {
+        let gap = |run: Run| Stretch {
+            partition: run.partition,
+            after: Snapshot(run.first_write.0.saturating_sub(1)),
+            through: run.last_write,
+        };
+        let gaps = Vec::from_iter(self.runs.extract_if(.., |run| is_unfit(run)).map(gap));
+        self.gaps.extend(&gaps);
+        gaps.len() as u64
+    }
+
+    /// Takes the first run of a gap, and returns what is left of that. If that looks like several runs more and a
+    /// stream `is_idle`, it is divided, so that a collection of few shards is copied as fast as one of many.
+    pub fn fill(&mut self, gap: Stretch, CopiedRun { run, end }: CopiedRun, is_idle: bool) -> Vec<Stretch> {
+        assert!(self.gaps.remove(&gap), "each gap is filled once");
+        self.runs.extend(run);
+        if !end.purged.is_empty() {
+            self.has_met_purges = true;
+            self.purges.push((Stretch { through: end.through, ..gap }, end.purged));
+        }
+        let (done, left) = (end.through.0 - gap.after.0, gap.through.0.saturating_sub(end.through.0));
+        let middle = Snapshot(end.through.0 + if is_idle && left >= 2 * done { left / 2 } else { 0 });
+        let mut rest =
+            vec![Stretch { after: end.through, through: middle, ..gap }, Stretch { after: middle, ..gap }];
+        rest.retain(|it| it.after < it.through);
+        self.gaps.extend(&rest);
+        rest
+    }
+
+    /// Marks the runs that hold what the copied purges erase.
+    pub fn note_purges(&mut self) {
+        assert!(self.gaps.is_empty(), "every run is known");
+        for (stretch, erased) in self.purges.drain(..) {
+            for run in self.runs.iter_mut().filter(|run| run.erased_through < stretch.through) {
+                let is_touched =
+                    || erased.range(run.first_write..).next().is_some_and(|&it| it <= run.last_write);
+                run.owes_erasure |= run.partition.overlaps(stretch.partition) && is_touched();
+            }
+        }
+    }
+
+    /// How much is left to copy, in write numbers.
+    pub fn work_left(&self) -> f64 {
+        self.gaps.iter().map(|it| (it.through.0 - it.after.0) as f64 / f64::from(it.partition.modulus)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draft_counts_only_unaltered_and_under_its_own_key() {
+        let (key, mut draft) = (DraftKey(Digest::of(b"ours")), Draft::default());
+        draft.extend_to(Snapshot(7), 3);
+        let mut file = key.encode(&draft);
+        assert_eq!(key.decode(&file), Some(draft));
+        assert_eq!(DraftKey(Digest::of(b"theirs")).decode(&file), None);
+        *file.iter_mut().rfind(|byte| **byte == b'7').unwrap() = b'8';
+        assert_eq!(key.decode(&file), None);
+    }
+}

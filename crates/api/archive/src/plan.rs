@@ -1,0 +1,54 @@
+//! What backups and restores share: how they ask a node, and how they report their progress.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use serde::Serialize;
+use tideline_client::{Client, Failure};
+use tideline_model::{Error, ErrorCode};
+
+use crate::store::Archive;
+use crate::wire::{Plan, PlanRequest};
+
+pub const ATTEMPTS: usize = 40;
+
+/// Is told how far a backup or a restore has got: the share of its work, from 0 to 1, and how many changes it has copied.
+#[derive(Clone)]
+pub struct Progress(pub Arc<dyn Fn(f64, u64) + Send + Sync>);
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self(Arc::new(|_, _| {}))
+    }
+}
+
+/// Retries a request for about a minute, which is longer than an election or a node's restart
+/// takes.
+pub async fn with_retries<T, F>(send: impl Fn() -> F) -> tideline_client::Result<T>
+where
+    F: Future<Output = tideline_client::Result<T>>,
+{
+    tideline_client::retry(|_| send(), |failures, _| failures < ATTEMPTS).await
+}
+
+/// Sends one of a backup's requests once.
+pub async fn ask(
+    client: &Client,
+    collection: &str,
+    step: &str,
+    request: &impl Serialize,
+) -> tideline_client::Result<Vec<u8>> {
+    client.exchange(collection, ["backup", step], serde_json::to_vec(request).expect("plain data")).await
+}
+
+pub async fn plan(client: &Client, collection: &str, archive: &Archive) -> Result<Plan> {
+    let request = PlanRequest { location: archive.address()? };
+    match with_retries(|| ask(client, collection, "plan", &request)).await {
+        Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
+            with_retries(|| client.collection(collection)).await?;
+            let message = "the node at --url is of an earlier release: name an upgraded one, or use that release's command";
+            Err(Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message)).into())
+        }
+        reply => Ok(serde_json::from_slice(&reply?)?),
+    }
+}

@@ -1,0 +1,141 @@
+//! What the commands `backup` and `restore` say to a node. Nothing of it is stored in a finished archive.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tideline_model::{DocId, Snapshot};
+
+use crate::binary::{Input, Output};
+use crate::encryption::Recipients;
+use crate::manifest::Run;
+use crate::partition::Partition;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlanRequest {
+    /// The archive, as an absolute path or a URL.
+    pub location: String,
+}
+
+/// What a command must know of the cluster to divide its work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// It stays the same for as long as the collection's history only grows. No archive holds it.
+    pub history: String,
+    pub shards: u32,
+    pub has_purges: bool,
+    /// How many nodes may use the archive themselves. With none, everything goes through the command.
+    pub nodes: usize,
+    /// How many runs a node has the cores and the memory for at once, and how large they should be.
+    pub streams: usize,
+    pub run_bytes: u64,
+}
+
+/// The changes that the writes after `after` and up to `through` made to a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stretch {
+    pub partition: Partition,
+    pub after: Snapshot,
+    pub through: Snapshot,
+}
+
+/// Asks for the first blocks of a stretch. The reply is a [`Message`] of a [`PageEnd`], the heads and the bodies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageRequest {
+    /// See [`Plan::history`].
+    pub history: String,
+    /// The last write of the backup's seal.
+    pub sealed: Snapshot,
+    pub stretch: Stretch,
+    pub after_id: Option<DocId>,
+}
+
+/// The first three fields are those of [`tideline_model::HistoryPage`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct PageEnd {
+    pub through: Snapshot,
+    pub through_id: Option<DocId>,
+    pub purged: BTreeSet<Snapshot>,
+    /// Whether content is missing because of a purge that came after the seal.
+    pub is_overtaken: bool,
+}
+
+/// Asks that a node write the first run of a stretch to the archive itself. The reply is a [`CopiedRun`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RunRequest {
+    pub first_page: PageRequest,
+    pub location: String,
+    /// A node that doesn't find this file has another folder under the same path, and must write nothing.
+    pub draft: String,
+    pub recipients: Recipients,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CopiedRun {
+    /// There is none if the stretch has no change.
+    pub run: Option<Run>,
+    pub end: PageEnd,
+}
+
+/// Describes the next writes of a restore. Its [`Message`] has two attachments for each of `files`: the heads of
+/// some consecutive blocks, and their bodies. The reply is a [`BatchReply`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchRequest {
+    /// The write before the batch and its last, each with the hash chain after it. The blocks may hold others too.
+    pub after: (Snapshot, String),
+    pub through: (Snapshot, String),
+    /// Each file of bodies, and where in it those of the first block begin.
+    pub files: Vec<(String, u64)>,
+    /// If this is given, the bodies are not attached, and a node reads them from this archive.
+    pub location: Option<String>,
+    pub is_encrypted: bool,
+    pub lost_shard: Option<LostShard>,
+}
+
+/// Says that a batch is only for one shard of a collection that exists.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LostShard {
+    pub index: u32,
+    /// The batch is taken only if this is still the last write that the shard has.
+    pub has: Snapshot,
+    pub archive_ends_with: Snapshot,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct BatchReply {
+    /// For as long as the shard is lost, its last write before the batch and after it.
+    pub lost_shard_has: Option<[Snapshot; 2]>,
+}
+
+/// JSON with binary attachments. Each piece is preceded by its length.
+pub struct Message<T> {
+    pub header: T,
+    pub attachments: Vec<Bytes>,
+}
+
+impl<T: Serialize + DeserializeOwned> Message<T> {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Output::default();
+        output.bytes(serde_json::to_vec(&self.header).expect("plain data"));
+        output.0.reserve(self.attachments.iter().map(|it| size_of::<u64>() + it.len()).sum());
+        self.attachments.iter().fold(&mut output, Output::bytes);
+        output.0
+    }
+
+    /// `count` says how many attachments a header has.
+    pub fn decode(bytes: &Bytes, count: impl FnOnce(&T) -> usize) -> Result<Self> {
+        let mut input = Input(bytes);
+        let header = serde_json::from_slice(input.bytes()?)?;
+        let attachments =
+            (0..count(&header)).map(|_| Ok(bytes.slice_ref(input.bytes()?))).collect::<Result<_>>()?;
+        input.finish().map(|()| Self { header, attachments })
+    }
+}

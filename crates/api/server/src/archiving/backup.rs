@@ -1,0 +1,82 @@
+//! Turns a partition's history into an archive's blocks, for the command or straight into the archive.
+
+use futures::TryFutureExt;
+use tideline_archive::wire::{CopiedRun, Message, PageEnd, PageRequest, RunRequest, Stretch};
+use tideline_archive::{ChainHead, EncodedBlocks, Partition, RunWriter};
+use tideline_model::{Error, ErrorCode, HistoryPage, Result, ShardId};
+use tideline_replication::BackupPage;
+use tideline_scheduler::{Demand, Lane};
+
+use super::{Archiving, COPIES_OF_A_RUN, Errand, refusal};
+
+impl Archiving {
+    /// The partition need not be one of the collection's shards, which a split or a restore may have changed.
+    pub async fn page(&self, name: &str, request: PageRequest) -> Result<Message<PageEnd>> {
+        let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
+        self.read_page(name, request).await
+    }
+
+    async fn read_page(&self, name: &str, request: PageRequest) -> Result<Message<PageEnd>> {
+        let PageRequest { history, sealed, stretch: Stretch { partition, after, through }, after_id } =
+            request;
+        let _permit = self.node.searcher.admission.admit(Demand::Read).await?;
+        let cluster_state = self.node.log.read_index().await?;
+        let collection = cluster_state.collection(name)?;
+        if self.history_of(&cluster_state, collection) != history {
+            return Err(Error::new(ErrorCode::Conflict, format!("{name} was replaced during the backup")));
+        }
+        let (modulus, schema) = (collection.shard_count(), collection.schema.clone());
+        let is_wanted = |shard: ShardId| partition.overlaps(Partition { modulus, residue: shard.index() });
+        let range = ((after, after_id), through);
+        let page =
+            self.node.replication.backup_page(&cluster_state, collection, range, sealed, &is_wanted).await?;
+        let BackupPage {
+            page: HistoryPage { mut writes, through, through_id, purged },
+            chains,
+            is_overtaken,
+        } = page;
+        let encode = move || {
+            if !modulus.is_multiple_of(partition.modulus) {
+                writes
+                    .iter_mut()
+                    .for_each(|(_, write)| write.changes.retain(|it| partition.contains(it.id())));
+            }
+            let writes = writes
+                .into_iter()
+                .zip(chains)
+                .map(|((number, write), chain)| (ChainHead { number, chain }, write));
+            let EncodedBlocks { heads, bodies } = EncodedBlocks::of(writes, schema.cluster_by.as_deref());
+            vec![heads.into(), bodies.into()]
+        };
+        let attachments = self.node.env.compute_in(Lane::Long, encode).await;
+        Ok(Message { header: PageEnd { through, through_id, purged, is_overtaken }, attachments })
+    }
+
+    /// Has a replica of the partition write a run to the archive.
+    pub async fn write_run(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
+        let collection = self.node.collection(name).await?;
+        let shard = &collection.shards
+            [request.first_page.stretch.partition.residue as usize % collection.shards.len()];
+        self.send(shard.replicas.iter().map(|it| it.node).collect(), name, Errand::WriteRun(request)).await
+    }
+
+    pub(super) async fn write_run_here(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
+        let RunRequest { first_page, location, draft, recipients } = request;
+        let archive = self
+            .archives
+            .open_to_write(&location, name, &draft)
+            .await
+            .map_err(|it| self.on_node(refusal(it)))?;
+        let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
+        // This is never refused, so that a node which is full can still be backed up.
+        let _memory = self.node.env.memory.charge(COPIES_OF_A_RUN * self.run_bytes);
+        let writer = RunWriter {
+            archive: &archive,
+            collection: name,
+            recipients: &recipients,
+            run_bytes: self.run_bytes,
+        };
+        let copied = writer.copy(first_page, |request| self.read_page(name, request).err_into()).await;
+        copied.map_err(|error| self.on_node(refusal(error)))
+    }
+}

@@ -1,0 +1,136 @@
+//! A node's part in backups and restores.
+//!
+//! The command talks to one node. That does the work itself, or hands it to another as an *errand*: a run to a replica
+//! of its shard, and a batch to whichever node has the least to do.
+
+mod backup;
+mod restore;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use futures::FutureExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tideline_archive::AllowedArchives;
+use tideline_archive::wire::{Plan, RunRequest};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot, Version};
+use tideline_node::Node;
+use tideline_scheduler::{Account, RequestContext};
+use tideline_state::{ClusterState, Collection};
+use tideline_transport::{decode, encode};
+use tokio::sync::Semaphore;
+
+/// A run takes about this many times its size, as pages, as a file and encrypted.
+const COPIES_OF_A_RUN: u64 = 2;
+const RUN_BYTES: u64 = 32 << 20;
+/// All runs together may take this fraction of the node's memory, before their copies are counted.
+const SHARE_OF_MEMORY: u64 = 32;
+const MOST_STREAMS: usize = 16;
+/// A node has one stream for each such amount of memory.
+const BYTES_PER_STREAM: u64 = 512 << 20;
+
+pub struct Archiving {
+    node: Arc<Node>,
+    node_name: String,
+    archives: AllowedArchives,
+    stream_count: usize,
+    run_bytes: u64,
+    /// Limits the pages, runs and batches that this node works on at once.
+    streams: Semaphore,
+    /// For each node, a value of which each unfinished errand holds a clone.
+    sent: std::sync::Mutex<BTreeMap<NodeId, Arc<()>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Errand {
+    /// The reply is a `Result<CopiedRun>`.
+    WriteRun(RunRequest),
+    /// These two have a batch as the command sent it. The reply is a `Result<StoredBatch>`.
+    StoreBatch(Bytes),
+    /// The reply is a `Result<BatchReply>`.
+    Refill(Bytes),
+}
+
+impl Archiving {
+    pub fn start(node: Arc<Node>, node_name: String, archives: AllowedArchives) -> Arc<Self> {
+        let limit_bytes = node.env.memory.limit_bytes();
+        // One more than the threads keeps those busy while a file is being written.
+        let wanted = (node.replication.cores() + 1).min(MOST_STREAMS);
+        let stream_count = (limit_bytes / BYTES_PER_STREAM).clamp(1, wanted as u64) as usize;
+        let run_bytes = RUN_BYTES.min(limit_bytes / SHARE_OF_MEMORY / stream_count as u64);
+        let (streams, sent) = (Semaphore::new(stream_count), Default::default());
+        let archiving = Arc::new(Self { node, node_name, archives, stream_count, run_bytes, streams, sent });
+        let weak = Arc::downgrade(&archiving);
+        archiving.node.replication.take_errands(Box::new(move |errand| {
+            let archiving = weak.upgrade();
+            async move { archiving?.run(errand).await }.boxed()
+        }));
+        archiving
+    }
+
+    pub async fn plan(&self, name: &str, location: &str) -> Result<Plan> {
+        let cluster_state = self.node.log.read_index().await?;
+        let collection = cluster_state.collection(name)?;
+        let is_allowed = self.archives.allows(location) && cluster_state.version() >= Version::V5;
+        Ok(Plan {
+            history: self.history_of(&cluster_state, collection),
+            shards: collection.shard_count(),
+            has_purges: collection.shards.iter().any(|shard| shard.last_purge > Snapshot(0)),
+            nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
+            streams: self.stream_count,
+            run_bytes: self.run_bytes,
+        })
+    }
+
+    /// Only a drop or a forced recovery takes writes away, and each changes this.
+    fn history_of(&self, cluster_state: &ClusterState, collection: &Collection) -> String {
+        Digest::of(&encode(&(cluster_state.cluster_id(), self.node.log.lineage(), collection.id))).to_string()
+    }
+
+    /// Has the least busy of the `candidates` that seem alive run the errand.
+    async fn send<T: DeserializeOwned>(
+        &self,
+        candidates: Vec<NodeId>,
+        name: &str,
+        errand: Errand,
+    ) -> Result<T> {
+        self.node.log.require_version(Version::V5, "this backup or restore").await?;
+        let (to, _unfinished) = {
+            let mut sent = self.sent.lock().expect("a panic ends the process");
+            let load = |node: &NodeId| sent.get(node).map_or(1, Arc::strong_count);
+            let rank =
+                |node: &NodeId| (!self.node.log.seems_alive(*node), load(node), self.node.env.random());
+            let to = candidates.into_iter().min_by_key(rank).expect("a shard has a replica");
+            (to, sent.entry(to).or_default().clone())
+        };
+        let errand = encode(&(RequestContext::current().account, name, errand));
+        let reply = self.node.replication.send_errand(to, errand).await.and_then(|reply| decode(&reply));
+        reply.unwrap_or_else(|| {
+            Err(Error::new(ErrorCode::ShardUnavailable, format!("node {to} doesn't answer")))
+        })
+    }
+
+    /// Names this node in an error that its operator must cure.
+    fn on_node(&self, error: Error) -> Error {
+        error.within(format_args!("node {}", self.node_name))
+    }
+
+    async fn run(&self, errand: Bytes) -> Option<Bytes> {
+        let (account, name, errand): (Account, String, Errand) = decode(&errand)?;
+        let work = async {
+            match errand {
+                Errand::WriteRun(request) => encode(&self.write_run_here(&name, request).await),
+                Errand::StoreBatch(batch) => encode(&self.admit_and_store(&name, batch).await),
+                Errand::Refill(batch) => encode(&self.refill_here(&name, batch).await),
+            }
+        };
+        Some(RequestContext::new(account).scope(work).await)
+    }
+}
+
+/// An error of the cluster keeps its code. Any other is about the archive, and trying again wouldn't help.
+fn refusal(error: tideline_archive::Error) -> Error {
+    error.downcast().unwrap_or_else(|error| Error::invalid(format!("{error:#}")))
+}

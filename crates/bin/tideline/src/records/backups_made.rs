@@ -1,0 +1,30 @@
+//! Remembers the signature of each backup that this user has made, so that `restore` knows those archives again.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use tideline_api::Seal;
+
+fn path() -> Option<PathBuf> {
+    let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
+    Some(given.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("tideline/backups"))
+}
+
+pub fn note(Seal { signature, sealed_at, .. }: &Seal) -> Result<()> {
+    let path = path().context("there is no home folder")?;
+    let append = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let line = format!("{signature} {sealed_at}\n");
+        fs::File::options().create(true).append(true).open(&path)?.write_all(line.as_bytes())
+    };
+    append().with_context(|| format!("can't write {}", path.display()))
+}
+
+/// A file that can't be read vouches for nothing.
+pub fn signatures() -> BTreeSet<String> {
+    let lines = path().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
+    lines.lines().filter_map(|line| line.split(' ').next()).map(str::to_owned).collect()
+}

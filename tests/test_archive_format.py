@@ -1,0 +1,92 @@
+"""An archive is what its reference says, and every damage to one is named."""
+
+import shutil
+
+import pytest
+
+import archive_reader
+from test_archives import Case
+
+KINDS = {
+    "matter": "keyword",
+    "pages": "integer",
+    "hot": "boolean",
+    "tags": "keywords",
+    "sent": "date",
+    "subject": "text",
+}
+VALUES = {
+    "matter": "Müller",
+    "pages": -7,
+    "hot": True,
+    "tags": ["x", "y"],
+    "sent": "1969-07-20T20:17:40.5Z",
+    "subject": "Re",
+}
+
+
+def test_a_reader_that_follows_the_reference_finds_every_kind_of_change_and_the_sealed_chain(cluster):
+    case = Case(cluster, dimensions=2, attributes=KINDS, cluster_by="matter", shards=2)
+    texts = {f"d{number}": f"price {number} " * 60 for number in range(3000)}
+    passages = [{"start": 0, "end": 3, "vector": [1, 0]}, {"start": 2, "end": 6, "vector": [0, 1]}]
+    full = [
+        {"id": name, "text": text, "vector": [3, 4], "attributes": VALUES} for name, text in texts.items()
+    ]
+    case.ok(
+        "POST",
+        "/write",
+        {"upsert": [*full, {"id": "long", "text": "東京", "passages": [passages[0] | {"end": 2}]}]},
+    )
+    case.backup()
+    case.ok(
+        "POST", "/write", {"upsert": [{"id": "long", "text": "longer", "passages": passages}, {"id": "bare"}]}
+    )
+    edit = {"set": {"pages": 8}, "unset": ["hot"], "add": {"tags": ["z"]}, "remove": {"tags": ["x"]}}
+    case.ok("POST", "/patch", {"filter": {"eq": {"pages": -7}}, **edit})
+    case.ok("POST", "/write", {"delete": ["d1"]})
+    case.purge("d2")
+    case.backup()
+    del texts["d1"], texts["d2"]
+    assert archive_reader.texts(case.folder) == texts | {"long": "longer", "bare": ""}
+
+
+def flip(file, _):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 1
+    file.write_bytes(content)
+
+
+def cut(file, _):
+    file.write_bytes(file.read_bytes()[:-1])
+
+
+def remove(file, _):
+    file.unlink()
+
+
+def swap(file, other):
+    assert file.stat().st_size == other.stat().st_size or file.suffix == ".heads"
+    shutil.copy(other, file)
+
+
+@pytest.mark.parametrize("kind", ["heads", "bodies"])
+@pytest.mark.parametrize("damage", [flip, cut, remove, swap])
+def test_a_damaged_file_is_named_and_never_served_and_can_be_mended(cluster, kind, damage):
+    case = Case(cluster, shards=1)
+    for name in "ab":
+        case.write(name, f"price of {name}")
+        case.backup()
+    other, file = sorted(case.folder.glob(f"*.{kind}"))
+    damage(file, other)
+    shutil.copytree("archive", "damaged")
+    assert file.name in cluster.refuse("check-archive", "--archive", "archive")
+    assert "replacing 1" in cluster.run("backup", case.name, "--archive", "archive", "--mend")
+    cluster.run("check-archive", "--archive", "archive")
+
+    case.ok("DELETE", "")
+    refusal = cluster.refuse("restore", "--archive", "damaged")
+    assert file.name in refusal
+    assert case.found() == ("conflict" if "only partly restored" in refusal else "not_found")
+    shutil.copy(file, f"damaged/{case.name}")
+    cluster.run("restore", "--archive", "damaged")
+    assert case.found() == ["a", "b"]
