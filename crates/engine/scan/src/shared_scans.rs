@@ -9,7 +9,7 @@
 //! search of a few slices moves a wider search's pass on, and doesn't sweep its own slices out of turn. Otherwise
 //! popular matters would be swept first on every node, and predicted cutoffs would come from an unfair sample.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
@@ -23,6 +23,13 @@ use crate::timetable::Timetable;
 
 /// More searches gain nothing from sharing a sweep, since their queries no longer fit the cache.
 const MAX_QUERIES_PER_SWEEP: usize = 128;
+/// A search counts as one query for so many of its hits, up to the second number. A deep one spends its time on hits,
+/// which no sweep shares, and 128 of them would make one turn last a tenth of a second.
+const HITS_PER_QUERY: u32 = 512;
+const MOST_QUERIES_PER_SEARCH: u32 = 8;
+/// A user is *outnumbered* by one who has most of the searches, and over this many times as many. That user's passes
+/// use up all the timetable's budget, so the others would always be held for as long as anybody may be.
+const OUTNUMBERED_FACTOR: usize = 8;
 /// No user may have more searches in a sweep than its leader's user has, plus this many. The leader waits for
 /// the whole sweep, so a user with hundreds in flight would otherwise make everyone's scans as slow as their own.
 const MAX_EXTRA_QUERIES_PER_USER: usize = 4;
@@ -49,9 +56,10 @@ pub enum Joined {
     IsHeld(Option<Instant>),
 }
 
-/// Its maps are never iterated over, so a simulation replays.
+/// Its hash maps are never iterated over, so a simulation replays.
 pub struct SharedScans {
     members: HashMap<MemberId, Member>,
+    members_by_user: BTreeMap<User, usize>,
     /// Who waits for which rows, the oldest first.
     waiting: HashMap<ScanPosition, Vec<Waiter>>,
     joined: u64,
@@ -77,6 +85,8 @@ struct Waiter {
     /// The slice's place in the member's plan, and how many slices that has.
     place: u32,
     slices: u32,
+    /// What it counts towards [`MAX_QUERIES_PER_SWEEP`].
+    queries: u32,
     user: User,
 }
 
@@ -92,6 +102,7 @@ impl SharedScans {
     pub fn new(settings: &Settings, now: Instant) -> Self {
         Self {
             members: HashMap::new(),
+            members_by_user: BTreeMap::new(),
             waiting: HashMap::new(),
             joined: 0,
             timetable: Timetable::new(settings, now),
@@ -106,17 +117,22 @@ impl SharedScans {
         self.joined += 1;
         let user = user_of(&job);
         let slices = job.plan().slices.len();
+        let queries = (job.query.limit / HITS_PER_QUERY).clamp(1, MOST_QUERIES_PER_SEARCH);
         let mut fewest_waiting = usize::MAX;
         for (place, slice) in (0..).zip(&job.plan().slices) {
             let waiting = self.waiting.entry(slice.position).or_default();
-            waiting.push(Waiter { id, place, slices: slices as u32, user });
+            waiting.push(Waiter { id, place, slices: slices as u32, queries, user });
             fewest_waiting = fewest_waiting.min(waiting.len());
         }
         self.members.insert(id, Member { job, lacks: vec![true; slices], lacking: slices, cursor: 0 });
+        *self.members_by_user.entry(user).or_default() += 1;
         let departure = self.timetable.departure(self.members.len(), now);
         if departure <= now || fewest_waiting >= MAX_QUERIES_PER_SWEEP {
             self.held_until = now;
             return (id, Joined::Leads(self.release(now)));
+        }
+        if is_outnumbered(user, &self.members_by_user) {
+            return (id, Joined::Leads(Vec::new()));
         }
         self.held.push((id, now));
         if self.held.len() > 1 {
@@ -148,7 +164,7 @@ impl SharedScans {
         let position = self.members[&guide].next_position();
         let mut chosen = self.waiting.remove(&position).expect("a member waits at each slice that it lacks");
         let mut left_waiting = take_excess(&mut chosen, user_of(&member.job), |waiter| waiter.user);
-        if chosen.len() > MAX_QUERIES_PER_SWEEP {
+        if fitting(&chosen) < chosen.len() {
             left_waiting.extend(choose_participants(guide, &mut chosen));
         }
         if !left_waiting.is_empty() {
@@ -164,7 +180,7 @@ impl SharedScans {
         if job.or_fail(job.check_wanted()).is_some() {
             return None;
         }
-        let Member { job, lacks, .. } = self.members.remove(&id)?;
+        let Member { job, lacks, .. } = self.remove(id);
         for (slice, _) in job.plan().slices.iter().zip(lacks).filter(|&(_, is_lacking)| is_lacking) {
             let waiting =
                 self.waiting.get_mut(&slice.position).expect("a member waits at each slice that it lacks");
@@ -180,6 +196,17 @@ impl SharedScans {
         self.timetable.note_sweep(searches, began, now);
     }
 
+    fn remove(&mut self, id: MemberId) -> Member {
+        let member = self.members.remove(&id).expect("only members leave");
+        let user = user_of(&member.job);
+        let count = self.members_by_user.get_mut(&user).expect("every member is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.members_by_user.remove(&user);
+        }
+        member
+    }
+
     fn take_slice(&mut self, waiter: Waiter) -> JobSlice {
         let member = self.members.get_mut(&waiter.id).expect("only members wait");
         let job = member.job.clone();
@@ -188,7 +215,7 @@ impl SharedScans {
         member.lacking -= 1;
         member.cursor = place;
         if member.lacking == 0 {
-            self.members.remove(&waiter.id);
+            self.remove(waiter.id);
         }
         (job, place)
     }
@@ -198,6 +225,21 @@ fn user_of(job: &Job) -> User {
     (job.context.account.key, job.context.account.user)
 }
 
+fn is_outnumbered(user: User, searches: &BTreeMap<User, usize>) -> bool {
+    let most = searches.values().copied().max().unwrap_or(0);
+    most > OUTNUMBERED_FACTOR * searches[&user] && 2 * most > searches.values().sum()
+}
+
+/// How many of the first waiters fit in one sweep.
+fn fitting(waiters: &[Waiter]) -> usize {
+    let mut queries = 0;
+    let fits = |waiter: &&Waiter| {
+        queries += waiter.queries as usize;
+        queries <= MAX_QUERIES_PER_SWEEP
+    };
+    waiters.iter().take_while(fits).count()
+}
+
 /// Keeps the `guide` in `chosen`, then one search of each user, then the oldest. Returns the rest.
 fn choose_participants(guide: MemberId, chosen: &mut Vec<Waiter>) -> Vec<Waiter> {
     let mut users = BTreeSet::new();
@@ -205,7 +247,7 @@ fn choose_participants(guide: MemberId, chosen: &mut Vec<Waiter>) -> Vec<Waiter>
         let is_first_of_user = users.insert(waiter.user);
         (waiter.id != guide, !is_first_of_user)
     });
-    chosen.split_off(MAX_QUERIES_PER_SWEEP)
+    chosen.split_off(fitting(chosen))
 }
 
 /// Removes and returns the last searches of each user who has too many more of them than `leading` has.
@@ -222,6 +264,27 @@ fn take_excess<T>(searches: &mut Vec<T>, leading: User, user_of: impl Fn(&T) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_user_with_most_of_the_searches_outnumbers_those_with_far_fewer() {
+        let first_is_outnumbered = |counts: &[usize]| {
+            is_outnumbered((0, 0), &(0..).map(|user| (0, user)).zip(counts.iter().copied()).collect())
+        };
+        assert!(first_is_outnumbered(&[1, 100, 2, 3]));
+        for counts in [&[100, 1][..], &[60, 70], &[1, 8], &[1, 40, 40], &[300]] {
+            assert!(!first_is_outnumbered(counts), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn a_sweep_takes_few_deep_searches_and_always_its_guide() {
+        for (queries, taken) in [(1, 128), (MOST_QUERIES_PER_SEARCH, 16)] {
+            let waiter = |id| Waiter { id: MemberId(id), place: 0, slices: 1, queries, user: (0, 0) };
+            let mut chosen = Vec::from_iter((0..200).map(waiter));
+            let left = choose_participants(MemberId(199), &mut chosen);
+            assert_eq!((chosen[0].id, chosen.len(), left.len()), (MemberId(199), taken, 200 - taken));
+        }
+    }
 
     #[test]
     fn a_sweep_takes_few_more_of_any_user_than_of_its_leaders() {
