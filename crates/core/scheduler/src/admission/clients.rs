@@ -125,6 +125,26 @@ async fn searches_are_refused_once_they_keep_waiting_for_an_async_thread() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_burst_is_stopped_sooner_if_each_of_its_searches_opens_a_connection() {
+    for (opens_connections, expected) in [(false, 4096..4200), (true, 512..600)] {
+        let (admission, mut running) = (Admission::new(GOAL), Vec::new());
+        for _ in 0..20_000 {
+            let permit = admission.admit(Demand::Read).await.unwrap();
+            permit.report(&RequestContext::current(), Duration::ZERO, true);
+        }
+        let context = RequestContext::new(Account::default());
+        context.add(Phase::Admission, GOAL / 10);
+        while context.clone().sync_scope(|| admission.shed()).is_ok() {
+            running.push(admission.admit(Demand::Read).await.unwrap());
+            if opens_connections {
+                admission.note_connection();
+            }
+        }
+        assert!(expected.contains(&running.len()), "{}", running.len());
+    }
+}
+
 /// Each search needs the one async thread ten times, and a refusal three times. The clock counts whole
 /// milliseconds, so the goal is long.
 #[tokio::test(start_paused = true)]

@@ -247,7 +247,7 @@ impl<W> Policy<W> {
         let concurrency = self.load.concurrency_for(self.wait_of(account, now), mean_target, now);
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
         let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
-        (concurrency * self.usage.limit_factor(account, now)).min(most).max(self.least_searches() as f64)
+        concurrency.min(most).max(self.least_searches() as f64)
     }
 
     fn least_searches(&self) -> usize {

@@ -56,15 +56,6 @@ impl Usage {
         Duration::from_secs_f64(self.user(account).map_or(0.0, |user| user.wait_seconds.value(1.0, now)))
     }
 
-    /// The factor for this user's concurrency limit. It is 1 up to a typical user's CPU time, and falls to
-    /// 0.5 for the heaviest. A factor above 1 for light users would raise the limit for nearly everybody.
-    pub fn limit_factor(&self, account: Account, now: Instant) -> f64 {
-        let typical = self.typical_cpu_seconds.value(0.0, now);
-        let own = self.user(account).map_or(0.0, |user| user.cpu_seconds.value(now));
-        let factor = 0.5 + typical / (typical + own);
-        if factor.is_nan() { 1.0 } else { factor.min(1.0) }
-    }
-
     pub fn is_heavy(&self, account: Account, now: Instant) -> bool {
         let typical = self.typical_cpu_seconds.value(0.0, now);
         self.user(account).is_some_and(|user| user.cpu_seconds.value(now) > HEAVY_FACTOR * typical)
