@@ -11,6 +11,9 @@ use tideline_runtime::{Memory, joined};
 /// together, so the log always finds a free one.
 const BLOCKING_THREADS_A_CORE: usize = 4;
 const SPARE_BLOCKING_THREADS: usize = 40;
+/// An async thread takes every so many of its tasks from the queue that all share, which holds new connections, finished
+/// scans and its own overflow. By default those get a small part of its time, and in an overload wait for seconds.
+const SHARED_QUEUE_EVERY: u32 = 2;
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
 const RETURN_SHORT_MEMORY_EVERY: Duration = Duration::from_millis(100);
 /// Up to this limit, what a node frees within a second can be more than all that it keeps in reserve.
@@ -41,7 +44,7 @@ pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) 
             .worker_threads(threads)
             .max_blocking_threads(SPARE_BLOCKING_THREADS + BLOCKING_THREADS_A_CORE * threads);
     }
-    let runtime = builder.enable_all().build()?;
+    let runtime = builder.global_queue_interval(SHARED_QUEUE_EVERY).enable_all().build()?;
     runtime.spawn(return_free_memory());
     tideline_scheduler::call_on_idle_threads(release_pages_of_this_thread);
     let outcome = runtime.block_on(task);
