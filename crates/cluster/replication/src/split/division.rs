@@ -8,7 +8,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_index::{CheckpointExport, FileListing};
+use tideline_consensus::LocalReplicas;
+use tideline_index::{CheckpointExport, FileListing, RewriteCost};
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::ShardRef;
 use tokio::sync::watch;
@@ -17,8 +18,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Replication;
 use crate::messages::{Request, Supply};
+use crate::space::require_bytes;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A step that lacks room is tried this often before the division is left to another node. By then the files of the
+/// children that have just been copied are gone.
+const MOST_REFUSALS: u32 = 45;
 
 /// The divisions that this node is making or has just made.
 #[derive(Default)]
@@ -154,14 +159,29 @@ impl Replication {
         let (reading, bytes) = (Arc::new((parent, index.erased_through())), index.stored_bytes());
         self.divisions.reading.lock().push(Arc::downgrade(&reading));
         let mut division = self.env.blocking_on(bytes, move || index.divide(child.shard)).await?;
+        let mut refusals = 0;
         while !division.is_done() {
-            let (space, reading) = (self.space.clone(), reading.clone());
-            let step = move || {
-                let _reading = reading;
-                division.step(|needs| space.reserve(needs)).map(|()| division)
+            let (space, reading, spare) = (self.space.clone(), reading.clone(), self.spare_room().await);
+            let reserve = move |needs: RewriteCost| {
+                require_bytes(spare.disk_bytes, needs.disk_bytes).and_then(|()| space.reserve(needs))
             };
-            division = self.env.blocking_on(bytes, step).await?;
+            // The step holds `reading`, since it runs to its end even if this task is dropped.
+            let outcome;
+            (outcome, division, _) =
+                self.env.blocking_on(bytes, move || (division.step(reserve), division, reading)).await;
+            match outcome {
+                Err(error) if is_shortage(&error) && refusals < MOST_REFUSALS => {
+                    refusals += 1;
+                    self.env.failures.report("split", &error.within(parent));
+                    sleep(RETRY_AFTER).await;
+                }
+                outcome => outcome.map(|()| refusals = 0)?,
+            }
         }
         Ok(division.finish())
     }
+}
+
+fn is_shortage(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull)
 }

@@ -14,6 +14,7 @@ mod notes;
 mod pieces;
 mod rejoining;
 mod salvage;
+mod splits;
 mod storing;
 mod unexplained;
 mod writing;

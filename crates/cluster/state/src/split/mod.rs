@@ -117,6 +117,13 @@ impl Collection {
         self.other_shards().filter(|(_, shard)| shard.role.is_child())
     }
 
+    /// The node of each child's replica that the switch is still waiting for.
+    pub fn awaited_by_split(&self) -> impl Iterator<Item = NodeId> {
+        self.children().flat_map(|(_, child)| {
+            child.replicas.iter().filter(|replica| !child.is_ready_for_switch(replica)).map(|it| it.node)
+        })
+    }
+
     /// The parents that have been switched from, and are not retired yet.
     pub fn outgoing_shards(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
         self.other_shards().filter(|(_, shard)| shard.role == ShardRole::Outgoing)
@@ -190,7 +197,7 @@ impl Collection {
 
 impl ShardState {
     /// Whether this replica of a child has a checkpoint from which the child's own queue leads on.
-    pub fn is_ready_for_switch(&self, replica: &ReplicaAssignment) -> bool {
+    fn is_ready_for_switch(&self, replica: &ReplicaAssignment) -> bool {
         let ShardRole::Incoming { through } = self.role else { return false };
         replica.durable >= Some(through.max(self.trimmed.number))
     }
