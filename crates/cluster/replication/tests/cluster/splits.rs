@@ -16,8 +16,13 @@ const SECRET: &str = "unmentionable";
 
 /// No write reaches a checkpoint unless something needs that, and all parts share one file.
 async fn cluster() -> Cluster {
-    let (checkpoint_age, checkpoint_after) = (Duration::from_secs(3600), Backlog { writes: 1000, bytes: 1 << 30 });
-    Cluster::with(Settings { checkpoint_age, checkpoint_after, part_file_bytes: 1 << 20, ..Settings::small() }, 3).await
+    let (checkpoint_age, checkpoint_after) =
+        (Duration::from_secs(3600), Backlog { writes: 1000, bytes: 1 << 30 });
+    Cluster::with(
+        Settings { checkpoint_age, checkpoint_after, part_file_bytes: 1 << 20, ..Settings::small() },
+        3,
+    )
+    .await
 }
 
 async fn begin_split(cluster: &Cluster) {
@@ -38,7 +43,8 @@ async fn assert_purge_erases_the_secret(cluster: &mut Cluster) {
     };
     assert!(has_secret(cluster));
     write(cluster, [Change::Purge("a".into())]).await;
-    let is_erased = || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases")).is_empty();
+    let is_erased =
+        || cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases")).is_empty();
     until("the purge is erased", is_erased).await;
     // The sweep of the parts comes with the next garbage collection.
     sleep(Settings::small().maintenance_interval * 2).await;
