@@ -112,7 +112,7 @@ impl Replication {
             purges.sort_unstable();
             Ok(BTreeMap::from_iter(purges))
         };
-        self.env.compute_in(Lane::Long, read).await
+        self.env.compute_in(Lane::Long, read).await.inspect_err(|_| self.report_damage(shard))
     }
 
     /// Returns whether purges can reach the folder. They can't if it is damaged, or of another collection.

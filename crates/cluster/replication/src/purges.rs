@@ -49,6 +49,6 @@ impl Replication {
                 Ok(Vec::from_iter(view.unexplained_erasures()?.into_iter().find(|id| !besides.contains(id))))
             }
         };
-        self.env.compute_in(Lane::Long, read).await
+        self.env.compute_in(Lane::Long, read).await.inspect_err(|_| self.report_damage(shard))
     }
 }

@@ -50,10 +50,19 @@ pub(super) struct ReplicaDriver {
     pub recheck_at: Option<Instant>,
     /// The memory that the replica was refused when it last tried to open under a lowered limit.
     pub refused_bytes: Option<[u64; 2]>,
-    /// The write that the kept files were last searched for, and whether no peer had it. They never change.
-    pub searched_kept: Option<(Snapshot, bool)>,
+    /// The last search for files to rebuild the replica from.
+    pub searched_kept: Option<Search>,
     /// Whether the files have been open before, so that they are opened again only for a reason to doubt them.
     has_opened: bool,
+}
+
+/// A search of the kept files. They never change, so it is repeated only if some of them could not be read.
+#[derive(Clone, Copy)]
+pub(super) struct Search {
+    pub through: Snapshot,
+    /// Whether every peer has said that it lacks the write `through`.
+    pub is_lost: bool,
+    pub repeat_at: Option<Instant>,
 }
 
 /// Whether the files must be checked against their checksums when they are opened.
@@ -90,6 +99,11 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     node.replica_table.send_modify(|replica_table| drop(replica_table.replicas.remove(&replica.shard_ref)));
     node.retired.lock().insert(replica.shard_ref.collection);
     node.has_retired.notify_one();
+}
+
+/// When to read files again whose check, which `began` then, has just failed.
+pub(super) fn recheck_time(began: Instant) -> Instant {
+    Instant::now() + RECHECK_AFTER + 10 * began.elapsed()
 }
 
 /// Chooses the peer that a replica copies from first. A node's shards of one collection are spread over their
@@ -264,7 +278,7 @@ impl ReplicaDriver {
                     .send_modify(|state| (state.index, state.is_damaged) = (Some(index), false));
             }
             Err(error) if error.code == ErrorCode::CorruptData => {
-                self.recheck_at = Some(Instant::now() + RECHECK_AFTER + 10 * began.elapsed());
+                self.recheck_at = Some(recheck_time(began));
                 if !was_damaged {
                     self.mark_damaged(&error).await;
                 }

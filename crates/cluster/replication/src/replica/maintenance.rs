@@ -201,7 +201,7 @@ impl Replication {
         let step_bytes = self.settings.chunk_bytes;
         let pause = Duration::from_secs_f64(step_bytes as f64 / self.settings.scrub_bytes_per_second as f64);
         while let Some(index) = replica.serving_index() {
-            if self.env.blocking(move || index.scrub(step_bytes)).await? {
+            if self.scrub_step(index, step_bytes).await? {
                 break;
             }
             sleep(pause).await;

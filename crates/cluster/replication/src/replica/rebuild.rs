@@ -10,8 +10,9 @@ use tideline_index::{CommittedWrite, ShardStore as Index, View, memory_to_prepar
 use tideline_model::{Error, ErrorCode, Lineage, Result, Snapshot};
 use tideline_runtime::{Charge, Memory};
 use tideline_state::{ChainLink, ShardState};
+use tokio::time::Instant;
 
-use super::driver::ReplicaDriver;
+use super::driver::{ReplicaDriver, Search, recheck_time};
 use super::{Goal, ReplicaPhase};
 
 /// The writes are read in pages, of which this many make a checkpoint.
@@ -33,32 +34,35 @@ impl ReplicaDriver {
         no_copy: Error,
     ) -> Result<Arc<Index>> {
         let is_lost = no_copy.code == ErrorCode::CorruptData;
-        if self.node.log.lineage() == Lineage::default() || self.searched_kept == Some((through, is_lost)) {
+        let has_searched = self.searched_kept.is_some_and(|it| {
+            (it.through, it.is_lost) == (through, is_lost)
+                && it.repeat_at.is_none_or(|at| Instant::now() < at)
+        });
+        if self.node.log.lineage() == Lineage::default() || has_searched {
             return Err(no_copy);
         }
         // If this attempt is cut short, the next must search again, or peers would wait for a rebuild for ever.
         self.searched_kept = None;
         self.replica.state.send_modify(|state| state.is_rebuilding = true);
-        let rebuilt = self.rebuild_from_best_source(goal, through, is_lost).await;
+        let (began, mut search) = (Instant::now(), Search { through, is_lost, repeat_at: None });
+        let rebuilt = self.rebuild_from_best_source(goal, &mut search).await;
         match rebuilt {
             Err(error) if error.code != ErrorCode::CorruptData => return Err(error),
-            Err(ref error) => self.node.env.failures.report("catch_up", error),
+            Err(ref error) => {
+                self.node.env.failures.report("catch_up", error);
+                search.repeat_at = Some(recheck_time(began));
+            }
             Ok(_) => {}
         }
-        self.searched_kept = Some((through, is_lost));
+        self.searched_kept = Some(search);
         self.replica.state.send_modify(|state| state.is_rebuilding = false);
         rebuilt.ok().flatten().ok_or(no_copy)
     }
 
-    async fn rebuild_from_best_source(
-        &self,
-        goal: &Goal,
-        through: Snapshot,
-        is_lost: bool,
-    ) -> Result<Option<Arc<Index>>> {
-        let Some(source) = self.best_source(goal, through, is_lost).await? else { return Ok(None) };
+    async fn rebuild_from_best_source(&self, goal: &Goal, search: &mut Search) -> Result<Option<Arc<Index>>> {
+        let Some(source) = self.best_source(goal, search).await? else { return Ok(None) };
         self.replica.state.send_modify(|state| (state.phase, state.loss) = (ReplicaPhase::Rejoining, None));
-        let Some(index) = self.index_that_leads_to(&source).await else {
+        let Some(index) = self.index_that_leads_to(&source).await? else {
             self.close().await;
             self.node.give_up(self.replica.shard_ref).await?;
             self.replica.state.send_modify(|state| state.is_damaged = false);
@@ -81,43 +85,50 @@ impl ReplicaDriver {
         Ok(Some(index))
     }
 
-    /// The kept files that have the most of the log's writes, if they have all up to `through`.
-    async fn best_source(&self, goal: &Goal, through: Snapshot, is_lost: bool) -> Result<Option<Source>> {
-        let mut best = None::<Source>;
+    /// The kept files that have the most of the log's writes, if they have all that are wanted.
+    async fn best_source(&self, goal: &Goal, search: &mut Search) -> Result<Option<Source>> {
+        let (began, mut best) = (Instant::now(), None::<Source>);
         for folder in self.node.forced_folders(self.replica.shard_ref).await? {
             if folder == self.replica.folder() && self.replica.index().is_some() {
                 continue;
             }
-            let source = match self.open_source(goal, folder).await {
-                Err(error) if error.code == ErrorCode::CorruptData => None,
-                source => source?,
-            };
-            // A purge that the log has lost has erased content all the same, which a peer out of reach may still have.
-            let is_whole = |view: &View| view.purged_after(view.snapshot()).is_ok_and(|ids| ids.is_empty());
-            let useful = source.filter(|it| it.view.snapshot() >= through && (is_lost || is_whole(&it.view)));
-            best = best.into_iter().chain(useful).max_by_key(|source| source.view.snapshot());
+            match self.open_source(goal, folder, *search).await {
+                Ok(source) => best = best.into_iter().chain(source).max_by_key(|it| it.view.snapshot()),
+                Err(error) if error.code == ErrorCode::CorruptData => {
+                    search.repeat_at = Some(recheck_time(began))
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(best)
     }
 
-    async fn open_source(&self, goal: &Goal, folder: String) -> Result<Option<Source>> {
+    /// Returns `None` if the folder is of no use to the search.
+    async fn open_source(&self, goal: &Goal, folder: String, search: Search) -> Result<Option<Source>> {
         let turn = self.node.kept_turn.lock().await;
         let (index, _memory) = self.node.open_kept(folder, goal.schema.clone()).await?;
         drop(turn);
         let shard = goal.shard.clone();
         let find = move || {
-            let view = last_common_write(&index, &shard).map(|number| index.view(number));
-            view.map(|view| Source { index: Arc::new(index), view, _memory })
+            let common = last_common_write(&index, &shard)?.filter(|&number| number >= search.through);
+            let Some(view) = common.map(|number| index.view(number)) else { return Ok(None) };
+            // A purge that the log has lost has erased content all the same, which a peer out of reach may still have.
+            let is_useful = search.is_lost || view.purged_after(view.snapshot())?.is_empty();
+            Ok(is_useful.then(|| Source { index: Arc::new(index), view, _memory }))
         };
-        Ok(self.node.run_limited(&self.node.work_limits.checking, 0, find).await)
+        self.node.run_limited(&self.node.work_limits.checking, 0, find).await
     }
 
     /// The replica's index, if it holds nothing but the first writes of `source`.
-    async fn index_that_leads_to(&self, source: &Source) -> Option<Arc<Index>> {
-        let index = self.replica.index().filter(|index| index.applied() <= source.view.snapshot())?;
+    async fn index_that_leads_to(&self, source: &Source) -> Result<Option<Arc<Index>>> {
+        let index = self.replica.index().filter(|index| index.applied() <= source.view.snapshot());
+        let Some(index) = index else { return Ok(None) };
         let (own, kept) = (index.view(index.applied()), source.index.view(index.applied()));
-        let is_prefix = move || own.digest() == kept.digest();
-        self.node.run_limited(&self.node.work_limits.checking, 0, is_prefix).await.then_some(index)
+        let is_prefix = move || match own.digest() {
+            Err(error) if error.code == ErrorCode::CorruptData => Ok(false),
+            own => Ok::<_, Error>(own? == kept.digest()?),
+        };
+        Ok(self.node.run_limited(&self.node.work_limits.checking, 0, is_prefix).await?.then_some(index))
     }
 
     async fn apply_page(&self, source: &View, index: &Arc<Index>) -> Result<()> {
@@ -134,14 +145,16 @@ impl ReplicaDriver {
 }
 
 /// The last write of the shard's queue, or the trimmed one, up to which the index has the log's hash chain.
-fn last_common_write(index: &Index, shard: &ShardState) -> Option<Snapshot> {
+fn last_common_write(index: &Index, shard: &ShardState) -> Result<Option<Snapshot>> {
     let links = [shard.trimmed].into_iter().chain(shard.pending.iter().map(|pending| pending.link));
     let links = Vec::from_iter(links.take_while(|link| link.number <= index.applied()));
-    let is_common =
-        |link: &ChainLink| index.view(link.number).digest().is_ok_and(|chain| chain == link.chain);
+    let mut read = Ok(());
+    let mut is_common = |link: &ChainLink| {
+        index.view(link.number).digest().map_err(|error| read = Err(error)) == Ok(link.chain)
+    };
     let common =
-        if links.last().is_some_and(is_common) { links.len() } else { links.partition_point(is_common) };
-    Some(links[..common].last()?.number)
+        if links.last().is_some_and(&mut is_common) { links.len() } else { links.partition_point(is_common) };
+    read.map(|()| Some(links[..common].last()?.number))
 }
 
 /// Returns the memory that the writes took, which the caller holds until the index itself has been charged.

@@ -325,3 +325,20 @@ async fn replicas_that_begin_to_rebuild_together_after_a_lost_purge_do_not_wait_
         cluster.view(node, id.shard(2).0).await.unwrap().segments().unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_is_rebuilt_from_files_that_could_not_be_read_at_first() {
+    let mut cluster = cluster().await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    let set_unreadable = |offset| {
+        let files = disk.files().into_iter().filter(|(path, _)| path.ends_with(".segment"));
+        files.for_each(|(path, _)| disk.set_unreadable(&path, offset));
+    };
+    set_unreadable(Some(0));
+    start_with_empty_peers(&cluster, &disk);
+    cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
+    sleep(Duration::from_secs(5)).await;
+    set_unreadable(None);
+    cluster.check().await;
+}

@@ -1,11 +1,14 @@
 //! Replicas that come back with an empty, old or damaged disk.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tideline_model::ErrorCode;
+use tideline_model::{Change, DocId, ErrorCode, NodeId, Result, Snapshot, Write};
 use tideline_replication::{ReplicaPhase, Settings};
-use tideline_runtime::{Disk, DiskFault, MemoryDisk};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk, SimulatedCache};
+use tideline_state::ShardRef;
 use tideline_transport::Service::{Copy, Log, Replication};
+use tideline_transport::{decode, encode};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, sample, until};
@@ -314,4 +317,45 @@ async fn a_node_is_never_ready_on_files_that_were_damaged_before_its_start() {
         sleep(Duration::from_millis(1)).await;
     }
     assert!(has_served, "searches don't wait for the hashing");
+}
+
+/// The periodic scrub takes steps of the same pass as the hashing after a start, and sometimes the last.
+#[tokio::test(start_paused = true)]
+async fn checkpoints_are_reported_whichever_task_ends_the_hashing() {
+    let settings =
+        Settings { scrub_interval: Duration::from_millis(50), chunk_bytes: 1, ..Settings::small() };
+    let cluster = with_checkpoints(Settings { scrub_bytes_per_second: u64::MAX, ..settings }, 3).await;
+    for _ in 0..30 {
+        cluster.replace_disk(1, cluster.node(1).disk.copy()).await;
+        let has_reported = |shard: usize| {
+            cluster.collection("cases").shards[shard].replicas.iter().all(|holder| holder.durable.is_some())
+        };
+        until("the node has reported its checkpoints", || has_reported(0) && has_reported(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_that_a_question_about_purges_meets_is_repaired() {
+    let never = Duration::from_secs(1 << 20);
+    let mut cluster = with_checkpoints(Settings { scrub_interval: never, ..Settings::small() }, 3).await;
+    let changes = (0..10).map(|id| Change::Purge(format!("d{id}").into())).collect();
+    let needs = cluster.try_write(Write::new(changes), None).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let node = cluster.node(1);
+    for (path, length) in node.disk.files().into_iter().filter(|(path, _)| path.ends_with(".segment")) {
+        (0..length).step_by(16).for_each(|byte| node.disk.flip_bit(&path, 8 * byte));
+    }
+    node.disk.set_cache(SimulatedCache { hit_rate: 0.0, ..SimulatedCache::default() });
+    #[derive(serde::Serialize)]
+    enum Request {
+        AllPurges { shard: ShardRef, needs: Snapshot, after: Snapshot },
+    }
+    let request = Request::AllPurges { shard: cluster.shard(0), needs, after: Snapshot(0) };
+    let reply = node.replication.handle(NodeId(2), encode(&request)).await.unwrap();
+    let purges: Result<BTreeMap<DocId, Snapshot>> = decode(&reply).unwrap();
+    assert_eq!(purges.unwrap_err().code, ErrorCode::CorruptData);
+    cluster.hold(1, [2, 3], Copy);
+    cluster.await_phase(1, |phase| *phase != ReplicaPhase::Serving).await;
+    cluster.release(1, [2, 3], Copy);
+    cluster.await_ready().await;
 }

@@ -6,6 +6,8 @@
 
 use std::sync::Arc;
 
+use tideline_index::ShardStore as Index;
+use tideline_model::Result;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
@@ -22,18 +24,30 @@ impl Replication {
 
     pub(crate) async fn keep_verifying(self: Arc<Self>, replica: Arc<Replica>) {
         let mut states = replica.state.subscribe();
+        let unverified = || replica.serving_index().filter(|index| !index.is_verified());
         loop {
-            let Some(index) = replica.serving_index().filter(|index| !index.is_verified()) else {
+            while unverified().is_none() {
                 let _ = states.changed().await;
-                continue;
-            };
-            let (began, bytes) = (Instant::now(), self.verified_bytes_per_step());
-            match self.env.blocking(move || index.scrub(bytes)).await {
-                // Searches get at least half of the disk's time.
-                Ok(false) => sleep(began.elapsed()).await,
-                Ok(true) => self.progressed.notify_one(),
-                Err(error) => self.recover_from(&replica, "scrub", error).await,
+            }
+            while let Some(index) = unverified() {
+                let (began, bytes) = (Instant::now(), self.verified_bytes_per_step());
+                match self.scrub_step(index, bytes).await {
+                    // Searches get at least half of the disk's time.
+                    Ok(_) => sleep(began.elapsed()).await,
+                    Err(error) => self.recover_from(&replica, "scrub", error).await,
+                }
             }
         }
+    }
+
+    /// Returns whether the step has ended a pass. The periodic scrub takes steps of the same pass, so it may be
+    /// the one that lets the replica report.
+    pub(super) async fn scrub_step(&self, index: Arc<Index>, bytes: u64) -> Result<bool> {
+        let was_verified = index.is_verified();
+        let has_ended = self.env.blocking(move || index.scrub(bytes)).await?;
+        if has_ended && !was_verified {
+            self.progressed.notify_one();
+        }
+        Ok(has_ended)
     }
 }
