@@ -4,7 +4,7 @@
 
 **Cause.** A call to store parts was made once. If its connection broke, that replica counted as having refused.
 
-**Fix.** A call that fails early is made once more after 20 ms, if a write is still waiting for it (`replication/src/write.rs`). Storing a part twice is harmless.
+**Fix.** A call that fails early is made once more after 20 ms, if a write is still waiting for it (`replication/src/write/mod.rs`). Storing a part twice is harmless.
 In the same run none of 3,160 writes failed with a first version, which also repeated calls that no write waited for.
 
 **Test.** `one_broken_connection_gets_no_write_refused`.

@@ -6,7 +6,7 @@ the coordinator's packets to two replicas were dropped for four or five seconds,
 **Cause.** TCP backs off during a cut, so a connection stays stuck after it, until its ping has gone unanswered for four seconds. Every call on it then fails. `bcd56c1` never
 repeated a call to store parts. [Release 0.3 did](bug-e-store-after-a-broken-connection.md), but only if it failed within 2.5 s, and this takes up to four.
 
-**Fix.** The call is made once more whenever it has failed before its time was up (`replication/src/write.rs`). None of 20 rounds then failed.
+**Fix.** The call is made once more whenever it has failed before its time was up (`replication/src/write/mod.rs`). None of 20 rounds then failed.
 
 **Test.** `a_connection_that_is_found_dead_late_gets_no_write_refused`.
 

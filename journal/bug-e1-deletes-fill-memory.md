@@ -8,7 +8,7 @@
 
 - A file in which many deletes removed nothing keeps their ids on the disk (`index/src/segment/idle.rs`). 24 bytes of each stay in memory. The format is the same,
   so files that are already too large open within the limit.
-- A node that is 75% full, and whose removals take a twentieth of its limit, refuses deletes and purges that name an absent id (`replication/src/removals.rs`).
+- A node that is 75% full, and whose removals take a twentieth of its limit, refuses deletes and purges that name an absent id (`replication/src/indexing/removals.rs`).
   Small ones of existing documents are never refused.
 - Nodes that an earlier program had left in the loop still died while they replayed. So a checkpoint reserves what its rows really take, and a rejoining replica saves sooner once
   half of the memory is in use.

@@ -15,7 +15,7 @@ and 7.4 ms at 200. Indexing the document itself is about 0.1 ms on each replica.
 
 ## What was built
 
-**Sharing calls** (`replication/src/group.rs`). A group makes one read of the log, one call to each replica's node and
+**Sharing calls** (`replication/src/write/group.rs`). A group makes one read of the log, one call to each replica's node and
 one call to the leader. The leader appends the commands as separate entries, with one sync and one round to the voters.
 
 The plan had been one log entry for the whole group, which takes a run of numbers. We didn't build that. It needs a new

@@ -53,7 +53,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_model::{Lineage, NodeId, Snapshot};
+use tideline_model::{Error, Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::{Disk, Env};
 use tideline_state::{ClusterId, ClusterState};
@@ -66,7 +66,7 @@ pub use local_replicas::LocalReplicas;
 pub use store::stopped;
 
 use context::Context;
-use disks::{Heard, Identity, ReplicasRecord, Verdict};
+use disks::{Heard, Identity, Refusal, ReplicasRecord, Verdict};
 use liveness::CUT_OFF_AFTER;
 use message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
@@ -217,10 +217,10 @@ impl Log {
         self.context.tail.judge(None, Some(replicas), Heard::Leader { lineage, state, head, asked_at: head })
     }
 
-    /// Says that this node has evidence of a commit that the log lacks. Nothing is served until an operator forces
-    /// a recovery.
-    pub fn object(&self) {
-        self.context.tail.raise_alarm(self.lineage());
+    /// Carries out a refusal that [`Self::judge`] has given. Returns the error that requests get from now on.
+    pub fn refuse(&self, refusal: Refusal) -> Error {
+        self.context.tail.disks.refuse(refusal);
+        self.no_quorum()
     }
 
     /// Answers a call to `Service::Log`.

@@ -9,41 +9,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tideline_model::{Lineage, NodeId, Snapshot, Version};
+use tideline_consensus::disks::{Followed, Settled};
+use tideline_model::Snapshot;
 use tideline_runtime::Disk;
-use tideline_state::{ClusterId, ClusterState, Incarnation, Moment, Reign};
+use tideline_state::Incarnation;
 use tokio::time::sleep;
 
-use crate::parts::LogPlace;
-use crate::unconfirmed::Settled;
 use crate::{Replication, sealed};
 
 const FILE: &str = "followed";
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A point in the history of a log.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Followed {
-    /// Programs up to 0.6.0 left this out.
-    cluster: Option<ClusterId>,
-    pub lineage: Lineage,
-    position: Snapshot,
-    /// The reign at `position`. It shows the history even when the log has long forgotten the node's start.
-    pub reign: Option<Reign>,
-    /// The reigns up to that one, which tell where another history parts from this.
-    #[serde(default)]
-    pub reigns: Vec<Reign>,
-    /// A log that was rolled back soon passes `position` again, but this only once a replica is placed anew.
-    placed_at: Snapshot,
-    pub version: Version,
-    /// The node's start, and the random number that it registered with, which no other history has.
-    incarnation: Incarnation,
-    nonce: u64,
-    /// Only releases 0.5.0 and 0.6.0 wrote this.
-    #[serde(default, skip_serializing)]
-    pub settled: Settled,
-}
 
 /// One start of the node, as the log has registered it.
 #[derive(Clone, Copy)]
@@ -61,26 +36,9 @@ pub(crate) struct FollowedFile {
     writing: tokio::sync::Mutex<()>,
 }
 
-impl Followed {
-    /// Returns `None` if the file is damaged or absent.
-    pub fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        sealed::read(disk, FILE)
-    }
-
-    pub fn leads_to(&self, lineage: Lineage, cluster_state: &ClusterState, me: NodeId) -> bool {
-        let reign = cluster_state.moment_at(self.position).and_then(|moment| moment.reign);
-        let is_same_reign = reign.is_some() && reign == self.reign;
-        let is_other_reign = reign.zip(self.reign).is_some_and(|(theirs, own)| theirs != own);
-        // Only later starts make the log forget one, and before version 4 a single one did. The reign alone is no
-        // proof if the state is from release 0.3, where an election may have taken the registration's position.
-        let is_forgotten = (self.version < Version::V4 || is_same_reign)
-            && cluster_state.incarnation(me) > Some(self.incarnation);
-        let knows_start =
-            is_forgotten || cluster_state.node(me).is_some_and(|it| it.started_with(self.nonce));
-        let is_as_far =
-            self.position <= cluster_state.position() && self.placed_at <= cluster_state.placed_at();
-        knows_start && is_as_far && !is_other_reign && self.lineage == lineage
-    }
+/// Returns `None` if the file is damaged or absent.
+pub(crate) fn read(disk: &dyn Disk) -> io::Result<Option<Followed>> {
+    sealed::read(disk, FILE)
 }
 
 impl FollowedFile {
@@ -92,14 +50,9 @@ impl FollowedFile {
         *self.content.lock() = followed;
     }
 
-    pub fn place(&self) -> Option<LogPlace> {
-        let &Followed { cluster, lineage, position, reign, .. } = self.content.lock().as_ref()?;
-        Some(LogPlace { cluster, lineage, moment: Moment { position, reign } })
-    }
-
     /// Says that the log continues the history in the file.
     pub fn mark_explained(&self) {
-        self.explained_through.store(self.place().map_or(0, |it| it.moment.position.0), Relaxed);
+        self.explained_through.store(self.content.lock().as_ref().map_or(0, |it| it.position.0), Relaxed);
     }
 
     /// A log that went back to before this position would be noticed at the next start.

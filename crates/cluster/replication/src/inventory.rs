@@ -11,7 +11,7 @@ use tideline_runtime::Disk;
 use tideline_state::{ChainLink, ShardRef};
 
 use crate::parts::{self, records_on};
-use crate::{replica, unexplained};
+use crate::{quarantine, replica};
 
 /// What a data folder holds of each shard.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -20,8 +20,8 @@ pub struct Inventory {
     pub checkpoints: BTreeMap<ShardRef, ChainLink>,
     /// The names of the parts.
     pub parts: BTreeMap<ShardRef, BTreeSet<Digest>>,
-    /// The shards of which the node has kept something that its log didn't explain.
-    pub unexplained: BTreeSet<ShardRef>,
+    /// The shards of which the node has something in its quarantine.
+    pub quarantined: BTreeSet<ShardRef>,
 }
 
 impl Inventory {
@@ -29,7 +29,7 @@ impl Inventory {
     pub fn of(disk: &Arc<dyn Disk>) -> io::Result<Self> {
         let replicas = replica::on_disk(&**disk)?;
         let mut inventory =
-            Self { unexplained: unexplained::marked(&**disk, replicas.iter().copied())?, ..Self::default() };
+            Self { quarantined: quarantine::marked(&**disk, replicas.iter().copied())?, ..Self::default() };
         for shard in replicas {
             let last_link =
                 |view: tideline_index::View| Ok(ChainLink { number: view.snapshot(), chain: view.digest()? });
@@ -44,7 +44,7 @@ impl Inventory {
         }
         for record in records_on(&**disk)?.0 {
             inventory.parts.entry(record.shard()).or_default().insert(record.name());
-            inventory.unexplained.extend(record.is_kept().then_some(record.shard()));
+            inventory.quarantined.extend(record.is_kept().then_some(record.shard()));
         }
         Ok(inventory)
     }
@@ -54,8 +54,8 @@ impl Inventory {
         Ok(disk.list(replica::FOLDER)?.is_empty() && disk.list(parts::FOLDER)?.is_empty())
     }
 
-    /// The shards of which the folder has a checkpoint or a part, apart from the unexplained ones.
+    /// The shards of which the folder has a checkpoint or a part, apart from the quarantined ones.
     pub fn shards(&self) -> BTreeSet<ShardRef> {
-        &self.checkpoints.keys().chain(self.parts.keys()).copied().collect() - &self.unexplained
+        &self.checkpoints.keys().chain(self.parts.keys()).copied().collect() - &self.quarantined
     }
 }

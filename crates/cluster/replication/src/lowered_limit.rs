@@ -112,8 +112,9 @@ impl Replication {
     pub(crate) async fn adopt_lowered_limit(self: Arc<Self>) {
         while self.lowered_limit.applies() {
             sleep(CHECK_INTERVAL).await;
-            let has_started_all = self.replica_table.borrow().placed_at.is_some();
-            if has_started_all && self.replicas().iter().all(|it| it.phase() == ReplicaPhase::Serving) {
+            if self.has_started_replicas()
+                && self.replicas().iter().all(|it| it.phase() == ReplicaPhase::Serving)
+            {
                 let (disk, limit_bytes) = (self.env.disk.clone(), self.env.memory.limit_bytes());
                 if self.env.blocking(move || record(&*disk, limit_bytes)).await {
                     self.lowered_limit.set(false);

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::Settings;
 use crate::parts::Lease::{Committed, Until};
 use crate::parts::{Uncommitted, worth_expiring};
-use crate::quorum::QuorumTracker;
+use crate::write::quorum::QuorumTracker;
 
 const SHARD: ShardRef = ShardRef { collection: CollectionId(10), shard: ShardId(0) };
 const PART: Digest = Digest([1; 32]);

@@ -26,7 +26,7 @@ const CHUNKS_AHEAD: usize = 3;
 
 impl ReplicaDriver {
     /// Installs a peer's checkpoint that includes the write `through`. It fails with `corrupt_data` only if
-    /// no peer has one, and the replica can't be rebuilt from kept files either.
+    /// no peer has one, and the replica can't be rebuilt from quarantined files either.
     ///
     /// The old files stay until all the new ones are here and checked, unless [`Self::reserve_space`] finds
     /// no other way to make room.
@@ -52,9 +52,9 @@ impl ReplicaDriver {
             Ok(found) => found,
             Err(error) => return self.rebuild(goal, through, error).await,
         };
-        if node.is_unexplained(self.replica.shard_ref) {
+        if node.quarantine.holds(self.replica.shard_ref) {
             self.close().await;
-            node.set_aside(self.replica.shard_ref).await?;
+            node.quarantine.set_aside(self.replica.shard_ref).await?;
         }
         let space = self
             .reserve_space(goal, peer, &listing)

@@ -51,7 +51,7 @@ pub(super) struct ReplicaDriver {
     /// The memory that the replica was refused when it last tried to open under a lowered limit.
     pub refused_bytes: Option<[u64; 2]>,
     /// The last search for files to rebuild the replica from.
-    pub searched_kept: Option<Search>,
+    pub last_search: Option<Search>,
     /// Whether the files have been open before, so that they are opened again only for a reason to doubt them.
     has_opened: bool,
 }
@@ -74,8 +74,8 @@ pub(super) enum Files {
     JustChecked,
 }
 
-/// Runs a replica and its maintenance tasks until the replica is deleted.
-pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
+/// Runs a replica and its maintenance tasks until the replica is deleted, and then returns its shard.
+pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) -> ShardRef {
     let rotation = first_rotation(&node.log.cluster_state(), replica.shard_ref, node.me());
     let driver = ReplicaDriver {
         node: node.clone(),
@@ -86,7 +86,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
         failures: 0,
         recheck_at: None,
         refused_bytes: None,
-        searched_kept: None,
+        last_search: None,
         has_opened: false,
     };
     let maintenance = [
@@ -96,9 +96,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) {
     ];
     driver.follow().await;
     maintenance.iter().for_each(|task| task.abort());
-    node.replica_table.send_modify(|replica_table| drop(replica_table.replicas.remove(&replica.shard_ref)));
-    node.retired.lock().insert(replica.shard_ref.collection);
-    node.has_retired.notify_one();
+    replica.shard_ref
 }
 
 /// When to read files again whose check, which `began` then, has just failed.
@@ -155,12 +153,12 @@ impl ReplicaDriver {
             self.close().await;
         }
         // A purge may be rewriting the folder. None begins now that the replica is in the table.
-        if self.replica.index().is_none() && self.node.is_unexplained(self.replica.shard_ref) {
-            drop(self.node.kept_turn.lock().await);
+        if self.replica.index().is_none() && self.node.quarantine.holds(self.replica.shard_ref) {
+            drop(self.node.quarantine.turn.lock().await);
         }
         // A log that has lost its end may give a new collection the number of one that it has forgotten.
         if self.replica.phase() == ReplicaPhase::Starting {
-            self.node.set_aside(self.replica.shard_ref).await?;
+            self.node.quarantine.set_aside(self.replica.shard_ref).await?;
         }
         let mut index = match self.open(goal, Files::Unchecked).await? {
             Some(index) if index.uid().zip(goal.uid).is_some_and(|(own, wanted)| own != wanted) => {
@@ -310,7 +308,7 @@ impl ReplicaDriver {
                 let error = Error::corrupt(format!("its content at write {number} is not what the log says"));
                 return self.reject_fork(error).await;
             }
-            self.node.mark_explained(self.replica.shard_ref).await?;
+            self.node.quarantine.release(self.replica.shard_ref).await?;
             if let Err(error) = self.node.note_queue(self.replica.shard_ref).await {
                 self.replica.note_unstored(number, false);
                 self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
@@ -325,7 +323,7 @@ impl ReplicaDriver {
                 state.is_rebuilding = false;
             }
         });
-        self.node.progressed.notify_one();
+        self.node.reporter.wake();
         self.replica.grown.notify_one();
         Ok(())
     }
@@ -345,17 +343,17 @@ impl ReplicaDriver {
     }
 
     /// Stops using files that are sound, but come from another history than the log's. They may be all that
-    /// is left of that history, so they are kept, unless they have just been copied from a peer.
+    /// is left of that history, so they are quarantined, unless they have just been copied from a peer.
     async fn reject_fork(&self, error: Error) -> Result<()> {
         if !self.holds_copy {
-            self.node.mark_unexplained(self.replica.shard_ref).await?;
+            self.node.quarantine.add(self.replica.shard_ref).await?;
         }
         self.mark_damaged(&error).await;
         Err(Error { code: ErrorCode::ShardRejoining, ..error })
     }
 
     /// Deletes the replica's files, once an up-to-date cluster state has confirmed that this node no longer
-    /// holds the shard. Files that the log doesn't explain are left where they are.
+    /// holds the shard. Quarantined files are left where they are.
     async fn retire(&self) -> Result<()> {
         let cluster_state = self.node.log.read_index().await?;
         let shard_ref = self.replica.shard_ref;
@@ -363,7 +361,7 @@ impl ReplicaDriver {
             return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
         }
         self.close().await;
-        if self.node.is_unexplained(shard_ref) {
+        if self.node.quarantine.holds(shard_ref) {
             return Ok(());
         }
         let disk = self.node.env.disk.clone();

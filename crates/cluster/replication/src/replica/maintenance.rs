@@ -83,7 +83,7 @@ impl Replication {
                 .and_then(|()| index.checkpoint())
         };
         self.run_limited(&self.work_limits.checkpoints, bytes, save).await?;
-        self.progressed.notify_one();
+        self.reporter.wake();
         Ok(())
     }
 
@@ -171,7 +171,7 @@ impl Replication {
         let space = self.space.clone();
         let erase = move || index.erase_once_within(|needs| space.reserve_to_erase(needs));
         match self.run_limited(&self.work_limits.merges, 0, erase).await {
-            Ok(()) => self.progressed.notify_one(),
+            Ok(()) => self.reporter.wake(),
             Err(error) => self.recover_from(replica, "erase", error).await,
         }
     }

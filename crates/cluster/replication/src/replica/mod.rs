@@ -1,7 +1,7 @@
 //! One replica of one shard, and the state that its tasks share with searches and with peers.
 //!
 //! `driver` runs the replica's main task, which uses `replay` to apply writes and `copy` to fetch a peer's
-//! files, or else `rebuild` to read its own kept ones. `maintenance` writes checkpoints, merges segments and scrubs files.
+//! files, or else `rebuild` to read its quarantined ones. `maintenance` writes checkpoints, merges segments and scrubs files.
 
 mod apply_batch;
 mod copy;
@@ -25,10 +25,11 @@ use tideline_model::{
 use tideline_runtime::{Charge, Disk};
 use tideline_state::{Backlog, CheckpointProgress, ClusterState, ShardRef, ShardState, Size};
 use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::indexing::removals::RemovalCharges;
 use crate::messages::Supply;
-use crate::removals::RemovalCharges;
 use crate::{ReplicaPhase, ReplicaStatus, Replication};
 
 pub(crate) const FOLDER: &str = "shards";
@@ -38,7 +39,7 @@ pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// two of them. After that the search is better off with one of the replicas that stored the part.
 const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// The handle through which searches, peers and the supervisor reach a replica.
+/// The handle through which searches, peers and the table reach a replica.
 pub(crate) struct Replica {
     pub shard_ref: ShardRef,
     me: NodeId,
@@ -52,7 +53,7 @@ pub(crate) struct Replica {
     pub grown: Notify,
     /// The replica's heap memory, as charged to the node's account.
     memory: Mutex<Charge>,
-    /// Its share of the node's [`RemovalAccounts`](crate::removals::RemovalAccounts).
+    /// Its share of the node's [`RemovalAccounts`](crate::indexing::removals::RemovalAccounts).
     removals: Mutex<RemovalCharges>,
     refills: refill::Refills,
 }
@@ -103,6 +104,7 @@ impl Replica {
         shard_ref: ShardRef,
         cluster_state: &ClusterState,
         is_new: bool,
+        tasks: &mut JoinSet<ShardRef>,
     ) -> Arc<Self> {
         let is_founder = |shard: &Arc<ShardState>| {
             shard.holder(node.me()).is_some_and(|me| me.since.0 == shard_ref.collection.0)
@@ -142,7 +144,7 @@ impl Replica {
             refills,
         });
         replica.update_goal(cluster_state);
-        tokio::spawn(driver::run(node, replica.clone()));
+        tasks.spawn(driver::run(node, replica.clone()));
         replica
     }
 

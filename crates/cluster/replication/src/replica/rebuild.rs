@@ -1,4 +1,4 @@
-//! Rebuilds a replica from its own kept files, when no peer can supply a copy after a forced recovery.
+//! Rebuilds a replica from its own quarantined files, when no peer can supply a copy after a forced recovery.
 //!
 //! A replica may have saved writes that the forced log lacks, and an index can't go back. But its files hold
 //! its whole history, so the writes that the log still has are applied from them to a new index. The kept
@@ -34,7 +34,7 @@ impl ReplicaDriver {
         no_copy: Error,
     ) -> Result<Arc<Index>> {
         let is_lost = no_copy.code == ErrorCode::CorruptData;
-        let has_searched = self.searched_kept.is_some_and(|it| {
+        let has_searched = self.last_search.is_some_and(|it| {
             (it.through, it.is_lost) == (through, is_lost)
                 && it.repeat_at.is_none_or(|at| Instant::now() < at)
         });
@@ -42,7 +42,7 @@ impl ReplicaDriver {
             return Err(no_copy);
         }
         // If this attempt is cut short, the next must search again, or peers would wait for a rebuild for ever.
-        self.searched_kept = None;
+        self.last_search = None;
         self.replica.state.send_modify(|state| state.is_rebuilding = true);
         let (began, mut search) = (Instant::now(), Search { through, is_lost, repeat_at: None });
         let rebuilt = self.rebuild_from_best_source(goal, &mut search).await;
@@ -54,7 +54,7 @@ impl ReplicaDriver {
             }
             Ok(_) => {}
         }
-        self.searched_kept = Some(search);
+        self.last_search = Some(search);
         self.replica.state.send_modify(|state| state.is_rebuilding = false);
         rebuilt.ok().flatten().ok_or(no_copy)
     }
@@ -64,7 +64,7 @@ impl ReplicaDriver {
         self.replica.state.send_modify(|state| (state.phase, state.loss) = (ReplicaPhase::Rejoining, None));
         let Some(index) = self.index_that_leads_to(&source).await? else {
             self.close().await;
-            self.node.give_up(self.replica.shard_ref).await?;
+            self.node.quarantine.give_up(self.replica.shard_ref).await?;
             self.replica.state.send_modify(|state| state.is_damaged = false);
             return Err(Error::new(ErrorCode::ShardRejoining, "its files are set aside, to be rebuilt"));
         };
@@ -88,7 +88,7 @@ impl ReplicaDriver {
     /// The kept files that have the most of the log's writes, if they have all that are wanted.
     async fn best_source(&self, goal: &Goal, search: &mut Search) -> Result<Option<Source>> {
         let (began, mut best) = (Instant::now(), None::<Source>);
-        for folder in self.node.forced_folders(self.replica.shard_ref).await? {
+        for folder in self.node.quarantine.forced_folders(self.replica.shard_ref).await? {
             if folder == self.replica.folder() && self.replica.index().is_some() {
                 continue;
             }
@@ -105,8 +105,8 @@ impl ReplicaDriver {
 
     /// Returns `None` if the folder is of no use to the search.
     async fn open_source(&self, goal: &Goal, folder: String, search: Search) -> Result<Option<Source>> {
-        let turn = self.node.kept_turn.lock().await;
-        let (index, _memory) = self.node.open_kept(folder, goal.schema.clone()).await?;
+        let turn = self.node.quarantine.turn.lock().await;
+        let (index, _memory) = self.node.open_quarantined(folder, goal.schema.clone()).await?;
         drop(turn);
         let shard = goal.shard.clone();
         let find = move || {

@@ -97,7 +97,7 @@ impl ReplicaDriver {
             .ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "the replica has moved"))?;
         if self.replica.index().is_none() {
             // Damaged files may be all that is left of writes that the archive lacks, so they are kept.
-            node.give_up(shard).await?;
+            node.quarantine.give_up(shard).await?;
             self.replica.state.send_modify(|state| state.is_damaged = false);
         }
         let index = self

@@ -25,9 +25,8 @@ use tideline_state::{ClusterId, ShardRef};
 
 use self::checkpoint::{Checkpoint, Rank, extended};
 use self::histories::{Histories, NotedWrite, NotedWrites, Version};
-use crate::followed::Followed;
 use crate::parts::{DecodedContent, KEPT, Note, Record, records_on};
-use crate::{replica, unexplained};
+use crate::{followed, quarantine};
 
 /// One thing that the data folders say.
 pub enum Salvaged {
@@ -109,13 +108,11 @@ struct Unconfirmed {
 impl Salvage {
     /// Adds a data folder, unless it is of another cluster. `name` stands for it in [`Self::damage`].
     pub fn add(&mut self, name: &str, disk: Arc<dyn Disk>) -> io::Result<()> {
-        let lineage = Followed::read(&*disk)?.map(|followed| followed.lineage).unwrap_or_default();
+        let lineage = followed::read(&*disk)?.map(|followed| followed.lineage).unwrap_or_default();
         let mut found = Vec::new();
-        for folder in disk.list(replica::FOLDER)? {
-            let Some(shard) = folder.split('.').next().and_then(replica::shard_of) else { continue };
-            let is_kept = folder.ends_with(KEPT) || !unexplained::marked(&*disk, [shard])?.is_empty();
+        for (shard, path) in quarantine::folders(&*disk)? {
+            let is_kept = path.ends_with(KEPT) || !quarantine::marked(&*disk, [shard])?.is_empty();
             let rank = Rank { is_in_use: !is_kept, lineage };
-            let path = format!("{}/{folder}", replica::FOLDER);
             match Index::listing_of(disk.clone(), &path) {
                 Ok(listing) if listing.files.is_empty() => {}
                 Ok(listing) => found.push((shard, listing.uid, rank, Item::Replica(path))),

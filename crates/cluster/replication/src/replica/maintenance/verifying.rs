@@ -46,7 +46,7 @@ impl Replication {
         let was_verified = index.is_verified();
         let has_ended = self.env.blocking(move || index.scrub(bytes)).await?;
         if has_ended && !was_verified {
-            self.progressed.notify_one();
+            self.reporter.wake();
         }
         Ok(has_ended)
     }

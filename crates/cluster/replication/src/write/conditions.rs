@@ -8,8 +8,8 @@ use futures::future::BoxFuture;
 use tideline_model::{Result, Snapshot};
 use tideline_state::{ClusterState, Command, Commit, Outcome, Refusal};
 
+use super::group::Group;
 use crate::Replication;
-use crate::group::Group;
 use crate::parts::Split;
 
 /// How often a write's preconditions are checked at most. They have to be checked again if another write to one

@@ -138,7 +138,7 @@ impl Replication {
             return Ok(E::run_here(self, errands).await);
         }
         let bytes = errands.iter().map(E::bytes).sum();
-        let _permits = E::MAY_BE_REFUSED.then(|| self.sending.try_acquire(node, bytes)).transpose()?;
+        let _permits = E::MAY_BE_REFUSED.then(|| self.writer.sending.try_acquire(node, bytes)).transpose()?;
         let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
         // A much smaller node could pass its limit just by receiving what it is going to refuse.
         if E::MAY_BE_REFUSED

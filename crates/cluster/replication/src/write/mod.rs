@@ -1,6 +1,13 @@
 //! The coordinator's side of a write. It splits the write into parts, stores each on a majority of its
 //! shard's replicas, commits a record of that to the log, and has the replicas note the commit.
 
+mod calls;
+pub(crate) mod conditions;
+mod group;
+mod notes;
+pub(crate) mod quorum;
+pub(crate) mod restore;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -10,14 +17,16 @@ use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Sna
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{ClusterState, Command, Commit, IdempotencyHash, PartCopies, Refusal};
+use tokio::sync::mpsc;
 
+use self::calls::Call;
+use self::conditions::{Check, Checker};
+use self::group::{Group, WaitingWrite};
+use self::quorum::QuorumTracker;
 use crate::Replication;
-use crate::calls::Call;
-use crate::conditions::{Check, Checker};
-use crate::group::Group;
+use crate::in_flight::{InFlightLimit, PeerLimits, PeerTurns};
 use crate::messages::Store;
 use crate::parts::{Split, memory_to_split};
-use crate::quorum::QuorumTracker;
 
 /// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, a split
 /// began, or its parts expired before the commit.
@@ -43,6 +52,34 @@ impl<'a> IdempotencyKey<'a> {
     /// at the request's content.
     pub fn for_request(name: &'a str, request: Digest) -> Self {
         Self { name, fingerprint: Some(Digest::of_fields([name.as_bytes(), &request.0])) }
+    }
+}
+
+/// The queue and the limits of the writes that this node coordinates.
+pub(crate) struct Writer {
+    /// The small writes that wait for the next group.
+    joining: mpsc::Sender<WaitingWrite>,
+    /// Limits the bytes of all writes that are under way.
+    coordinating: InFlightLimit,
+    /// Limits the bytes on their way to each peer, so that a paused peer can't fill this node's memory.
+    sending: PeerLimits,
+    /// Limits the long runs of notes that are on their way to replicas that lack earlier ones.
+    closing_gaps: PeerTurns,
+}
+
+impl Writer {
+    /// Also returns the queue that [`Replication::keep_grouping`] reads.
+    pub fn new(memory_bytes: u64) -> (Self, mpsc::Receiver<WaitingWrite>) {
+        let (joining, waiting_writes) = mpsc::channel(group::MAX_WRITES);
+        let writer = Self {
+            joining,
+            coordinating: InFlightLimit::new(memory_bytes),
+            // All peers together may have four times what is being coordinated. Each write goes to about
+            // three replicas, and the slowest may still be receiving it after the commit.
+            sending: PeerLimits::new(memory_bytes / 2, 4 * memory_bytes),
+            closing_gaps: PeerTurns::new(memory_bytes / 8),
+        };
+        (writer, waiting_writes)
     }
 }
 
@@ -118,7 +155,7 @@ impl Replication {
         };
         let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
         let split = Split { fingerprint: key.and_then(|key| key.fingerprint), inherited_keys, ..split };
-        let _permit = self.coordinating.try_acquire(split.bytes())?;
+        let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
         let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
             Some(key) => self.commit_once(id, &split, key, check, &mut group).await?,
             None => {

@@ -15,8 +15,8 @@ use tideline_state::{ClusterState, Command, Outcome};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::calls::{Call, Errand, Reply, reply_to_each};
 use crate::Replication;
-use crate::calls::{Call, Errand, Reply, reply_to_each};
 use crate::messages::{Notes, Store};
 
 pub(crate) const MAX_WRITES: usize = 256;
@@ -70,7 +70,7 @@ impl Replication {
     /// committed before this call.
     pub(crate) async fn join_group(&self) -> Result<(Arc<ClusterState>, Group)> {
         let (joined, has_joined) = oneshot::channel();
-        _ = self.joining.send(WaitingWrite { since: Instant::now(), joined }).await;
+        _ = self.writer.joining.send(WaitingWrite { since: Instant::now(), joined }).await;
         has_joined.await.map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))?
     }
 

@@ -1,5 +1,10 @@
 //! Reads a collection's writes back from its shards, in order and a page at a time. Backups are made this way.
 
+pub(crate) mod backups;
+mod chains;
+mod purges;
+mod scopes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;

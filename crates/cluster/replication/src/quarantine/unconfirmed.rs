@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tideline_model::{Digest, Version};
 
@@ -15,13 +14,6 @@ use crate::{Replication, sealed};
 
 /// The file in which releases 0.5.0 and 0.6.0 listed the parts that they kept for this reason.
 const LIST: &str = "unclaimed";
-
-/// Where those releases had seen the commit or the expiry of every part so far.
-#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
-pub(crate) struct Settled {
-    /// The file and the offset from which on the parts may have been waiting.
-    place: (u64, u64),
-}
 
 impl Replication {
     /// The cluster state must include this start's registration, so that it has every commit of those parts that there

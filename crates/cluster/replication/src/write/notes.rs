@@ -16,12 +16,12 @@ use tideline_runtime::joined;
 use tideline_state::{ClusterState, Collection, Incarnation, ShardRef};
 use tokio::time::{Instant, sleep};
 
+use super::calls::Call;
+use super::group::Group;
+use super::quorum::QuorumTracker;
 use crate::Replication;
-use crate::calls::Call;
-use crate::group::Group;
 use crate::messages::{NoteRun, Notes};
 use crate::parts::{Lease, LogPlace, Note, Part};
-use crate::quorum::QuorumTracker;
 
 /// How many notes a replica is sent for each shard: the write's own, and those just before it, which other
 /// coordinators may still be sending. A replica that lacks even earlier ones is sent more at each try.
@@ -107,7 +107,7 @@ impl Replication {
                 break;
             }
             let bytes = places.iter().map(|&place| (place.min(most) * Note::MAX_BYTES) as u64).sum();
-            let held = (self.closing_gaps.acquire(node, bytes).await, self.env.memory.charge(bytes));
+            let held = (self.writer.closing_gaps.acquire(node, bytes).await, self.env.memory.charge(bytes));
             let (call, next_reply) = Call::new(node, notes(most));
             self.send_calls([call]);
             // The call goes on if other replicas make up the majority, and keeps its turn until it ends.
@@ -210,40 +210,6 @@ impl Replication {
             records.into_iter().filter(|(record, _)| !files.has_on_device(record.name)).collect()
         });
         self.parts().put_notes(lacking.await).await
-    }
-
-    /// Compares the notes on this disk, and the file `followed`, with the log, and returns a cluster state that has all their commits.
-    ///
-    /// If the log has lost one, this fails, and objects: the cluster then serves nothing until an operator forces a
-    /// recovery. Notes from before a force, or of another cluster, are left to `unexplained`.
-    pub(crate) async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
-        let noted = self.evidence().expect("the disk has been read");
-        let explains = |state: &ClusterState| !noted.iter().any(|&it| state.has_lost(self.log.lineage(), it));
-        let mut state = self.log.cluster_state();
-        if !explains(&state) {
-            state = self.log.read_index().await?;
-        }
-        if !explains(&state) {
-            self.log.object();
-            return Err(Error::new(
-                ErrorCode::NoQuorum,
-                "this node has noted a commit that the log has lost",
-            ));
-        }
-        Ok(state)
-    }
-
-    /// The newest commit that this disk has evidence of: by a note, or by the record that comes before each report of
-    /// a checkpoint. It reads no file, and is known before the node registers. It is `None` until the disk has been read.
-    pub fn newest_note(&self) -> Option<LogPlace> {
-        let newest = self.evidence()?.into_iter().max_by_key(|it| (it.lineage, it.moment.position));
-        Some(newest.unwrap_or_default())
-    }
-
-    fn evidence(&self) -> Option<Vec<LogPlace>> {
-        let mut places = self.parts.get()?.noted();
-        places.extend(self.followed.place());
-        Some(places)
     }
 }
 

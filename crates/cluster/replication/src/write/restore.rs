@@ -15,8 +15,8 @@ use tideline_state::{
 };
 use tokio::time::timeout;
 
+use super::group::Group;
 use crate::Replication;
-use crate::group::Group;
 use crate::messages::WantedIds;
 use crate::parts::{Part, ShardChanges, Split, by_shard, memory_to_split};
 
@@ -78,7 +78,7 @@ impl Replication {
             self.split_batch(&collection, ChainLink::default(), writes, chain).await?
         {
             let command = self.command_for(&collection, summary).await?;
-            let _permit = self.coordinating.try_acquire(split.bytes())?;
+            let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
             self.store_and_commit(id, &split, key, command, None, group).await?;
         }
         self.note_commit(id, first, group).await.map(drop)
@@ -98,7 +98,7 @@ impl Replication {
             self.split_batch(collection, after, writes, chain).await?
         {
             let (_permit, cluster_state) =
-                (self.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
+                (self.writer.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
             let expires = cluster_state.expiry_after(self.settings.part_lifetime);
             let commit =
                 self.store(&cluster_state, collection.id, &split, key, expires, &mut Group::none()).await?;

@@ -4,6 +4,9 @@
 //! every replica that stored it must apply it, however short of memory the node is. Otherwise a full node
 //! could never restart. Only under a lowered limit does a write wait for room: see `lowered_limit`.
 
+pub(crate) mod prepared;
+pub(crate) mod removals;
+
 use std::sync::Arc;
 
 use tideline_index::{PreparedWrite, ShardStore as Index, memory_to_prepare, prepare};
@@ -12,8 +15,8 @@ use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{ChainLink, ShardRef};
 
+use self::removals::RemovalAccounts;
 use crate::parts::{Part, PartInFile, Piece, ShardChanges};
-use crate::removals::RemovalAccounts;
 use crate::{Replication, lowered_limit};
 
 /// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.

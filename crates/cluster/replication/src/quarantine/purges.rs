@@ -1,6 +1,6 @@
-//! Carries purges out in the data that a node keeps because the log doesn't explain it.
+//! Carries purges out in the quarantine.
 //!
-//! Kept data is of a history that the log has lost, and the collection's uid says whose it is. The node asks the
+//! Its data is of a history that the log has lost, and the collection's uid says whose it is. The node asks the
 //! shard's replicas which ids have been purged, and erases their content from its kept replicas and parts. All else
 //! stays as it was, hash chains included. A purge that the lost history had too spares what was written after it.
 //!
@@ -23,17 +23,17 @@ use crate::{Replication, replica};
 
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(30)];
 
-/// The kept data in which nothing else is going on.
+/// The quarantined folders and files.
 #[derive(Clone, Default, PartialEq)]
-pub(crate) struct Kept {
+pub(super) struct Contents {
     pub replicas: Vec<(ShardRef, String)>,
     pub files_of_parts: Vec<String>,
 }
 
 /// How far this start has got with that data.
 #[derive(Default)]
-pub(crate) struct Erasure {
-    kept: Kept,
+pub(super) struct Erasure {
+    contents: Contents,
     /// The purges up to this position have been carried out wherever they can be.
     pub through: Snapshot,
     pub has_missed_some: bool,
@@ -55,18 +55,22 @@ impl Erasure {
 }
 
 impl Replication {
-    /// Carries out the purges that are new, or all of them if other data is kept than before.
-    pub(crate) async fn erase_from_kept(&self, kept: Kept, erasure: &mut Erasure) -> Result<()> {
-        if kept != erasure.kept {
-            *erasure = Erasure { kept, ..Erasure::default() };
+    /// Carries out the purges that are new, or all of them if the contents have changed.
+    pub(super) async fn erase_from_quarantine(
+        &self,
+        contents: Contents,
+        erasure: &mut Erasure,
+    ) -> Result<()> {
+        if contents != erasure.contents {
+            *erasure = Erasure { contents, ..Erasure::default() };
         }
         let (state, after) = (self.log.cluster_state(), erasure.through);
         let has_news = state.discarded_at() > after || state.shards().any(|(_, it)| it.last_purge > after);
         if has_news {
             let mut shards = self.parts().kept_shards();
-            shards.extend(erasure.kept.replicas.iter().map(|&(shard, _)| shard));
+            shards.extend(erasure.contents.replicas.iter().map(|&(shard, _)| shard));
             let purges = Arc::new(self.purges_of(shards, &state, after).await?);
-            for (shard, folder) in &erasure.kept.replicas {
+            for (shard, folder) in &erasure.contents.replicas {
                 erasure.has_missed_some |= !self.erase_from_replica(*shard, folder, &state, &purges).await?;
             }
             let (memory, its_state) = (self.env.memory.clone(), state.clone());
@@ -123,7 +127,7 @@ impl Replication {
         state: &ClusterState,
         purges: &Purges,
     ) -> Result<bool> {
-        let _turn = self.kept_turn.lock().await;
+        let _turn = self.quarantine.turn.lock().await;
         if folder == replica::folder(shard) && self.replica(shard).is_some() {
             return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
         }
@@ -132,7 +136,8 @@ impl Replication {
             let listing = self.env.blocking(move || Index::listing_of(disk, &path)).await?;
             let collection = state.collection_by_id(shard.collection).ok().filter(|it| it.uid == listing.uid);
             if let Some((collection, purges)) = collection.zip(purges.get(&shard)) {
-                let (index, _memory) = self.open_kept(folder.to_owned(), collection.schema.clone()).await?;
+                let (index, _memory) =
+                    self.open_quarantined(folder.to_owned(), collection.schema.clone()).await?;
                 self.erase_from_index(index, purges.clone()).await?;
             }
             Ok::<_, Error>(collection.is_some() || listing.files.is_empty())
@@ -158,9 +163,13 @@ impl Replication {
         self.run_limited(&self.work_limits.merges, 0, erase).await
     }
 
-    /// Checks and opens a kept replica, if there is the memory for it. The caller must hold `kept_turn`, since
-    /// opening a folder deletes its drafts.
-    pub(crate) async fn open_kept(&self, folder: String, schema: Arc<Schema>) -> Result<(Index, Charge)> {
+    /// Checks and opens a quarantined replica, if there is the memory for it. The caller must hold the
+    /// quarantine's turn, since opening a folder deletes its drafts.
+    pub(crate) async fn open_quarantined(
+        &self,
+        folder: String,
+        schema: Arc<Schema>,
+    ) -> Result<(Index, Charge)> {
         let (env, settings) = (self.env.clone(), self.index_settings());
         let open = move || {
             Index::check_files(env.disk.clone(), &folder)?;

@@ -1,0 +1,159 @@
+//! A node's start. It reads the disk, has it judged, registers with the log, and then starts all other tasks.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_consensus::disks::{ReplicasRecord, Verdict};
+use tideline_model::{Error, ErrorCode, Result};
+use tideline_state::{ClusterState, Command, Incarnation, LogPlace, ShardRef};
+use tokio::time::sleep;
+
+use crate::followed::{self, Start};
+use crate::parts::PartStore;
+use crate::{Replication, lowered_limit, quarantine, replica};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+const VERSION_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Replication {
+    pub(crate) async fn supervise(self: Arc<Self>) {
+        let on_disk = loop {
+            match self.survey_disk().await {
+                Ok(on_disk) => break on_disk,
+                Err(error) => tracing::error!(%error, "can't read the data folder"),
+            }
+            sleep(DISK_RETRY_AFTER).await;
+        };
+        let nonce = self.env.random();
+        let incarnation = loop {
+            match self.register(nonce, &on_disk).await {
+                Ok(incarnation) => break incarnation,
+                // This is normal for a node that has just started and has yet to hear of a leader, and
+                // `/readyz` already says so.
+                Err(error) if error.code == ErrorCode::NoQuorum => {
+                    tracing::debug!(%error, "not registered yet")
+                }
+                Err(error) => self.env.failures.report("register", &error),
+            }
+            sleep(RETRY_AFTER).await;
+        };
+        tracing::info!(position = %incarnation.0, "registered");
+        while let Err(error) = self.keep_unconfirmed_parts().await {
+            tracing::error!(%error, "can't read the data folder");
+            sleep(DISK_RETRY_AFTER).await;
+        }
+        let start = Start { incarnation, nonce };
+        self.record_history(start).await;
+        // The last node to register thus serves nothing under the older rules.
+        self.raise_version_if_supported().await;
+        tokio::spawn(self.clone().raise_version_once_supported());
+        // From here on the cluster state includes the registration. It therefore also includes every commit
+        // that counted on an earlier start of this node.
+        tokio::spawn(self.clone().keep_recording_history(start));
+        tokio::spawn(self.clone().keep_reporting_quarantine(incarnation));
+        tokio::spawn(self.clone().report_progress(start));
+        tokio::spawn(self.clone().keep_reporting_deletions());
+        tokio::spawn(self.clone().keep_collecting_garbage());
+        tokio::spawn(self.clone().keep_expiring_parts());
+        tokio::spawn(self.clone().keep_trimming_purges());
+        tokio::spawn(self.clone().keep_chaining_children());
+        tokio::spawn(self.clone().keep_retiring_parents());
+        tokio::spawn(self.clone().keep_scrubbing());
+        tokio::spawn(self.clone().keep_pinning());
+        tokio::spawn(self.clone().adopt_lowered_limit());
+        self.keep_replica_table(incarnation, on_disk).await;
+    }
+
+    async fn survey_disk(&self) -> io::Result<Vec<ShardRef>> {
+        let disk = self.env.disk.clone();
+        let limit_bytes = self.env.memory.limit_bytes();
+        let survey = move || {
+            let on_disk = replica::on_disk(&*disk)?;
+            let is_lowered = lowered_limit::is_lowered(&*disk, limit_bytes);
+            let followed = followed::read(&*disk)?;
+            io::Result::Ok((quarantine::marked(&*disk, on_disk.clone())?, on_disk, is_lowered, followed))
+        };
+        let (marked, on_disk, is_lowered, followed) = self.env.blocking(survey).await?;
+        self.followed.set(followed);
+        self.lowered_limit.set(is_lowered);
+        self.quarantine.resume(marked);
+        let parts = PartStore::open(self.env.clone(), &self.settings).await?;
+        assert!(self.parts.set(parts).is_ok(), "the log of parts has two writers");
+        Ok(on_disk)
+    }
+
+    async fn register(&self, nonce: u64, on_disk: &[ShardRef]) -> Result<Incarnation> {
+        let node = self.me();
+        let cluster_state = self.log.read_index().await?;
+        self.check_disk(&cluster_state, on_disk).await?;
+        // Each refusal would take an entry of the log, for as long as the node runs.
+        if cluster_state.has_removed(node) {
+            return Err(Error::new(ErrorCode::NotFound, format!("node {node} has been removed")));
+        }
+        let replaces = cluster_state.incarnation(node);
+        let supports = self.log.versions().newest;
+        Ok(Incarnation(self.log.commit(Command::Register { node, replaces, nonce, supports }).await??))
+    }
+
+    /// Carries out the verdict on the replicas and parts. It must succeed before the node registers, with a
+    /// `cluster_state` from a read of the log.
+    async fn check_disk(&self, cluster_state: &ClusterState, on_disk: &[ShardRef]) -> Result<()> {
+        assert!(!self.has_started_replicas(), "a replica may be deleting itself before the disk was judged");
+        let replicas = Vec::from_iter(on_disk.iter().copied().filter(|&shard| !self.quarantine.holds(shard)));
+        let shards = replicas.iter().copied().chain(self.parts().shards()).collect();
+        match self.log.judge(ReplicasRecord { shards, ..self.evidence() }, cluster_state) {
+            Verdict::Serve => self.followed.mark_explained(),
+            Verdict::Quarantine { was_forced } => self.quarantine_all(replicas, was_forced).await?,
+            Verdict::Refuse(refusal) => return Err(self.log.refuse(refusal)),
+            Verdict::Recover => unreachable!("a read of the log succeeds only once the node has recovered"),
+        }
+        Ok(())
+    }
+
+    async fn quarantine_all(&self, replicas: Vec<ShardRef>, was_forced: bool) -> Result<()> {
+        for shard in replicas {
+            self.quarantine.add(shard).await?;
+        }
+        self.quarantine.set_forced(was_forced).await?;
+        let reigns = self.followed.get().map(|followed| followed.reigns).unwrap_or_default();
+        let kept = self.parts().with_files(move |files| files.keep_all(&reigns)).await;
+        kept.map_err(|error| Error::disk("setting parts aside", &error))
+    }
+
+    /// The commits that the disk has evidence of, as a record without shards. It reads no file.
+    pub(crate) fn evidence(&self) -> ReplicasRecord {
+        ReplicasRecord { followed: self.followed.get(), noted: self.parts().noted(), shards: Vec::new() }
+    }
+
+    /// The newest commit that this disk has evidence of: by a note, or by the record that comes before each report of
+    /// a checkpoint. It is known before the node registers, and is `None` until the disk has been read.
+    pub fn newest_note(&self) -> Option<LogPlace> {
+        self.parts.get()?;
+        Some(self.evidence().commits().max_by_key(|it| (it.lineage, it.moment.position)).unwrap_or_default())
+    }
+
+    /// The newest version mends faults, so it doesn't wait for a request that needs it, as a feature would.
+    async fn raise_version_if_supported(&self) {
+        let newest = self.log.versions().newest;
+        while self.log.cluster_state().require_support_for(newest).is_ok()
+            && let Err(error) = self.log.require_version(newest, "this program").await
+        {
+            tracing::debug!(%error, "the cluster's version is not raised yet");
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// The last older node may be removed instead of upgraded, or may stop just after it has registered.
+    async fn raise_version_once_supported(self: Arc<Self>) {
+        while self.log.cluster_state().version() < self.log.versions().newest {
+            sleep(VERSION_INTERVAL).await;
+            self.raise_version_if_supported().await;
+            // Under the new version the replicas have their sizes to report.
+            self.reporter.wake();
+        }
+        // Their files may now be rewritten in the new format.
+        self.replicas().iter().for_each(|replica| replica.grown.notify_one());
+    }
+}
