@@ -124,6 +124,7 @@ impl RetentionClient {
             chain: this.chain_at(through),
             signers: BTreeSet::new(),
             holds: BTreeSet::new(),
+            hold_scopes: Default::default(),
             lost: Vec::new(),
         };
         this.requests.push_front(Request::Begin(spec, origin));

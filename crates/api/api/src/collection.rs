@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{AttributeKind, Metric, Schema, Snapshot, TokenRule};
 use utoipa::ToSchema;
 
+use crate::Attribute;
 use crate::json::{UniqueMap, object};
 
 /// The settings of a new collection. Attributes and replicas can be added later, but nothing else
@@ -122,8 +123,11 @@ pub struct CollectionBody {
     /// The number of the collection's last write, or of its creation if it has had none.
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
-    /// The labels of its legal holds. While it has any, it can be neither purged nor dropped.
+    /// The labels of its legal holds. While it has any it can't be dropped, and what they cover can't be purged.
     pub holds: Vec<String>,
+    /// The scope of each of those holds that covers only one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hold_scopes: BTreeMap<String, Attribute>,
     /// A number that no purge is above, or 0 if there has been no purge.
     #[schema(value_type = u64)]
     pub last_purge: Snapshot,

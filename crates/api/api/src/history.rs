@@ -125,6 +125,9 @@ pub struct Seal {
     /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
+    /// The scope of each of those holds that covers only one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hold_scopes: BTreeMap<String, Attribute>,
     /// Every public key whose receipts are valid for this collection.
     pub signers: Vec<String>,
     /// When the seal was made, in RFC 3339.
@@ -349,7 +352,12 @@ impl Seal {
     /// Verifies the signature, and returns the key that made it.
     pub fn check(&self) -> Result<PublicKey> {
         let has_foreign_fields = match self.version {
-            None => self.ends.is_some() || self.scopes.is_some() || self.files.is_some(),
+            None => {
+                !self.hold_scopes.is_empty()
+                    || self.ends.is_some()
+                    || self.scopes.is_some()
+                    || self.files.is_some()
+            }
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
             Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
         };
@@ -399,6 +407,9 @@ impl Seal {
         let values = (version, self.settings.shards, self.settings.replicas, &self.ends, &self.files);
         let mut values = serde_json::to_vec(&values).expect("plain data");
         values.extend(self.scopes.iter().flat_map(|digest| format!("scopes={digest}").into_bytes()));
+        if !self.hold_scopes.is_empty() {
+            values.extend(serde_json::to_vec(&self.hold_scopes).expect("plain data"));
+        }
         Digest::of_fields([&b"tideline whole seal"[..], &self.first_message().0, &values])
     }
 

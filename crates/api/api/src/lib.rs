@@ -18,7 +18,9 @@ mod embed;
 mod error;
 mod filter;
 mod findings;
+mod hidden;
 mod history;
+mod hold;
 mod json;
 mod key;
 mod key_ends;
@@ -29,10 +31,12 @@ mod patch;
 mod receipt;
 mod report;
 mod report_response;
+mod revisions;
 mod score_bits;
 mod search;
 mod secret;
 mod sentence;
+mod sign_in;
 mod signers;
 mod sort;
 #[cfg(test)]
@@ -55,10 +59,12 @@ pub use filter::{Bounds, FilterBody, RelatedBody, SimilarBody};
 pub use findings::{
     CountsBody, Explanation, Findings, GroupBody, ReadingBody, TermBody, TermFigures, TokenBody,
 };
+pub use hidden::HiddenBody;
 pub use history::{
     ArchivedKey, ArchivedWrite, BeginRestore, Erased, HistoryBody, IdempotencyKeys, PurgePreview,
     PurgeRequest, RestoreRequest, Seal, SealFiles, SnapshotRange, VersionsRequest, VersionsResponse,
 };
+pub use hold::HoldSettings;
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use key_ends::{KeyEndBody, SealedKeyEnds};
@@ -69,12 +75,14 @@ pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use receipt::{Receipt, RerunRequest, ScopeRootBody, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
+pub use revisions::{DocumentHistory, RevisionBody, ValueChange};
 pub use score_bits::ScoreBits;
 pub use search::{
     After, CollapseBody, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody, VectorEncoding,
 };
 pub use secret::Secret;
 pub use sentence::Sentence;
+pub use sign_in::{GROUP_HEADER, GrantList, Identity, ProviderBody, SignIn};
 pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
 pub use vector::Vector;

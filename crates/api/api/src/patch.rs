@@ -72,6 +72,9 @@ with_edit! {
         /// The snapshot at which the filter is evaluated. Defaults to the newest.
         #[schema(value_type = Option<u64>)]
         pub snapshot: Option<Snapshot>,
+        /// As in a search: leave out the documents of `snapshot` that have been hidden from the caller since.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub skip_hidden: bool,
         /// Makes the patch safe to retry. If it is sent again with the same key, it takes effect
         /// once and returns its first answer.
         pub idempotency_key: Option<String>,
@@ -180,7 +183,17 @@ impl PatchRequest {
     /// A patch by filter at the newest snapshot, without an idempotency key.
     pub fn new(filter: FilterBody, edit: &Edit) -> Self {
         let EditBody { set, unset, remove, add } = EditBody::new(edit);
-        Self { filter, scope: None, snapshot: None, idempotency_key: None, set, unset, remove, add }
+        Self {
+            filter,
+            scope: None,
+            snapshot: None,
+            skip_hidden: false,
+            idempotency_key: None,
+            set,
+            unset,
+            remove,
+            add,
+        }
     }
 
     /// What tells a retry from another patch with the same idempotency key.

@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 
 use crate::json::object;
 use crate::report::ReceiptKind;
-use crate::{FilterBody, Findings, ReportRequest, SearchRequest, parse};
+use crate::{FilterBody, Findings, HiddenBody, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
 /// The version of a receipt that has a `scope_root`.
@@ -51,6 +51,9 @@ pub struct Receipt {
     /// against a package of that scope alone.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scope_root: Option<ScopeRootBody>,
+    /// Present if documents that had been hidden from the caller by a later snapshot were left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hidden: Option<HiddenBody>,
     /// The version of the scores. The formulas have never changed, so it is the number of the
     /// collection's token rule.
     pub scoring: u32,
@@ -69,7 +72,8 @@ pub struct Receipt {
     /// The digest of the answer: the hits' ids and score bits in order, and any `sort` values and
     /// facets.
     pub digest: String,
-    /// The name of the API key that made the request. Absent on a cluster without keys.
+    /// The name of the API key that made the request, or `sso:` and the subject of a token. Absent on
+    /// a cluster without keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub asked_by: Option<String>,
     /// When the request arrived, in RFC 3339 and by the clock of the node that signed.
@@ -312,12 +316,14 @@ impl Receipt {
         // signatures stay valid.
         let syntax = self.syntax.map(|syntax| format!("syntax={syntax}"));
         let root = self.scope_root.as_ref().map(|it| format!("scope_root={} {}", it.root, it.as_of));
+        let hidden = self.hidden.as_ref().map(HiddenBody::signed_field);
         let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
         Digest::of_fields(
             fields
                 .into_iter()
                 .chain(syntax.as_deref())
                 .chain(kind.as_deref())
+                .chain(hidden.as_deref())
                 .chain(root.as_deref())
                 .map(str::as_bytes),
         )

@@ -54,6 +54,12 @@ pub struct SearchRequest {
     #[schema(value_type = Option<u64>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snapshot: Option<Snapshot>,
+    // Gains: a page that a colleague's mark would get refused. Off because an answer then depends on a second
+    // snapshot. The clients and the console turn it on. See journal/second-snapshot.md.
+    /// For a caller with a filter or scopes: leave out the documents of `snapshot` that have been hidden from it
+    /// since, instead of refusing the snapshot. It has no effect with rank fusion, `collapse` or `related`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub skip_hidden: bool,
     /// For paging: the last hit of the previous page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<After>,
@@ -236,6 +242,7 @@ impl SearchRequest {
             collapse: search.collapse.clone().map(|by| CollapseBody { by }),
             k: Some(search.k),
             snapshot: search.snapshot,
+            skip_hidden: false,
             after: After::of(search),
             count: search.count,
             facets: UniqueMap(converted(search.facets.clone())),
@@ -254,7 +261,15 @@ impl SearchRequest {
     pub fn essentials(&self) -> Self {
         let copy = self.clone();
         let vector = copy.vector.map(|vector| Vector::Packed(vector.into()));
-        Self { vector, timeout_ms: None, profile: false, watch: false, request_id: None, ..copy }
+        Self {
+            vector,
+            timeout_ms: None,
+            profile: false,
+            watch: false,
+            request_id: None,
+            skip_hidden: false,
+            ..copy
+        }
     }
 
     /// The window of rank fusion, if the search uses that.

@@ -52,7 +52,8 @@ async fn verify_collection(
 ) -> Result<Vec<Result<Verdict>>> {
     let has_unsigned_keys = has_keys && !reader.signs_files();
     reader.scope_chains().await?;
-    let snapshots = BTreeSet::from_iter(answers.iter().map(|answer| answer.receipt.snapshot));
+    let second = answers.iter().filter_map(|answer| Some(answer.receipt.hidden.as_ref()?.as_of));
+    let snapshots = BTreeSet::from_iter(answers.iter().map(|answer| answer.receipt.snapshot).chain(second));
     let through = snapshots.last().copied().unwrap_or_default();
     let (chains, trusted) = (chains_at(&reader, snapshots).await?, trusted.cloned());
     let verify = move || {

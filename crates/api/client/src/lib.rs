@@ -4,6 +4,7 @@
 //! Send writes and searches without validating them first. The node validates them, so a vector
 //! that has already been scaled for `cosine` would be scaled twice.
 
+mod access;
 mod failover;
 mod protocol;
 mod retention;
@@ -17,8 +18,9 @@ use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
     AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse,
-    GoOnWithout, KeyList, NewKey, PauseRepairs, RaiseReplicas, ReplicasBody, SearchRequest, SearchResponse,
-    TermsRequest, TermsResponse, USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
+    GROUP_HEADER, GoOnWithout, KeyList, NewKey, PauseRepairs, RaiseReplicas, ReplicasBody, SearchRequest,
+    SearchResponse, TermsRequest, TermsResponse, USER_HEADER, UniqueMap, UsageBody, WriteRequest,
+    WriteResponse,
 };
 pub use tideline_api::{
     BatchRequest, BatchResponse, ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings,
@@ -83,6 +85,7 @@ pub struct Client {
     node: Url,
     key: Option<Secret>,
     user: Option<String>,
+    group: Option<String>,
     timeout: Duration,
 }
 
@@ -96,6 +99,7 @@ impl Client {
             node,
             key: None,
             user: None,
+            group: None,
             timeout: DEFAULT_TIMEOUT,
         })
     }
@@ -122,6 +126,11 @@ impl Client {
     /// Names the person behind a shared key, for the audit log and for fair scheduling.
     pub fn with_user(self, user: impl Into<String>) -> Self {
         Self { user: Some(user.into()), ..self }
+    }
+
+    /// Has a person who has signed in act as just one of their groups.
+    pub fn with_group(self, group: impl Into<String>) -> Self {
+        Self { group: Some(group.into()), ..self }
     }
 
     /// For HTTPS, trusts only the certificate authorities in `pem`, instead of the public ones.
@@ -351,6 +360,8 @@ impl Client {
             self.connections.for_next_request(&self.node).request(method, url).timeout(self.timeout);
         let request =
             self.user.iter().fold(request, |request, user| request.header(USER_HEADER, user.as_bytes()));
+        let request =
+            self.group.iter().fold(request, |request, group| request.header(GROUP_HEADER, group.as_bytes()));
         self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()))
     }
 }

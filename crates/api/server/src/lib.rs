@@ -15,6 +15,7 @@ mod listener;
 mod metrics;
 mod models;
 mod observe;
+mod oidc;
 mod reply;
 mod responses;
 mod routes;
@@ -39,6 +40,7 @@ pub use crate::listener::Listener;
 use crate::metrics::Metrics;
 pub use crate::models::{EmbeddingModels, ModelEndpoint};
 use crate::observe::SlowLog;
+pub use crate::oidc::{IdentityProvider, OidcSettings};
 use crate::responses::ResponseMemory;
 
 /// What the names and values of attributes mean in a review, as JSON. The console and the command line both read it.
@@ -56,6 +58,7 @@ struct App {
     key_history: KeyHistory,
     root_key_hash: Option<Digest>,
     monitor_key_hash: Option<Digest>,
+    identity_provider: Option<IdentityProvider>,
     audit: Option<AuditLog>,
     metrics: Metrics,
     slow_log: SlowLog,
@@ -68,6 +71,20 @@ struct App {
     writes: TaskTracker,
 }
 
+impl App {
+    async fn follow_identity_provider(&self) -> ! {
+        match &self.identity_provider {
+            Some(provider) => provider.follow(&self.node).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// What the console needs to sign people in, if it can.
+    async fn console_sign_in(&self) -> Option<tideline_api::ProviderBody> {
+        self.identity_provider.as_ref()?.for_console().await
+    }
+}
+
 /// Where the server listens, and how it authenticates and logs requests.
 pub struct HttpOptions {
     pub listener: Listener,
@@ -75,6 +92,8 @@ pub struct HttpOptions {
     /// If this is set, every request needs an API key.
     pub root_key_hash: Option<Digest>,
     pub monitor_key_hash: Option<Digest>,
+    /// If this is set, its tokens are accepted beside API keys.
+    pub identity_provider: Option<IdentityProvider>,
     pub audit: Option<AuditLog>,
     pub archives: AllowedArchives,
 }
@@ -88,7 +107,15 @@ pub async fn serve(
     models: EmbeddingModels,
     stop: impl Future<Output = ()>,
 ) {
-    let HttpOptions { listener, archives, allowed_hosts, root_key_hash, monitor_key_hash, audit } = options;
+    let HttpOptions {
+        listener,
+        archives,
+        allowed_hosts,
+        root_key_hash,
+        monitor_key_hash,
+        identity_provider,
+        audit,
+    } = options;
     let tasks = TaskTracker::new();
     let stopping = CancellationToken::new();
     let env = node.env.clone();
@@ -103,6 +130,7 @@ pub async fn serve(
         allowed_hosts,
         root_key_hash,
         monitor_key_hash,
+        identity_provider,
         audit,
         metrics: Metrics::new(),
         write_bodies: BodyMemory::for_writes(&env.memory, scheduler.clone()),
@@ -114,6 +142,7 @@ pub async fn serve(
     tokio::select! {
         never = listener.serve(router, &tasks, &stopping, &env.failures, &env.memory, admission) => never,
         never = app.key_history.keep_up(&app.node) => never,
+        never = app.follow_identity_provider() => never,
         () = stop => drop(listener),
     }
     tracing::info!("stopping once the running requests have ended");

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tideline_api::{Receipt, Seal, SignerList};
-use tideline_model::{Digest, Schema, Snapshot};
+use tideline_model::{Digest, Hiding, Schema, Snapshot};
 
+use crate::hidden::HiddenCollector;
 use crate::passes::{Corpus, DocumentCounts, Selection, Source};
 use crate::rerun::{Job, Recomputed, Task, rerun_all};
 use crate::saved::SavedAnswer;
@@ -18,7 +19,7 @@ pub struct CheckedArchive<'a> {
     pub location: &'a str,
     /// Whether it is an older one, with idempotency keys that no signature covers.
     pub has_unsigned_keys: bool,
-    /// The hash chain at each of the receipts' snapshots.
+    /// The hash chain at each of the receipts' snapshots, the second ones too.
     pub chains: BTreeMap<Snapshot, Digest>,
     /// It must check each document against the hash chain.
     pub versions: &'a dyn Source,
@@ -34,9 +35,13 @@ impl CheckedArchive<'_> {
     ) -> Result<Vec<Result<Verdict>>> {
         let schema = self.seal.settings.clone().into_schema();
         let mut corpus = Corpus { source: self.versions, rule: schema.token_rule, selections: Vec::new() };
-        let (mut jobs, mut admitted) = (Vec::new(), Vec::new());
+        let (mut jobs, mut admitted, mut hidden) = (Vec::new(), Vec::new(), Vec::new());
         for SavedAnswer { receipt, hits } in answers {
-            admitted.push(self.admit(receipt, &schema, trusted).map(|(task, keys)| {
+            let checked = self
+                .admit(receipt, &schema, trusted)
+                .and_then(|it| Ok((it, self.admit_second_snapshot(receipt, &schema)?)));
+            admitted.push(checked.map(|((task, keys), collector)| {
+                hidden.push(collector);
                 let (snapshot, scope) = (receipt.snapshot, task.scope().cloned());
                 corpus.selections.push(Selection { snapshot, scope, unseen_hits: Default::default() });
                 jobs.push(Job {
@@ -47,6 +52,7 @@ impl CheckedArchive<'_> {
                 keys
             }));
         }
+        self.leave_out(hidden, &mut jobs)?;
         let receipts = Vec::from_iter(jobs.iter().map(|job| job.receipt));
         let compare = |place: usize, recomputed: Recomputed, counts| {
             (compare(receipts[place], recomputed, counts), counts)
@@ -66,6 +72,31 @@ impl CheckedArchive<'_> {
             Ok(Verdict { receipt, evidence, location, counts, outcome, keys })
         };
         Ok(answers.iter().zip(admitted).map(verdict).collect())
+    }
+
+    fn admit_second_snapshot(&self, receipt: &Receipt, schema: &Schema) -> Result<Option<HiddenCollector>> {
+        let Some(hidden) = &receipt.hidden else { return Ok(None) };
+        let (hiding, as_of, through) = (hidden.hiding()?, hidden.as_of, self.seal.through);
+        ensure!(
+            as_of <= through,
+            "the archive ends at snapshot {through}, before the receipt's second one, {as_of}"
+        );
+        ensure!(
+            Hiding::digest_of(self.chains[&as_of]) == hiding.history,
+            "the archive's hash chain at snapshot {as_of} is not the receipt's"
+        );
+        HiddenCollector::new(receipt.snapshot, &hiding, schema).map(Some)
+    }
+
+    /// Has each job's search leave out what its second snapshot hides, if it has one.
+    fn leave_out(&self, hidden: Vec<Option<HiddenCollector>>, jobs: &mut [Job]) -> Result<()> {
+        HiddenCollector::read(self.versions, &Vec::from_iter(hidden.iter().flatten()))?;
+        for (job, collector) in jobs.iter_mut().zip(hidden) {
+            if let (Task::Search(search), Some(collector)) = (&mut job.task, collector) {
+                collector.finish().narrow_search(search);
+            }
+        }
+        Ok(())
     }
 
     /// Checks all that needs no document.

@@ -4,6 +4,7 @@
 //! them, on all cores. This crate shares no code with the engine that it checks, and its callers do the IO.
 
 mod archived;
+mod hidden;
 pub mod package;
 mod passes;
 mod rerun;

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Oidc;
+
 /// Who may use a node's HTTP port: the `[access]` table of `node.toml`, and flags that override it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -48,6 +50,9 @@ pub struct Access {
     #[arg(long, env = "TIDELINE_ALLOWED_HOSTS", value_name = "NAMES", value_delimiter = ',')]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allowed_hosts: Vec<String>,
+    #[command(flatten)]
+    #[serde(skip_serializing_if = "Oidc::is_unset")]
+    pub oidc: Oidc,
     // Gains: backups and restores get faster with each node. Off because only the operator can say where a node may
     // write. Set it whenever all nodes can reach the archive. See journal/archive-format-2.md.
     /// Folders and s3://bucket/prefix locations in and beneath which the node may write and read archives itself
@@ -72,6 +77,7 @@ impl Access {
             audit: self.audit.or(other.audit),
             archives: if self.archives.is_empty() { other.archives } else { self.archives },
             archive_identity: self.archive_identity.or(other.archive_identity),
+            oidc: self.oidc.or(other.oidc),
             insecure: self.insecure || other.insecure,
             allowed_hosts: if self.allowed_hosts.is_empty() {
                 other.allowed_hosts
@@ -82,10 +88,15 @@ impl Access {
     }
 
     pub(crate) fn start_paths_from(&mut self, folder: &Path) {
-        for path in
-            [&mut self.tls_certificate, &mut self.tls_key, &mut self.audit, &mut self.archive_identity]
-                .into_iter()
-                .flatten()
+        for path in [
+            &mut self.tls_certificate,
+            &mut self.tls_key,
+            &mut self.audit,
+            &mut self.oidc.ca,
+            &mut self.archive_identity,
+        ]
+        .into_iter()
+        .flatten()
         {
             *path = folder.join(&path);
         }

@@ -1,4 +1,4 @@
-//! The flags that say what an API key, or a group of people, may do.
+//! `tideline grant`, and the flags that say what a group of people or an API key may do.
 
 use std::num::NonZeroU16;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -7,6 +7,48 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tideline_api::{Attribute, KeySettings, parse};
 use tideline_model::Date;
+
+use crate::connection::ConnectionArguments;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Set what a group's members may do, in place of its earlier grant
+    Set {
+        /// The group's name, as the identity provider's tokens have it
+        #[arg(value_name = "GROUP")]
+        name: String,
+        #[command(flatten)]
+        grant: Box<GrantArguments>,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+    /// Print each group's grant, as a line of JSON
+    List(ConnectionArguments),
+    /// Take a group's grant away, on every node
+    Revoke {
+        #[arg(value_name = "GROUP")]
+        name: String,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Set { name, grant, connection } => {
+            connection.client()?.set_grant(&name, &grant.into_settings()?).await?;
+            println!("{name} has this grant now");
+        }
+        Command::List(connection) => {
+            connection.client()?.grants().await?.iter().for_each(|grant| println!("{}", json!(grant)))
+        }
+        Command::Revoke { name, connection } => {
+            connection.client()?.revoke_grant(&name).await?;
+            println!("{name} has no grant now");
+        }
+    }
+    Ok(())
+}
 
 #[derive(clap::Args)]
 pub struct GrantArguments {
@@ -47,7 +89,7 @@ impl GrantArguments {
     }
 }
 
-fn scope(text: String) -> Attribute {
+pub fn scope(text: String) -> Attribute {
     parse(text.as_bytes()).unwrap_or(Attribute::Keyword(text))
 }
 

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_archive::{AllowedArchives, Identities};
-use tideline_launcher::Access;
+use tideline_launcher::{Access, Oidc};
 use tideline_model::Digest;
-use tideline_server::{AllowedHosts, AuditLog, HttpOptions, Listener};
+use tideline_server::{AllowedHosts, AuditLog, HttpOptions, IdentityProvider, Listener, OidcSettings};
 
 /// Binds `listen` and applies the access settings. If those name no folder for the audit log, it
 /// goes in `home`. `stores` are the folders of the node's data and marks.
@@ -16,6 +16,8 @@ pub async fn open(listen: &str, access: Access, home: &Path, stores: &[&Path]) -
     let monitor_key_hash = hash("monitor_key_hash", access.monitor_key_hash)?;
     let has_keys = root_key_hash.is_some();
     ensure!(has_keys || monitor_key_hash.is_none(), "a monitor key needs a root key");
+    ensure!(has_keys || access.oidc.is_unset(), "single sign-on needs a root key");
+    let identity_provider = identity_provider(access.oidc).context("single sign-on")?;
 
     let cant_listen = || format!("can't listen on {listen}");
     let address =
@@ -44,6 +46,7 @@ pub async fn open(listen: &str, access: Access, home: &Path, stores: &[&Path]) -
     let identities = Identities::read(access.archive_identity.as_slice())?;
     let archives = AllowedArchives::new(access.archives, identities).context("archives")?;
     Ok(HttpOptions {
+        identity_provider,
         listener,
         archives,
         allowed_hosts,
@@ -51,6 +54,22 @@ pub async fn open(listen: &str, access: Access, home: &Path, stores: &[&Path]) -
         monitor_key_hash,
         audit: audit.transpose()?,
     })
+}
+
+fn identity_provider(oidc: Oidc) -> Result<Option<IdentityProvider>> {
+    if oidc.is_unset() {
+        return Ok(None);
+    }
+    let read = |path: &Path| std::fs::read(path).with_context(|| format!("can't read {}", path.display()));
+    let settings = OidcSettings {
+        issuer: oidc.issuer.context("name the provider with --oidc-issuer")?,
+        audiences: oidc.audiences.unwrap_or_default(),
+        client_id: oidc.client_id,
+        scope: oidc.scope.unwrap_or_else(|| "openid profile email".into()),
+        groups_claim: oidc.groups_claim.unwrap_or_else(|| "groups".into()),
+        authorities: oidc.ca.as_deref().map(read).transpose()?.unwrap_or_default(),
+    };
+    Ok(Some(IdentityProvider::new(settings)?))
 }
 
 /// Parses the hash of a key. The error doesn't quote the value, in case someone gave the secret

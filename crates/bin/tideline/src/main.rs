@@ -5,6 +5,7 @@ mod cluster;
 mod connection;
 mod data;
 mod demo;
+mod document_history;
 mod grant;
 mod http;
 mod key;
@@ -59,6 +60,11 @@ enum Command {
     /// Create, list and revoke API keys
     #[command(subcommand)]
     Key(key::Command),
+    /// Say what the identity provider's groups may do
+    #[command(subcommand)]
+    Grant(grant::Command),
+    /// Show who changed a document, and when
+    History(document_history::Arguments),
     #[command(flatten)]
     Records(records::Command),
     /// Measure searches a second per core, and check the answers
@@ -89,6 +95,8 @@ fn main() -> ExitCode {
         Command::Status(arguments) => block_on(None, cluster::status::run(arguments)),
         Command::Cluster(command) => block_on(None, cluster::run(command)),
         Command::Migrate(arguments) => migrate::run(arguments),
+        Command::Grant(command) => block_on(None, grant::run(command)),
+        Command::History(arguments) => block_on(None, document_history::run(arguments)),
         Command::Key(command) => block_on(None, key::run(command)),
         Command::Records(command) => block_on(None, records::run(command)),
         Command::Bench(_) | Command::Chaos(_) => run_in_lab(),

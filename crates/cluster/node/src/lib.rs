@@ -4,6 +4,7 @@
 //! [`Env`] and the [`Network`] that they pass. The HTTP server is a layer above this crate, and calls the
 //! methods of [`Node`].
 
+mod holds;
 mod load;
 mod preconditions;
 mod retention;
@@ -22,7 +23,9 @@ pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
 use tideline_consensus::{Log, LogStatus};
-use tideline_model::{AttributeKind, CollectionId, Error, ErrorCode, Held, NodeId, Result, Schema, Snapshot};
+use tideline_model::{
+    AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot,
+};
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
@@ -236,6 +239,12 @@ impl Node {
         };
         let message = format!("{doubt}: keep it running for now, and repeat the removal");
         timeout(VOTE_TIMEOUT, have_left).await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
+    /// Sets what a group of the identity provider may do, or with `None` takes that away.
+    pub async fn set_grant(&self, group: String, grant: Option<Grant>) -> Result<()> {
+        let seen = self.log.read_index().await?.position();
+        self.commit(Command::SetGrant { group, grant: grant.map(Arc::new), seen }).await.map(drop)
     }
 
     pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {

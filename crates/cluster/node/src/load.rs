@@ -137,6 +137,10 @@ pub struct LoadPlan {
 }
 
 impl Record {
+    pub fn document(&self) -> &Document {
+        &self.document
+    }
+
     pub fn new(document: Document, has_text: bool) -> Self {
         let is_empty = |value: &Value| matches!(value, Value::Keywords(words) if words.is_empty());
         let emptied = document.attributes.iter().filter(|(_, value)| is_empty(value));

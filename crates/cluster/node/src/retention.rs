@@ -1,10 +1,11 @@
-//! The administrator's operations on a collection's history: purges, legal holds, restores, and the rotation
+//! The administrator's operations on a collection's history: purges, restores, and the rotation
 //! of signing keys.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, TryFutureExt};
 use tideline_model::scope_chain::{ScopeChains, ScopeRoot};
 use tideline_model::{Author, Change, CollectionId, DocId, Error, Result, Snapshot, Value, Version, Write};
 use tideline_signature::SecretKey;
@@ -15,13 +16,15 @@ use tideline_state::{
 use tokio::time::timeout;
 
 use crate::Node;
+use crate::preconditions::require_few_ids;
+use crate::writes::as_write_error;
 
 const NEW_KEYS_WITHIN: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Deletes the documents, and at once hides all their old versions too. Replicas erase them from their
-    /// disks soon afterwards, and [`Collection::erasing`] tells which have yet to. A purge is refused under a
-    /// legal hold.
+    /// disks soon afterwards, and [`Collection::erasing`] tells which have yet to. A purge is refused if a
+    /// legal hold covers any of the versions.
     pub async fn purge(&self, collection: &str, ids: BTreeSet<DocId>) -> Result<Snapshot> {
         self.purge_by(None, collection, ids).await
     }
@@ -37,9 +40,18 @@ impl Node {
             return Err(Error::invalid("ids: name at least one"));
         }
         // The log would refuse it too, but only after its parts had been stored.
-        self.collection(collection).await?.require_no_hold()?;
-        let write = Write { changes: ids.into_iter().map(Change::Purge).collect(), author };
-        self.replication.write(collection, write, None).await
+        let found = self.collection(collection).await?;
+        found.require_no_whole_hold()?;
+        let write = |ids: Vec<DocId>| Write { changes: ids.into_iter().map(Change::Purge).collect(), author };
+        let ids = Vec::from_iter(ids);
+        if found.hold_scopes.is_empty() {
+            return self.replication.write(collection, write(ids), None).await;
+        }
+        require_few_ids("ids, beside a hold on a scope", ids.len())?;
+        let check = |cluster_state| {
+            self.require_unheld(cluster_state, collection, &ids).map_err(as_write_error).boxed()
+        };
+        self.replication.write_if(collection, write(ids.clone()), None, Some(&check)).await
     }
 
     /// Returns [`ClusterState::key_salts`], and the next page of the collection's idempotency keys.
@@ -82,18 +94,6 @@ impl Node {
         let (scope, cluster_state) = (scope?, self.log.cluster_state());
         let collection = cluster_state.collection(collection).ok().filter(|it| !it.is_restoring)?;
         collection.scope_chains.as_ref()?.root(&scope, snapshot, collection.last_write)
-    }
-
-    pub async fn place_hold(&self, collection: &str, label: String) -> Result<()> {
-        let collection = self.collection(collection).await?.id;
-        self.commit(Command::PlaceHold { collection, label }).await.map(drop)
-    }
-
-    /// Releases a legal hold. It also succeeds if there is no such hold.
-    pub async fn release_hold(&self, collection: &str, label: String) -> Result<()> {
-        let collection = self.collection(collection).await?;
-        let Some(&placed_at) = collection.holds.get(&label) else { return Ok(()) };
-        self.commit(Command::ReleaseHold { collection: collection.id, label, placed_at }).await.map(drop)
     }
 
     /// Retires all signing keys. Every node makes a new one before it signs another receipt. This waits for the

@@ -5,8 +5,8 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, Patch, PatchByFilter,
-    Result, Search, Snapshot, Version, Write,
+    AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, LeftOut, Patch,
+    PatchByFilter, Result, Search, Snapshot, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -43,6 +43,8 @@ pub struct WriteTarget<'a> {
     pub filter_made_for: Option<CollectionId>,
     /// Whether a patch may move a document outside that filter.
     pub may_hide: bool,
+    /// For a patch by filter at an old snapshot: what has been hidden since, and is to be left out.
+    pub left_out: Option<&'a LeftOut>,
     pub author: Option<&'a Author>,
 }
 
@@ -55,6 +57,7 @@ impl<'a> WriteTarget<'a> {
             access_filter: None,
             filter_made_for: None,
             may_hide: false,
+            left_out: None,
             author: None,
         }
     }
@@ -155,7 +158,7 @@ impl Node {
         patch: PatchByFilter,
     ) -> Result<(Write, Choice, Vec<Charge>)> {
         let collection = target.collection;
-        if let Some(snapshot) = patch.listing.snapshot {
+        if let Some(snapshot) = patch.listing.snapshot.filter(|_| target.left_out.is_none()) {
             // Otherwise the count, or the refusal of a hidden document, would tell what that document holds.
             let grant = Grant { access_filter: target.access_filter.cloned(), ..Grant::EVERYTHING };
             self.searcher.check_snapshot(collection, snapshot, &grant).await?;
@@ -164,7 +167,7 @@ impl Node {
         let edit = before.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
-        let (ids, memory) = self.list(collection, patch.listing, most).await?;
+        let (ids, memory) = self.list(target, patch.listing, most).await?;
         let seed = self.replication.salt();
         let patches = move || {
             if ids.iter().map(DocId::json_bytes).sum::<usize>() > MAX_PATCHED_ID_BYTES {
@@ -180,13 +183,19 @@ impl Node {
 
     /// Pages through a listing at one snapshot and returns all its ids. It fails with `too_large` if there
     /// are more than `most`.
-    async fn list(&self, collection: &str, listing: Search, most: u64) -> Result<(Vec<DocId>, Vec<Charge>)> {
+    async fn list(
+        &self,
+        target: WriteTarget<'_>,
+        listing: Search,
+        most: u64,
+    ) -> Result<(Vec<DocId>, Vec<Charge>)> {
         let is_fresh = listing.snapshot.is_none();
         let mut page = Search { k: Search::MAX_K, count: true, ..listing };
         let mut ids = Vec::new();
         let mut memory = Vec::new();
         loop {
-            let answer = self.searcher.search(collection, page.clone(), Options::default()).await;
+            let options = Options { left_out: target.left_out.cloned(), ..Options::default() };
+            let answer = self.searcher.search(target.collection, page.clone(), options).await;
             let answer = answer.map_err(|error| match error.code {
                 ErrorCode::SnapshotPurged if is_fresh && page.snapshot.is_some() => {
                     Error { code: ErrorCode::Incomplete, ..error }

@@ -42,7 +42,8 @@ impl Searcher {
             // A batch is long by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut shared = Coordinator::begin(self, &trace, collection, snapshot).await?;
-            shared.check_snapshot(grant.as_ref()).await?;
+            let is_unchecked = |it: &BatchedSearch| it.options.left_out.is_none();
+            shared.check_snapshot(grant.as_ref().filter(|_| searches.iter().any(is_unchecked))).await?;
             shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             shared.known_chain = Some(shared.chain().await?);
             let searches = shared.validated(searches).await?;
@@ -96,13 +97,18 @@ impl Coordinator<'_> {
 
     async fn answer_one(
         &self,
-        BatchedSearch { search, options }: BatchedSearch,
+        BatchedSearch { search, mut options }: BatchedSearch,
     ) -> Result<(Answer, Arc<RequestContext>)> {
         // The batch's own searches make the nodes slow, and moving them would only split their passes.
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes: true, ..Trace::default() };
         let of_batch = RequestContext::current();
         let context = RequestContext::new(of_batch.account);
-        let work = async { self.for_search_of_batch(&trace).answer_validated(search).await };
+        let left_out = options.left_out.take().unwrap_or_default();
+        let work = async {
+            let mut coordinator = self.for_search_of_batch(&trace);
+            coordinator.left_out = left_out;
+            coordinator.answer_validated(search).await
+        };
         let answer = context.clone().scope(self.searcher.supervise(&trace, options, Box::pin(work))).await;
         of_batch.add(Phase::Cpu, context.time_in(Phase::Cpu));
         let profile = trace.into_profile();

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::{
-    AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, NodeId, Query, RankKey,
-    Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics, Statistics,
-    TextQuery, Value, Version,
+    AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, LeftOut, NodeId, Query,
+    RankKey, Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics,
+    Statistics, TextQuery, Value, Version,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -49,6 +49,7 @@ pub(crate) struct Coordinator<'a> {
     pub salvage: Option<&'a Salvage>,
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
+    pub left_out: LeftOut,
     pub is_rerun: bool,
     /// The snapshot's hash chain, if a batch has found it for all its searches.
     pub known_chain: Option<Digest>,
@@ -107,6 +108,7 @@ impl<'a> Coordinator<'a> {
             random,
             salvage: None,
             access_filter: None,
+            left_out: LeftOut::default(),
             is_rerun: false,
             known_chain: None,
             room: searcher.env.memory.room_for_one_search(),
@@ -125,6 +127,7 @@ impl<'a> Coordinator<'a> {
             known_chain: None,
             room: self.room.clone(),
             early_ranking: Mutex::default(),
+            left_out: LeftOut::default(),
             ..*self
         }
     }
@@ -149,6 +152,7 @@ impl<'a> Coordinator<'a> {
     pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
         self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
+        self.left_out.narrow_search(&mut search);
         let _related = self.collect_related(search.filter.as_mut()).await?;
         let (chain, Winners { keys, count, statistics }, facets) =
             futures::try_join!(self.chain(), self.winners(&search), self.facets(&search))?;
@@ -239,9 +243,9 @@ impl<'a> Coordinator<'a> {
             match self.rank(&query, tries == 0).await? {
                 // Without the visible terms, a key with a filter would be told of words that are hidden from it.
                 Ranked::Proven { visible: None, .. }
-                    if query.ranking.text().and(self.access_filter).is_some() => {}
+                    if query.ranking.text().is_some() && self.hides_words() => {}
                 Ranked::Proven { hits, count, sums, visible } => {
-                    let visible = self.access_filter.and(visible);
+                    let visible = visible.filter(|_| self.hides_words());
                     let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
                     return Ok(Winners {
                         keys: hits,
@@ -277,7 +281,7 @@ impl<'a> Coordinator<'a> {
         }
         let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         // With `related`, the coordinator must supply the sums, so that the proof checks its values.
-        let may_leave_sums = is_first_try && related == 0 && self.access_filter.is_none();
+        let may_leave_sums = is_first_try && related == 0 && !self.hides_words();
         let (sums, visible_terms) = match query.ranking.text() {
             None => (Some(Statistics::default()), None),
             Some(_) if may_leave_sums && is_for_one_node(&targets) => (None, None),
@@ -330,16 +334,23 @@ impl<'a> Coordinator<'a> {
         Ok(ranked)
     }
 
+    /// Whether the statistics may count words that the asker can see in no document.
+    fn hides_words(&self) -> bool {
+        self.access_filter.is_some() || !self.left_out.is_empty()
+    }
+
     /// The statistics and, for a key with a filter, which terms it can see.
     async fn statistics(&self, text: &TextQuery) -> Result<(Statistics, Option<Vec<bool>>)> {
         let mut sums = Statistics::default();
-        let Some(access_filter) = self.access_filter else {
+        let mut filter =
+            self.access_filter.map(|it| it.validated_filter(&self.collection.schema)).transpose()?;
+        self.left_out.narrow(&mut filter);
+        let Some(filter) = filter else {
             let shares = self.gather(&Task::Statistics(text.clone()), self.every_shard()).await?;
             shares.values().for_each(|share| sums.add(share));
             return Ok((sums, None));
         };
-        let task =
-            Task::StatisticsWithin(text.clone(), access_filter.validated_filter(&self.collection.schema)?);
+        let task = Task::StatisticsWithin(text.clone(), filter);
         let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
         let mut visible = vec![false; text.terms.len()];
         for (share, held) in shares.values() {

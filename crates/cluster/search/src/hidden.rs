@@ -1,11 +1,13 @@
 //! Keeps old snapshots from showing an API key what its filter or scopes hide from it now.
 //!
-//! An answer depends on its snapshot alone, so such a document can't just be left out. The key is refused
-//! the whole snapshot instead. The verdict depends only on the key and the snapshot. If it depended on the
+//! An answer depends on its snapshot alone, so unless the request asks to have such a document left out (see
+//! `left_out`), the key is refused the whole snapshot.
+//!
+//! The verdict depends only on the key and the snapshot. If it depended on the
 //! query, the id or the scope as well, the refusal would say what the hidden document holds.
 
 use tideline_index::View;
-use tideline_model::{Error, ErrorCode, Filter, Grant, Result, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Filter, Grant, LeftOut, Result, ShardId, Snapshot};
 use tideline_postings::Pacer;
 use tideline_protocol::Task;
 use tideline_runtime::Env;
@@ -45,6 +47,13 @@ impl Searcher {
 }
 
 impl Coordinator<'_> {
+    /// Leaves out what is hidden if that has been found, and otherwise checks the snapshot.
+    pub async fn confine(&mut self, grant: Option<&Grant>, left_out: Option<LeftOut>) -> Result<()> {
+        let Some(left_out) = left_out else { return self.check_snapshot(grant).await };
+        self.left_out = left_out;
+        Ok(())
+    }
+
     /// See [`Searcher::check_snapshot`]. This must end before any other round begins, since even the way in
     /// which one fails could depend on the hidden document.
     pub async fn check_snapshot(&self, grant: Option<&Grant>) -> Result<()> {
@@ -62,13 +71,17 @@ impl Coordinator<'_> {
         Err(Error::new(ErrorCode::Forbidden, message))
     }
 
-    /// A shard is not asked if the log shows that its writes since have only patched other attributes.
-    async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter) -> Result<bool> {
+    /// All shards but those whose writes since `earlier` have only patched attributes that the filter doesn't test.
+    pub fn shards_changed_for(&self, filter: &Filter, earlier: Snapshot) -> Vec<(ShardId, Vec<DocId>)> {
         let attributes = filter.own_attributes();
-        let changed = self.every_shard().zip(&self.collection.shards).filter_map(|(asked, shard)| {
-            shard.may_have_changed(None, Some(&attributes), earlier).then_some(asked)
-        });
-        let changed = Vec::from_iter(changed);
+        let may_have_changed = |id| {
+            self.collection.shard(id).is_none_or(|it| it.may_have_changed(None, Some(&attributes), earlier))
+        };
+        self.every_shard().filter(|&(id, _)| may_have_changed(id)).collect()
+    }
+
+    async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter) -> Result<bool> {
+        let changed = self.shards_changed_for(filter, earlier);
         if changed.is_empty() {
             return Ok(false);
         }

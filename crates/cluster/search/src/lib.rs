@@ -21,6 +21,7 @@ mod hidden;
 mod hit_details;
 mod large_frames;
 mod last_versions;
+mod left_out;
 mod lookups;
 mod one_round;
 mod outbox;
@@ -48,8 +49,8 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use tideline_consensus::Log;
 use tideline_model::{
-    Answer, DocId, Document, Error, ErrorCode, Grant, NodeId, Report, ReportResult, Result, Search, ShardId,
-    Snapshot,
+    Answer, DocId, Document, Error, ErrorCode, Grant, LeftOut, NodeId, Report, ReportResult, Result, Search,
+    ShardId, Snapshot,
 };
 use tideline_protocol::{Frame, Order, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -66,6 +67,7 @@ pub use counters::Counters;
 use counters::Totals;
 use epochs::Epochs;
 pub use last_versions::LastVersions;
+pub use left_out::OldSnapshot;
 pub use lookups::Arrival;
 pub use past::Lifetimes;
 use relay::{Origin, Relay};
@@ -168,7 +170,7 @@ impl Settings {
     }
 }
 
-/// What shapes a request's handling but not its answer.
+/// How a request is handled, and for whom.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub timeout: Duration,
@@ -180,6 +182,9 @@ pub struct Options {
     /// already. This only refuses a snapshot that shows what they hide now, and keeps the statistics of
     /// terms that lie wholly beyond the filter out of the answer.
     pub grant: Option<Grant>,
+    /// The documents to leave out. If this is given, the snapshot is not refused, so it must hold all that
+    /// [`Searcher::hidden_now`] has found for the grant.
+    pub left_out: Option<LeftOut>,
     /// The search has been answered before, so no limit that has come since may refuse it.
     pub is_rerun: bool,
 }
@@ -191,6 +196,7 @@ impl Default for Options {
             request_id: None,
             is_watched: false,
             grant: None,
+            left_out: None,
             is_rerun: false,
         }
     }
@@ -279,7 +285,7 @@ impl Searcher {
     ) -> Result<Answer> {
         let tolerates_slow_nodes = self.admission.is_overloaded();
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
-        let grant = options.grant.take();
+        let (grant, left_out) = (options.grant.take(), options.left_out.take());
         let is_rerun = options.is_rerun;
         let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
@@ -292,7 +298,7 @@ impl Searcher {
             } else {
                 Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?
             };
-            coordinator.check_snapshot(grant.as_ref()).await?;
+            coordinator.confine(grant.as_ref(), left_out).await?;
             coordinator.salvage = salvage;
             coordinator.access_filter = access_filter;
             coordinator.is_rerun = is_rerun;
@@ -327,7 +333,7 @@ impl Searcher {
         mut options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<ReportResult> {
-        let grant = options.grant.take();
+        let (grant, left_out) = (options.grant.take(), options.left_out.take());
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let (asked, began) = (report.snapshot, self.log.cluster_state().position());
         let work = async {
@@ -335,7 +341,7 @@ impl Searcher {
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut coordinator =
                 Box::pin(Coordinator::begin(self, &trace, collection, report.snapshot)).await?;
-            Box::pin(coordinator.check_snapshot(grant.as_ref())).await?;
+            Box::pin(coordinator.confine(grant.as_ref(), left_out)).await?;
             coordinator.salvage = salvage;
             Box::pin(coordinator.report(report)).await
         };

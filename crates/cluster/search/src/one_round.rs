@@ -104,6 +104,7 @@ impl<'a> Coordinator<'a> {
         // Whoever watches a search wants to see its cutoffs, and guessed scores give none.
         let may_guess = !self.trace.is_watched && text.terms.len() <= MOST_GUESSED_TERMS
             && filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
+            && self.left_out.is_empty()
             && conjunct.is_some() == self.access_filter.is_some()
             // A node that scans every shard knows the statistics.
             && nodes > 1

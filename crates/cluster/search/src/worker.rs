@@ -2,6 +2,7 @@
 //! many shards it is for.
 
 mod answers;
+mod pasts;
 
 use std::mem::take;
 use std::sync::Arc;

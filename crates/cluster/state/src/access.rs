@@ -1,17 +1,19 @@
-//! The rules for API keys.
+//! The rules for API keys, and for the grants of groups.
 //!
 //! A key never changes, except that it can be revoked, and its name is never used again. So a late duplicate
 //! of its creation can't revive a revoked key, and a name in the audit log always means the same grant.
 
 use std::sync::Arc;
 
-use tideline_model::{Digest, Error, ErrorCode, Snapshot};
+use tideline_model::{Digest, Error, ErrorCode, Grant, GroupGrant, Snapshot};
 
-use crate::{ApiKey, ClusterState, Outcome};
+use crate::credentials::GroupRecord;
+use crate::{ApiKey, ClusterState, Outcome, Refusal};
 
 /// The number of keys is limited because every node holds them all. Revoked keys count too, although only
 /// their names are kept.
 const MAX_KEYS: usize = 100_000;
+const MAX_GROUPS: usize = 100_000;
 
 impl ClusterState {
     /// Looks a key up by the hash of its secret. A revoked key gives `None`, just like an unknown one.
@@ -24,9 +26,49 @@ impl ClusterState {
         self.api_keys.names.values().filter_map(|&hash| self.api_key(hash))
     }
 
-    /// Whether any key was ever created, even if all have been revoked since.
+    /// Whether any key or grant was ever made, even if all have been revoked since.
     pub fn has_had_api_keys(&self) -> bool {
-        !self.api_keys.names.is_empty()
+        !self.api_keys.names.is_empty() || !self.api_keys.groups.is_empty()
+    }
+
+    pub fn group_grant(&self, group: &str) -> Option<GroupGrant> {
+        let (group, record) = self.api_keys.groups.get_key_value(group)?;
+        Some(GroupGrant { grant: record.grant.clone()?, group: group.clone() })
+    }
+
+    /// All groups' grants, in the order of their names.
+    pub fn group_grants(&self) -> impl Iterator<Item = GroupGrant> {
+        self.api_keys.groups.keys().filter_map(|group| self.group_grant(group))
+    }
+
+    /// A group is remembered even without a grant, so that a late command can't give it back what was taken away.
+    pub(crate) fn set_grant(
+        &mut self,
+        at: Snapshot,
+        group: &str,
+        grant: &Option<Arc<Grant>>,
+        seen: Snapshot,
+    ) -> Outcome {
+        match self.api_keys.groups.get(group) {
+            Some(record) if record.changed_at > seen && record.grant == *grant => return Ok(self.position),
+            Some(record) if record.changed_at > seen => return Err(Refusal::Outdated),
+            None if grant.is_none() => {
+                return Err(
+                    Error::new(ErrorCode::NotFound, format!("no group named {group:?} has a grant")).into()
+                );
+            }
+            None if self.api_keys.groups.len() >= MAX_GROUPS => {
+                return Err(Error::new(
+                    ErrorCode::Conflict,
+                    format!("a cluster can know only {MAX_GROUPS} groups"),
+                )
+                .into());
+            }
+            _ => {}
+        }
+        let record = GroupRecord { grant: grant.clone(), changed_at: at };
+        Arc::make_mut(&mut self.api_keys).groups.insert(group.into(), record);
+        Ok(at)
     }
 
     pub(crate) fn create_api_key(&mut self, at: Snapshot, key: &Arc<ApiKey>) -> Outcome {

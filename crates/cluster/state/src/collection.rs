@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::scope_chain::ScopeChains;
-use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot};
+use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
 use tideline_signature::PublicKey;
 
 use crate::{ShardRef, ShardState, Splits};
@@ -53,6 +53,9 @@ pub struct Collection {
     pub splits: Splits,
     /// The legal holds, each with the position that placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
+    /// The scope of each hold that covers only one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hold_scopes: Arc<BTreeMap<String, Value>>,
     /// The archive that it was restored from, if any.
     pub origin: Option<Arc<Origin>>,
     /// Whether some of that archive's writes have yet to arrive. Until then the collection can be neither
@@ -145,6 +148,9 @@ pub struct Origin {
     /// The keys whose receipts the restored collection accepts, besides those of its new cluster.
     pub signers: BTreeSet<PublicKey>,
     pub holds: BTreeSet<String>,
+    /// The scopes of some of those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hold_scopes: BTreeMap<String, Value>,
     /// The snapshots up to `through` that the archived collection had lost already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<SnapshotRange>,

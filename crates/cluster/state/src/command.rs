@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::scope_chain::{Link, ScopeChains};
 use tideline_model::{
-    AttributeKind, CollectionId, Digest, Error, ErrorCode, NodeId, ShardId, Snapshot, Version,
+    AttributeKind, CollectionId, Digest, Error, ErrorCode, Grant, NodeId, ShardId, Snapshot, Value, Version,
 };
 use tideline_signature::PublicKey;
 
@@ -140,6 +140,12 @@ pub enum Command {
         collection: CollectionId,
         label: String,
     },
+    /// Places a legal hold on one scope. This needs version 5.
+    PlaceHoldOnScope {
+        collection: CollectionId,
+        label: String,
+        scope: Value,
+    },
     /// Releases a hold, if it is still the one that was placed at `placed_at`.
     ReleaseHold {
         collection: CollectionId,
@@ -158,6 +164,13 @@ pub enum Command {
     CreateKey(Arc<ApiKey>),
     /// Revokes the API key with this name. It succeeds if the key is revoked already.
     RevokeKey(String),
+    /// Sets or removes what one of the identity provider's groups may do. This needs version 5.
+    SetGrant {
+        group: String,
+        grant: Option<Arc<Grant>>,
+        /// The command is refused if the group's grant has changed since this position.
+        seen: Snapshot,
+    },
     /// Creates a collection. The outcome is the collection's id, also if it existed already with these settings.
     CreateCollection {
         spec: CollectionSpec,

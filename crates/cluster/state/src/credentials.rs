@@ -22,6 +22,16 @@ pub(crate) struct ApiKeys {
     pub valid: BTreeMap<Digest, Arc<ApiKey>>,
     /// The name of every key that was ever created, including the revoked ones.
     pub names: BTreeMap<Arc<str>, Digest>,
+    /// Every group of the identity provider that has ever had a grant.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<Arc<str>, GroupRecord>,
+}
+
+/// A group's grant, and the position that set or removed it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct GroupRecord {
+    pub grant: Option<Arc<Grant>>,
+    pub changed_at: Snapshot,
 }
 
 /// Which node owns a signing key, and the position at which it registered the key.

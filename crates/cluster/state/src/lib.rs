@@ -18,6 +18,7 @@ mod collection;
 mod command;
 mod commit;
 mod credentials;
+mod holds;
 mod id_hashes;
 mod idempotency;
 mod key_ends;

@@ -12,19 +12,11 @@ use crate::{
     ClusterState, Collection, CollectionSpec, NodeState, Origin, Outcome, Refusal, RestoreBatch, SignerRecord,
 };
 
-const MAX_HOLDS: usize = 1024;
-
 impl Collection {
     /// Fails with `conflict` while the collection is only partly restored.
     pub fn require_whole(&self) -> Result<(), Error> {
         let message = || format!("{} is only partly restored: finish the restore, or drop it", self.name);
         if self.is_restoring { Err(Error::new(ErrorCode::Conflict, message())) } else { Ok(()) }
-    }
-
-    /// Fails with `conflict` if the collection is under a legal hold.
-    pub fn require_no_hold(&self) -> Result<(), Error> {
-        let Some(label) = self.holds.keys().next() else { return Ok(()) };
-        Err(Error::new(ErrorCode::Conflict, format!("{} is under the legal hold {label:?}", self.name)))
     }
 
     /// The nodes that have not yet reported that the purged documents are gone from their disks.
@@ -123,6 +115,7 @@ impl ClusterState {
             chain: collection.chain,
             signers: self.signers.keys().chain(inherited).copied().collect(),
             holds: collection.holds.keys().cloned().collect(),
+            hold_scopes: (*collection.hold_scopes).clone(),
             lost: if self.version >= Version::V4 { self.lost_snapshots(collection) } else { Vec::new() },
         }
     }
@@ -155,6 +148,7 @@ impl ClusterState {
         self.trace_lineage(at, origin, sealed_by);
         let collection = self.collection_mut(CollectionId(at.0));
         collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
+        collection.hold_scopes = Arc::new(origin.hold_scopes.clone());
         collection.origin = Some(Arc::new(origin.clone()));
         collection.is_restoring = true;
         collection.last_write = origin.created;
@@ -184,32 +178,6 @@ impl ClusterState {
             shard.pending.back_mut().expect("a write was appended").restored_at = restored_at;
         }
         collection.end_restore_if_whole();
-        Ok(at)
-    }
-
-    pub(crate) fn place_hold(&mut self, at: Snapshot, id: CollectionId, label: &str) -> Outcome {
-        let holds = &self.collection_by_id(id)?.holds;
-        if holds.contains_key(label) {
-            return Ok(self.position);
-        }
-        if holds.len() >= MAX_HOLDS {
-            return Err(Error::invalid(format!("a collection has at most {MAX_HOLDS} holds")).into());
-        }
-        Arc::make_mut(&mut self.collection_mut(id).holds).insert(label.to_owned(), at);
-        Ok(at)
-    }
-
-    pub(crate) fn release_hold(
-        &mut self,
-        at: Snapshot,
-        id: CollectionId,
-        label: &str,
-        placed_at: Snapshot,
-    ) -> Outcome {
-        if self.collection_by_id(id)?.holds.get(label) != Some(&placed_at) {
-            return Ok(self.position);
-        }
-        Arc::make_mut(&mut self.collection_mut(id).holds).remove(label);
         Ok(at)
     }
 

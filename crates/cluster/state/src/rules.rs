@@ -24,6 +24,7 @@ impl ClusterState {
     /// Applies the command at position `at`. If the command changes nothing, the state's position stays as it was.
     ///
     /// This doesn't look at idempotency keys. Voters call [`crate::IdempotencyTable::apply`], which does.
+    #[expect(clippy::too_many_lines, reason = "it has one arm for each command, and nothing else")]
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
@@ -83,13 +84,17 @@ impl ClusterState {
             Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
             Command::Restore(restore) => self.restore(at, restore),
             Command::RestoreKeys { collection, salts, .. } => self.restore_salts(at, *collection, salts),
-            Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label),
+            Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label, None),
+            Command::PlaceHoldOnScope { collection, label, scope } => {
+                self.place_hold(at, *collection, label, Some(scope))
+            }
             Command::ReleaseHold { collection, label, placed_at } => {
                 self.release_hold(at, *collection, label, *placed_at)
             }
             Command::AddSigner { key, node } => self.add_signer(at, *key, *node),
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
             Command::CreateKey(key) => self.create_api_key(at, key),
+            Command::SetGrant { group, grant, seen } => self.set_grant(at, group, grant, *seen),
             Command::RevokeKey(name) => self.revoke_api_key(at, name),
         }?;
         self.position = self.position.max(effective);
@@ -240,6 +245,7 @@ impl ClusterState {
                 .map(|_| Arc::new(ShardState::new(placer.place_shard(replicas, order), at)))
                 .collect(),
             holds: Arc::default(),
+            hold_scopes: Arc::default(),
             origin: None,
             is_restoring: false,
             lost: None,
@@ -323,7 +329,7 @@ impl ClusterState {
         collection.require_whole()?;
         self.check_commit(commit)?;
         if commit.purges {
-            collection.require_no_hold()?;
+            collection.allows_purge(commit.checked_at)?;
         }
         let collection = self.collection_mut(commit.collection);
         collection.last_write = at;

@@ -27,6 +27,8 @@ impl Command {
             {
                 Version::V5
             }
+            Command::BeginRestore { origin, .. } if !origin.hold_scopes.is_empty() => Version::V5,
+            Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
             Command::PauseRepairs { .. } => Version::V5,
             Command::Split(_) => Version::V5,
             Command::ScopeChains(..) => Version::V5,

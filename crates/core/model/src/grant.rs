@@ -9,8 +9,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Date, Digest, Document, Edit, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema,
-    Scope, Search, Subject, Value, Write, Written,
+    Change, Date, Digest, Document, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema, Scope,
+    Search, Subject, Value, Write, Written,
 };
 
 /// The least effort of testing a document against one clause, in the units of [`Pacer::spend`].
@@ -69,15 +69,15 @@ impl Grant {
             return Ok(());
         }
         write.changes.iter().try_for_each(|change| match change {
-            Change::Patch(patch) => self.check_edit(&patch.edit),
+            Change::Patch(patch) => self.check_patch(patch.edit.operations().map(|(name, _)| name)),
             _ => Err(Error::new(ErrorCode::Forbidden, "to upsert or delete takes the role write")),
         })
     }
 
-    /// Fails unless the role allows a patch with this edit.
-    pub fn check_edit(&self, edit: &Edit) -> Result<()> {
+    /// Fails unless the role allows a patch of these attributes.
+    pub fn check_patch<'a>(&self, mut names: impl Iterator<Item = &'a str>) -> Result<()> {
         let is_barred = |name: &&str| self.role < AccessRole::Write && !self.may_patch.contains(*name);
-        let Some(barred) = edit.operations().map(|(name, _)| name).find(is_barred) else { return Ok(()) };
+        let Some(barred) = names.find(is_barred) else { return Ok(()) };
         let (barred, own) = (String::from_iter(barred.chars().take(64)), self.may_patch.iter().join(", "));
         Err(Error::new(ErrorCode::Forbidden, format!("this reviewer may not patch {barred:?}, only: {own}")))
     }
@@ -105,21 +105,29 @@ impl Grant {
     /// Fails unless the key may search with this scope. A key that has scopes may not search
     /// without one.
     pub fn check_scope(&self, scope: Option<&Scope>) -> Result<()> {
-        match &self.scopes {
-            Some(scopes) if !scope.is_some_and(|scope| scopes.contains(&scope.value)) => {
-                Err(Error::new(ErrorCode::Forbidden, "scope: this key must name one of its own scopes"))
-            }
-            _ => Ok(()),
+        match self.has_scope(scope) {
+            true => Ok(()),
+            false => Err(Error::new(ErrorCode::Forbidden, "scope: this key must name one of its own scopes")),
         }
+    }
+
+    pub fn has_scope(&self, scope: Option<&Scope>) -> bool {
+        self.scopes.as_ref().is_none_or(|scopes| scope.is_some_and(|scope| scopes.contains(&scope.value)))
+    }
+
+    /// Fails with `forbidden` if the collection lacks what the filter or the scopes test.
+    pub fn check_fit(&self, schema: &Schema) -> Result<()> {
+        if self.scopes.is_some() && schema.scoped_by().is_none() {
+            return Err(no_scopes());
+        }
+        self.access_filter.iter().try_for_each(|access_filter| access_filter.validate(schema).map(drop))
     }
 
     /// The filter that a document must pass for the key to fetch or change it. It combines the
     /// key's own filter with a test for its scopes.
     pub fn access_filter_in(&self, schema: &Schema) -> Result<Option<AccessFilter>> {
         let Some(scopes) = &self.scopes else { return Ok(self.access_filter.clone()) };
-        let (attribute, kind) = schema.scoped_by().ok_or_else(|| {
-            Error::new(ErrorCode::Forbidden, "this key is confined to scopes, and the collection has none")
-        })?;
+        let (attribute, kind) = schema.scoped_by().ok_or_else(no_scopes)?;
         let values = scopes.iter().filter(|scope| scope.kind() == kind).cloned().collect();
         let in_scopes = Filter::In { attribute: attribute.to_owned(), values };
         let own = self.access_filter.iter().map(|access_filter| access_filter.0.clone());
@@ -225,6 +233,10 @@ impl Filter {
         }
         attributes
     }
+}
+
+fn no_scopes() -> Error {
+    Error::new(ErrorCode::Forbidden, "this key is confined to scopes, and the collection has none")
 }
 
 fn needs_index(clause: &Filter) -> bool {

@@ -18,7 +18,9 @@ mod facet;
 mod filter;
 mod gist;
 mod grant;
+mod group_grants;
 mod held;
+mod hiding;
 mod highlight;
 mod ids;
 mod last_version;
@@ -29,6 +31,7 @@ mod patch;
 mod query;
 mod rank;
 mod report;
+mod revisions;
 mod schema;
 mod scope;
 pub mod scope_chain;
@@ -57,7 +60,9 @@ pub use facet::{Bucket, Details, Facet, Period};
 pub use filter::{Filter, Related, Similar, Written};
 pub use gist::Gist;
 pub use grant::{AccessFilter, AccessRole, Grant, ValidatedAccessFilter};
+pub use group_grants::{GroupGrant, GroupGrants};
 pub use held::{Held, Reserved, Room};
+pub use hiding::{Hiding, LeftOut};
 pub use highlight::{highlights, highlights_in_steps};
 pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Patches, Standing};
@@ -73,6 +78,7 @@ pub use report::{
     Expandable, Expansion, FamilySet, Figures, GroupCounts, Partition, Report, ReportResult, SegmentFamilies,
     ShardTerms, Split, Subject, TermCounts, TermReport, TermShare, TermTable,
 };
+pub use revisions::{Revision, RevisionCollector, RevisionKind, RevisionQuery, Revisions};
 pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::{ErasedScope, Scope, Traces};
 pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};

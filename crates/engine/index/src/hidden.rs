@@ -1,11 +1,11 @@
-//! Finds out whether an old snapshot would show an API key something that its filter hides now.
+//! Finds out what an old snapshot would show an API key although its filter hides it now.
 //!
 //! Only the documents that have been replaced since, or patched in an attribute that the filter tests, can
 //! differ. The segments' logs list those, so the work grows with the changes and not with the shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{Filter, Result, Snapshot};
+use tideline_model::{DocId, Filter, Result, Scope, Snapshot};
 use tideline_postings::{DocSet, Pacer};
 
 use crate::segment::Kind;
@@ -22,6 +22,41 @@ impl View {
     ///
     /// Purged versions are left out, since no snapshot shows them any more.
     pub async fn hides_any_of(&self, earlier: Snapshot, filter: &Filter, pace: &mut Pacer) -> Result<bool> {
+        Ok(!self.hidden_since(earlier, filter, None, 1, pace).await?.is_empty())
+    }
+
+    /// The ids of such versions, as far as they are in `scope`. It stops when it has found `enough`.
+    pub async fn hidden_since(
+        &self,
+        earlier: Snapshot,
+        filter: &Filter,
+        scope: Option<&Scope>,
+        enough: usize,
+        pace: &mut Pacer,
+    ) -> Result<BTreeSet<DocId>> {
+        let mut hidden = BTreeSet::new();
+        for (place, ordinals) in self.versions_to_judge(earlier, filter, scope, pace).await? {
+            let versions: DocSet = ordinals.into_iter().collect();
+            let passing = self.passing_at(place, versions.clone(), self.snapshot(), filter, pace).await?;
+            let upserts = self.all_segments()[place as usize].upserts()?;
+            for ordinal in versions.and_not(&passing).iter() {
+                hidden.insert(upserts.id(ordinal).into());
+                if hidden.len() >= enough {
+                    return Ok(hidden);
+                }
+            }
+        }
+        Ok(hidden)
+    }
+
+    /// By segment, the versions that passed at `earlier` and have changed since, and the later ones of their ids.
+    async fn versions_to_judge(
+        &self,
+        earlier: Snapshot,
+        filter: &Filter,
+        scope: Option<&Scope>,
+        pace: &mut Pacer,
+    ) -> Result<BTreeMap<u32, Vec<u32>>> {
         let segments = self.all_segments();
         let now = self.snapshot();
         let attributes = filter.own_attributes();
@@ -34,11 +69,16 @@ impl View {
                 continue;
             }
             let upserts = segment.upserts()?;
-            let existed = changed.iter().filter(|&ordinal| upserts.number(ordinal) <= earlier).collect();
+            let run = scope.map_or(Ok(0..u32::MAX), |it| segment.run_of(&it.attribute, &it.value.key()))?;
+            let existed =
+                changed.iter().filter(|it| run.contains(it) && upserts.number(*it) <= earlier).collect();
             for ordinal in self.passing_at(place, existed, earlier, filter, pace).await?.iter() {
                 pace.spend(LOOK_UP_EFFORT * segments.len()).await;
                 let id = upserts.id(ordinal);
-                if purge::is_purged_after(segments, id, earlier)? {
+                // A purge beyond the snapshot may not have reached the replica that is searched next.
+                if purge::is_purged_after(segments, id, earlier)?
+                    && !purge::is_purged_after(segments, id, now)?
+                {
                     continue;
                 }
                 to_judge.entry(place).or_default().push(ordinal);
@@ -49,14 +89,7 @@ impl View {
                 }
             }
         }
-        for (place, ordinals) in to_judge {
-            let versions: DocSet = ordinals.into_iter().collect();
-            let count = versions.len();
-            if self.passing_at(place, versions, now, filter, pace).await?.len() < count {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(to_judge)
     }
 
     /// The segment and the ordinal of each version that the id got after `earlier`, up to the snapshot.

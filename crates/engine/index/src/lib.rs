@@ -41,6 +41,7 @@ mod past_patches;
 mod policy;
 mod purge;
 mod report;
+mod revisions;
 mod scopes;
 mod segment;
 mod selection;

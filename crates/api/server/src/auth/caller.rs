@@ -5,14 +5,18 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
-use tideline_api::{Secret, USER_HEADER};
-use tideline_model::{AccessFilter, AccessRole, Author, CollectionId, Error, ErrorCode, Grant, Result};
+use tideline_api::{Attribute, Secret, USER_HEADER};
+use tideline_model::{
+    AccessFilter, AccessRole, Author, Change, CollectionId, DocId, Document, Error, ErrorCode, Grant, Result,
+    Scope, Write,
+};
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
 
 use super::clock::now;
 use super::deadline::{KeyWait, read_log_for_search};
 use super::permissions::{Permission, is_search};
+use super::person::{Person, grants_changed, group_in};
 use crate::App;
 use crate::listener::reserve_read_ahead;
 
@@ -29,7 +33,7 @@ static NO_COLLECTION: Grant = Grant {
     expires_at: None,
 };
 
-/// Who sent a request, judged by the key that came with it.
+/// Who sent a request, judged by the key or the token that came with it.
 #[derive(Clone)]
 pub enum Caller {
     /// Any caller, on a node that requires no key.
@@ -38,6 +42,7 @@ pub enum Caller {
     Root,
     Monitor,
     Key(Arc<ApiKey>),
+    Person(Person),
 }
 
 /// The person behind a request, if one is named.
@@ -59,18 +64,27 @@ impl Caller {
             app.allowed_hosts.check(request.uri(), request.headers())?;
             return Ok(Self::Anyone);
         }
-        let cluster_state = app.node.log.cluster_state();
         // Only hashes are compared, so the time that a comparison takes reveals nothing about a
         // secret.
-        let hash = bearer(request.headers()).ok_or_else(key_needed)?.hash();
+        let secret = bearer(request.headers()).ok_or_else(key_needed)?;
+        let hash = secret.hash();
         if app.root_key_hash == Some(hash) {
             return Ok(Self::Root);
         }
         if app.monitor_key_hash == Some(hash) {
             return Ok(Self::Monitor);
         }
-        if let Some(key) = cluster_state.api_key(hash) {
-            return Self::unless_expired(key);
+        let token = match app.identity_provider.as_ref().filter(|_| secret.is_token()) {
+            Some(provider) => Some((provider.check(&secret, hash).await?, group_in(request.headers()))),
+            None => None,
+        };
+        token.iter().try_for_each(|(token, _)| token.check_time(now()))?;
+        let find = |cluster_state: &ClusterState| match token.clone() {
+            Some((token, group)) => Person::new(token, group, cluster_state).map(Self::Person),
+            None => cluster_state.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid),
+        };
+        if let Ok(caller) = find(&app.node.log.cluster_state()) {
+            return caller.check_expiry().map(|()| caller);
         }
         let _room = reserve_read_ahead(request)?;
         let cluster_state = if is_search(route) {
@@ -78,16 +92,30 @@ impl Caller {
         } else {
             app.node.log.read_index().await?
         };
-        Self::unless_expired(cluster_state.api_key(hash).ok_or_else(key_invalid)?)
+        find(&cluster_state).and_then(|caller| caller.check_expiry().map(|()| caller))
     }
 
-    fn unless_expired(key: &Arc<ApiKey>) -> Result<Self> {
-        match key.grant.expires_at {
+    fn check_expiry(&self) -> Result<()> {
+        match self.grant().expires_at {
             Some(end) if end <= now() => {
                 Err(Error::new(ErrorCode::Unauthorized, format!("this API key expired at {end}")))
             }
-            _ => Ok(Self::Key(key.clone())),
+            _ => Ok(()),
         }
+    }
+
+    /// Like [`Self::confirm`], before a request begins. A person then gets the grants that they have now.
+    pub(super) async fn renew(&mut self, app: &App) -> Result<()> {
+        let Self::Person(person) = self else { return self.confirm(app).await };
+        *person = person.as_of(&*app.node.log.read_index().await?)?;
+        Ok(())
+    }
+
+    /// Fails if a person has other grants than this node knew of, so that a refusal by those may be wrong.
+    pub(super) async fn confirm_refusal(&self, app: &App) -> Result<()> {
+        let Self::Person(person) = self else { return Ok(()) };
+        let renewed = person.as_of(&*app.node.log.read_index().await?)?;
+        if renewed.grants == person.grants { Ok(()) } else { Err(grants_changed()) }
     }
 
     /// Fails if the key was revoked before this call, or if this node can't find out.
@@ -95,7 +123,7 @@ impl Caller {
     /// A handler that changes something calls this again once it has read the body. Otherwise
     /// someone could keep a request open, and finish it after their key was revoked.
     pub async fn confirm(&self, app: &App) -> Result<()> {
-        if let Self::Key(_) = self {
+        if let Self::Key(_) | Self::Person(_) = self {
             app.node.log.read_index().await?;
         }
         self.is_valid_in(&app.node.log.cluster_state())
@@ -105,60 +133,106 @@ impl Caller {
         match self {
             Self::Anyone if cluster_state.has_had_api_keys() => Err(key_needed()),
             Self::Key(key) if cluster_state.api_key(key.hash).is_none() => Err(key_invalid()),
-            Self::Key(key) => Self::unless_expired(key).map(drop),
-            _ => Ok(()),
+            Self::Person(person) => person.is_valid_in(cluster_state),
+            _ => self.check_expiry(),
         }
     }
 
-    /// Fails with `forbidden` unless the caller has the permission that a route requires.
+    /// Fails with `forbidden` unless the caller has the permission that a route requires. Like the next few
+    /// methods, it returns the caller with only those grants that will do.
     pub(super) fn meets(
         &self,
         permission: Permission,
         collection: &str,
         cluster_state: &ClusterState,
-    ) -> Result<()> {
-        let grant = self.grant();
-        let (is_met, needed) = match permission {
-            Permission::Nothing | Permission::AnyKey => return Ok(()),
-            Permission::Collection(role) => return self.may(role, collection, cluster_state),
-            Permission::Overview => (
-                matches!(self, Self::Monitor) || grant.sees_everything(),
-                "the monitor key, or a key for all collections with no filter",
-            ),
-            Permission::ClusterAdmin => (
-                grant.role == AccessRole::Admin && grant.sees_everything(),
-                "an admin key for all collections",
-            ),
-        };
-        if is_met { Ok(()) } else { Err(Error::new(ErrorCode::Forbidden, format!("this takes {needed}"))) }
+    ) -> Result<Self> {
+        match permission {
+            Permission::Nothing | Permission::AnyKey => Ok(self.clone()),
+            Permission::Collection(role) => self.may(role, collection, cluster_state),
+            Permission::Overview if matches!(self, Self::Monitor) => Ok(self.clone()),
+            Permission::Overview => self.narrowed(|grant| {
+                require(
+                    grant.sees_everything(),
+                    "this takes the monitor key, or a key for all collections with no filter",
+                )
+            }),
+            Permission::ClusterAdmin => self.narrowed(|grant| {
+                let is_met = grant.role == AccessRole::Admin && grant.sees_everything();
+                require(is_met, "this takes an admin key for all collections")
+            }),
+        }
     }
 
     /// Fails unless the caller has `role` in the collection. The error is the same whether or not
     /// the collection exists, so a key can't discover the names of others' collections.
-    pub fn may(&self, role: AccessRole, collection: &str, cluster_state: &ClusterState) -> Result<()> {
-        let grant = self.grant();
-        if !grant.names(collection) {
-            return Err(Error::new(ErrorCode::Forbidden, "this key is not for that collection"));
-        }
-        if grant.role < role {
-            let message = format!("this takes a key with the role {role:?}").to_lowercase();
-            return Err(Error::new(ErrorCode::Forbidden, message));
-        }
-        match cluster_state.collection(collection) {
-            Ok(found) if grant.is_confined() => grant
-                .access_filter_in(&found.schema)?
-                .map_or(Ok(()), |access_filter| access_filter.validate(&found.schema).map(drop)),
-            _ => Ok(()),
-        }
+    pub fn may(&self, role: AccessRole, collection: &str, cluster_state: &ClusterState) -> Result<Self> {
+        let found = cluster_state.collection(collection);
+        self.for_collection(collection)?.narrowed(|grant| match &found {
+            _ if grant.role < role => {
+                require(false, &format!("this takes a key with the role {role:?}").to_lowercase())
+            }
+            Ok(found) => grant.check_fit(&found.schema),
+            Err(_) => Ok(()),
+        })
     }
 
-    /// The key's name, which is unique among all keys that the cluster has ever had.
+    pub fn for_collection(&self, collection: &str) -> Result<Self> {
+        self.narrowed(|grant| require(grant.names(collection), "this key is not for that collection"))
+    }
+
+    pub fn narrowed(&self, check: impl Fn(&Grant) -> Result<()>) -> Result<Self> {
+        let Self::Person(person) = self else { return check(self.grant()).map(|()| self.clone()) };
+        Ok(Self::Person(Person { grants: person.grants.passing(check)?, ..person.clone() }))
+    }
+
+    /// Chooses a person's grant for searches in these scopes. The handler must still check them against it.
+    pub fn for_searches<'a>(&self, scopes: impl IntoIterator<Item = &'a Option<Attribute>>) -> Result<Self> {
+        let Some(person) = self.with_choice() else { return Ok(self.clone()) };
+        let scopes = Vec::from_iter(scopes.into_iter().map(|it| it.clone().map(|it| Scope::new(it.into()))));
+        Ok(Self::Person(Person { grants: person.grants.for_searches(&scopes)?, ..person.clone() }))
+    }
+
+    /// Chooses a person's grant for a request that reads these documents.
+    pub async fn for_ids(&self, app: &App, collection: &str, ids: &[DocId]) -> Result<Self> {
+        self.for_documents(app, collection, || (ids.to_vec(), Vec::new())).await
+    }
+
+    /// Fails unless the caller's role allows the write, and chooses a person's grant for it.
+    pub async fn for_write(&self, app: &App, collection: &str, write: &Write) -> Result<Self> {
+        let changes = || write.changes.iter();
+        let touched = || {
+            (changes().map(Change::id).cloned().collect(), changes().filter_map(Change::document).collect())
+        };
+        self.narrowed(|grant| grant.check_write(write))?.for_documents(app, collection, touched).await
+    }
+
+    /// `touched` gives the ids that a request names, and the new versions that it brings.
+    pub async fn for_documents<'a>(
+        &self,
+        app: &App,
+        collection: &str,
+        touched: impl FnOnce() -> (Vec<DocId>, Vec<&'a Document>),
+    ) -> Result<Self> {
+        let Some(person) = self.with_choice() else { return Ok(self.clone()) };
+        let (ids, new) = touched();
+        let grants = Box::pin(person.grant_for(&app.node, collection, &ids, &new)).await?;
+        Ok(Self::Person(Person { grants, ..person.clone() }))
+    }
+
+    /// The person, if another of their grants may show what the first doesn't.
+    fn with_choice(&self) -> Option<&Person> {
+        let Self::Person(person) = self else { return None };
+        (person.grants.all().len() > 1 && self.grant().is_confined()).then_some(person)
+    }
+
+    /// The name of the key or the person, which is unique among all that the cluster has ever had.
     pub fn name(&self) -> Option<&str> {
         match self {
             Self::Anyone => None,
             Self::Root => Some(Self::RESERVED_NAMES[0]),
             Self::Monitor => Some(Self::RESERVED_NAMES[1]),
             Self::Key(key) => Some(&key.name),
+            Self::Person(person) => Some(&person.token.name),
         }
     }
 
@@ -171,15 +245,29 @@ impl Caller {
     /// The scheduler's account that pays for the request. All requests of a key that name no user
     /// share one account.
     pub(super) fn account(&self, user: Option<&str>) -> Account {
-        let weight = self.grant().weight.map_or(1, |weight| weight.get().into());
+        let weight =
+            self.grants().filter_map(|grant| grant.weight).max().map_or(1, |weight| weight.get().into());
+        let user = user.filter(|_| !matches!(self, Self::Person(_)));
         Account::new(self.name().unwrap_or_default(), user.unwrap_or_default(), weight)
     }
 
+    /// Whether any of the caller's grants is for this collection.
+    pub fn names(&self, collection: &str) -> bool {
+        self.grants().any(|grant| grant.names(collection))
+    }
+
+    fn grants(&self) -> impl Iterator<Item = &Grant> {
+        let others = if let Self::Person(person) = self { &person.grants.all()[1..] } else { &[] };
+        [self.grant()].into_iter().chain(others.iter().map(|it| &*it.grant))
+    }
+
+    /// The one grant that the request runs under. A handler that narrows the caller must do so before it uses this.
     pub fn grant(&self) -> &Grant {
         match self {
             Self::Anyone | Self::Root => &EVERYTHING,
             Self::Monitor => &NO_COLLECTION,
             Self::Key(key) => &key.grant,
+            Self::Person(person) => person.grants.first(),
         }
     }
 
@@ -213,12 +301,16 @@ impl Caller {
     /// Prefixes a request id with the key's name, so that no key can cancel another key's search or
     /// learn that it exists.
     pub fn scoped(&self, request_id: &str) -> String {
-        format!("{}/{request_id}", self.name().unwrap_or_default())
+        // A key's name has nothing to escape, but a person's may have a slash.
+        format!("{}/{request_id}", self.name().unwrap_or_default().replace('%', "%25").replace('/', "%2F"))
     }
 }
 
-/// The person that the request's [`USER_HEADER`] names, if it has one.
-pub(super) fn user_in(headers: &HeaderMap) -> Result<Option<String>> {
+/// The name in the caller's token, or with a key the one in the request's [`USER_HEADER`].
+pub(super) fn user_of(caller: &Caller, headers: &HeaderMap) -> Result<Option<String>> {
+    if let Caller::Person(person) = caller {
+        return Ok(person.token.user.clone());
+    }
     let Some(value) = headers.get(USER_HEADER).filter(|value| !value.is_empty()) else { return Ok(None) };
     match str::from_utf8(value.as_bytes()) {
         Ok(user) if user.len() <= MAX_USER_BYTES => Ok(Some(user.to_owned())),
@@ -229,6 +321,10 @@ pub(super) fn user_in(headers: &HeaderMap) -> Result<Option<String>> {
 fn bearer(headers: &HeaderMap) -> Option<Secret> {
     let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     secret.parse().ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+}
+
+fn require(is_met: bool, refusal: &str) -> Result<()> {
+    if is_met { Ok(()) } else { Err(Error::new(ErrorCode::Forbidden, refusal)) }
 }
 
 fn key_needed() -> Error {

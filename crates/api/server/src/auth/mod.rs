@@ -13,6 +13,7 @@ mod clock;
 mod deadline;
 mod keyless;
 mod permissions;
+mod person;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ use utoipa::openapi::{ObjectBuilder, Required, Type};
 
 pub use browsers::AllowedHosts;
 pub use caller::{Caller, User};
-use caller::{MAX_USER_BYTES, user_in};
+use caller::{MAX_USER_BYTES, user_of};
 pub use clock::now;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
@@ -93,7 +94,7 @@ pub async fn authorize(
         Ok(caller) => caller,
         Err(error) => return refuse(request, error).await,
     };
-    let user = user_in(request.headers());
+    let user = user_of(&caller, request.headers());
     // A search reads its body at once. Any other may first wait for the log, the disk and its turn.
     let room = if is_search { Ok(()) } else { make_room_to_wait(&mut request).await };
     let flaw = user.clone().and_then(|_| check_length(&request)).and(room).err();
@@ -109,7 +110,6 @@ pub async fn authorize(
         }
         None => None,
     };
-    request.extensions_mut().insert(caller.clone());
     let authenticated = AuthenticatedRequest {
         app: &app,
         caller,
@@ -153,7 +153,7 @@ pub async fn refuse_unrouted(app: &App, mut request: Request, error: Error) -> R
     if let Some(audit) = app.audit.as_ref().filter(|_| request.headers().contains_key(AUTHORIZATION))
         && let Ok(caller) = identify(app, "", &mut request).await
     {
-        let entry = entry_for(&request, &caller, user_in(request.headers()).unwrap_or_default());
+        let entry = entry_for(&request, &caller, user_of(&caller, request.headers()).unwrap_or_default());
         record = Some(audit.record(entry, priority(&caller, false)).await);
     }
     let response = refuse(request, error).await;
@@ -163,42 +163,52 @@ pub async fn refuse_unrouted(app: &App, mut request: Request, error: Error) -> R
 }
 
 impl AuthenticatedRequest<'_> {
-    async fn serve(mut self, request: Request, next: Next) -> Response {
+    async fn serve(mut self, mut request: Request, next: Next) -> Response {
         let entered = self.enter().await;
         let may_have_changed = self.may_change && entered.is_ok();
-        let response = match entered {
-            Ok(()) => self.leave(next.run(request).await),
+        let mut response = match entered {
+            Ok(allowed) => {
+                request.extensions_mut().insert(allowed.clone());
+                self.leave(&allowed, next.run(request).await)
+            }
             Err(error) => refuse(request, error).await,
         };
+        if self.is_search
+            && response.status() == StatusCode::FORBIDDEN
+            && let Err(error) = Box::pin(self.caller.confirm_refusal(self.app)).await
+        {
+            response = ErrorResponse::from(error).into_response();
+        }
         self.record_end(response, may_have_changed).await
     }
 
-    async fn enter(&mut self) -> Result<()> {
+    /// Returns the caller with only those grants that allow the route.
+    async fn enter(&mut self) -> Result<Caller> {
         self.flaw.take().map_or(Ok(()), Err)?;
         if !self.is_search {
-            self.caller.confirm(self.app).await?;
+            self.caller.renew(self.app).await?;
         }
-        self.caller.meets(self.permission, &self.collection, &self.app.node.log.cluster_state())?;
+        let allowed =
+            self.caller.meets(self.permission, &self.collection, &self.app.node.log.cluster_state())?;
         // A change is logged before it runs, so that neither a crash nor a hang-up can leave it
         // unrecorded.
         match &mut self.record {
-            Some(record) if self.may_change => timed(Phase::Audit, record.begin()).await,
-            _ => Ok(()),
+            Some(record) if self.may_change => timed(Phase::Audit, record.begin()).await.map(|()| allowed),
+            _ => Ok(allowed),
         }
     }
 
     /// Checks a search's key again, now that the search has brought the cluster state up to date.
-    fn leave(&self, response: Response) -> Response {
+    fn leave(&self, caller: &Caller, response: Response) -> Response {
         if !self.is_search {
             return response;
         }
         let cluster_state = self.app.node.log.cluster_state();
-        match self
-            .caller
+        match caller
             .is_valid_in(&cluster_state)
-            .and_then(|()| self.caller.meets(self.permission, &self.collection, &cluster_state))
+            .and_then(|()| caller.meets(self.permission, &self.collection, &cluster_state))
         {
-            Ok(()) => response,
+            Ok(_) => response,
             Err(error) => ErrorResponse::from(error).into_response(),
         }
     }

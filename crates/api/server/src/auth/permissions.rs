@@ -36,7 +36,7 @@ pub fn is_repair(method: &str, route: &str) -> bool {
 /// forgetting to list a new route exposes nothing.
 pub fn required_permission(method: &str, route: &str) -> Permission {
     match (method, route) {
-        ("GET", "/livez" | "/readyz" | "/openapi.json") => Permission::Nothing,
+        ("GET", "/livez" | "/readyz" | "/openapi.json" | "/v1/sign-in") => Permission::Nothing,
         ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => {
             Permission::AnyKey
         }
@@ -47,6 +47,8 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         ("POST", route) if is_search(route) => Permission::Collection(AccessRole::Read),
         ("GET", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/versions")
+        | ("GET", "/v1/collections/{name}/documents/{id}/history")
+        | ("GET", "/v1/collections/{name}/document-history")
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
             Permission::Collection(AccessRole::Read)
         }

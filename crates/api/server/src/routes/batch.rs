@@ -1,18 +1,20 @@
 //! The route that runs a batch of searches at one snapshot.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{BatchRequest, BatchResponse, SearchRequest, Sentence, parse};
-use tideline_model::{Answer, Error, ErrorCode, Held, Result};
+use tideline_model::{Answer, Error, ErrorCode, Held, Result, Snapshot};
 use tideline_scheduler::RequestContext;
 use tideline_search::{BatchedSearch, Options};
 
 use super::Shared;
 use super::embed::embed_sentences;
 use super::search::{ReplyForm, SearchParts};
+use super::second_snapshot::SecondSnapshot;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::body::{sized, within_limit};
@@ -55,12 +57,13 @@ pub async fn search_all(
     let ((batch, request_bytes), _share) = app.other_bodies.read(body, read).await?;
     let mut deadline = waited.deadline(batch.check()?);
     let BatchRequest { mut searches, snapshot, request_id, .. } = batch;
+    let caller = caller.for_searches(searches.iter().map(|search| &search.scope))?;
     let sentences = sentences_of(&mut searches)?;
     if !sentences.is_empty() {
         deadline = embed_sentences(&app, &caller, &name, sentences, deadline).await?;
     }
     let request_id = request_id.map(|id| caller.scoped(&id));
-    let options = Options {
+    let mut options = Options {
         timeout: deadline.time_left(),
         request_id,
         grant: caller.confinement(),
@@ -72,7 +75,12 @@ pub async fn search_all(
     let request_bytes = request_bytes + forced_bytes;
     let (asker, of_batch) = (caller.clone(), options.clone());
     let convert = move || converted(searches, &asker, &of_batch);
-    let (searches, forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
+    let (mut searches, mut forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
+    if let Some(snapshot) = snapshot {
+        let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
+        leave_out_hidden(&second, snapshot, &mut searches, &mut forms).await?;
+        options.timeout = deadline.time_left();
+    }
     let mut answers = Answers::new(&app, forms);
     let take = |place, answer, context: &RequestContext| answers.take(place, answer, context);
     let snapshot = app.node.searcher.search_all(&name, snapshot, searches, options, take).await?;
@@ -88,6 +96,27 @@ pub async fn search_all(
         BatchResponse::write(snapshot, each, bytes)
     };
     Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
+}
+
+/// Finds what is hidden once for each scope, for the searches that ask for it.
+async fn leave_out_hidden(
+    second: &SecondSnapshot<'_>,
+    snapshot: Snapshot,
+    searches: &mut [BatchedSearch],
+    forms: &mut [ReplyForm],
+) -> Result<()> {
+    let mut by_scope = BTreeMap::new();
+    for (BatchedSearch { search, options }, form) in searches.iter_mut().zip(forms) {
+        if !form.skips_hidden || !search.ranks_each_alone() {
+            continue;
+        }
+        let scope = search.scope.as_ref().map(|scope| scope.value.clone());
+        if !by_scope.contains_key(&scope) {
+            by_scope.insert(scope.clone(), second.now(snapshot, search.scope.as_ref()).await?);
+        }
+        (form.hidden, options.left_out) = by_scope[&scope].clone().unzip();
+    }
+    Ok(())
 }
 
 fn sentences_of(searches: &mut [SearchRequest]) -> Result<Vec<Sentence<'_>>> {

@@ -24,7 +24,7 @@ const MAX_NAME_BYTES: usize = 128;
 #[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
 pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let mut collections = app.node.collections().await?;
-    collections.retain(|collection| caller.grant().names(&collection.name));
+    collections.retain(|collection| caller.names(&collection.name));
     Ok(json(&CollectionList {
         collections: collections.iter().map(|each| described_to(&caller, &app, each)).collect(),
     }))
@@ -156,7 +156,8 @@ pub fn check_name(name: &str) -> Result<()> {
 /// because a hold's label may name a matter that the key must not know of.
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
     let body = described(app, collection);
-    if caller.grant().is_confined() { CollectionBody { holds: Default::default(), ..body } } else { body }
+    let sees_all = caller.for_collection(&collection.name).is_ok_and(|it| !it.grant().is_confined());
+    if sees_all { body } else { CollectionBody { holds: Vec::new(), hold_scopes: [].into(), ..body } }
 }
 
 /// Describes a collection for a response.
@@ -182,6 +183,11 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         token_rule: schema.token_rule,
         snapshot: collection.last_write,
         holds: collection.holds.keys().cloned().collect(),
+        hold_scopes: collection
+            .hold_scopes
+            .iter()
+            .map(|(label, it)| (label.clone(), it.clone().into()))
+            .collect(),
         last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
         erasing: erasing.into_iter().filter_map(name_of).collect(),
         restoring: collection.is_restoring,

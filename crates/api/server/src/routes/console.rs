@@ -1,9 +1,15 @@
 //! Serves the console's files, which are built into the program so that it works offline. The files
 //! hold no data and need no key. The page gets its data from the API, with the user's key.
 
+use std::sync::Arc;
+
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
+use reqwest::Url;
+
+use super::Shared;
+use crate::App;
 
 /// Documents may contain anything, so the browser is told to run only these files and never to
 /// parse a string as markup.
@@ -42,14 +48,25 @@ const FILES: [(&str, &str, &str); 23] = [
 ];
 
 /// A route for each of the console's files.
-pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+pub fn router() -> Router<Arc<App>> {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, content)| {
         let headers = [
             (header::CONTENT_TYPE, kind),
-            (header::CONTENT_SECURITY_POLICY, POLICY),
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (header::CACHE_CONTROL, "no-cache"),
         ];
-        router.route(path, get(move || async move { (headers, content) }))
+        let serve = move |app: Shared| async move {
+            let policy = if path == "/" { policy_of_page(&app).await } else { POLICY.to_owned() };
+            (headers, [(header::CONTENT_SECURITY_POLICY, policy)], content)
+        };
+        router.route(path, get(serve))
     })
+}
+
+/// The page may also call the identity provider, to get its tokens.
+async fn policy_of_page(app: &App) -> String {
+    match app.console_sign_in().await.and_then(|provider| Url::parse(&provider.token_endpoint).ok()) {
+        Some(url) => format!("{POLICY}; connect-src 'self' {}", url.origin().ascii_serialization()),
+        None => POLICY.to_owned(),
+    }
 }

@@ -9,8 +9,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
-    AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, Pacer, PatchByFilter, Ranking, Result,
-    Schema, Scope, Search, Snapshot, Value,
+    AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, LeftOut, Pacer, PatchByFilter, Ranking,
+    Result, Schema, Scope, Search, Snapshot, Value,
 };
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
@@ -21,6 +21,7 @@ use utoipa::IntoParams;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
+use super::second_snapshot::SecondSnapshot;
 use crate::App;
 use crate::auth::{Caller, KeyWait, User};
 use crate::extract::{Path, QueryString};
@@ -66,6 +67,7 @@ impl Destination {
             access_filter: self.access_filter.as_ref(),
             filter_made_for: self.filter_made_for,
             may_hide: self.may_hide,
+            left_out: None,
             author: Some(&self.author),
         }
     }
@@ -90,7 +92,7 @@ pub async fn write(
     };
     let (((unchanged_since, (write, key)), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
-    caller.grant().check_write(&write)?;
+    let caller = caller.for_write(&app, &name, &write).await?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = async move {
@@ -114,34 +116,48 @@ pub async fn patch(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let forced_filter = caller.forced_filter().cloned();
     let memory = app.node.env.memory.clone();
     let read = move |json: &[u8]| {
         let for_filter = reserve_for_filter(json, &memory)?;
         let mut request = parse::<PatchRequest>(json)?;
-        Ok(match request.filter.sentences()?.is_empty() {
-            true => (Parsed::Ready(Box::new(request.into_parts(forced_filter.as_ref())?)), for_filter),
-            false => (Parsed::WithSentences(Box::new(request)), for_filter),
-        })
+        let (caller, skips_hidden) = (for_patch(&caller, &request)?, request.skip_hidden);
+        let parsed = match request.filter.sentences()?.is_empty() {
+            true => Parsed::Ready(Box::new(request.into_parts(caller.forced_filter())?)),
+            false => Parsed::WithSentences(Box::new(request)),
+        };
+        Ok((caller, skips_hidden, parsed, for_filter))
     };
-    let (((parsed, for_filter), share), permit) =
+    let (((caller, skips_hidden, parsed, for_filter), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     let (patch, key) = match parsed {
         Parsed::Ready(ready) => *ready,
         Parsed::WithSentences(request) => embedded_patch(&app, &caller, &name, *request).await?,
     };
     caller.grant().check_scope(patch.listing.scope.as_ref())?;
-    caller.grant().check_edit(&patch.edit)?;
+    let second = SecondSnapshot {
+        app: &app,
+        caller: &caller,
+        collection: &name,
+        deadline: KeyWait::default().deadline(None),
+    };
+    let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?.unzip();
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = async move {
         let _held = (share, for_filter, permit, candidates);
-        node.patch_by_filter(destination.target(), patch).await
+        node.patch_by_filter(WriteTarget { left_out: left_out.as_ref(), ..destination.target() }, patch).await
     };
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&PatchResponse { snapshot, count })))
+}
+
+/// Fails unless the caller's role allows the patch, and chooses a person's grant for it.
+fn for_patch(caller: &Caller, request: &PatchRequest) -> Result<Caller> {
+    let PatchRequest { set, unset, add, remove, scope, .. } = request;
+    let names = || [set, add, remove].into_iter().flat_map(|it| it.0.keys()).chain(unset).map(String::as_str);
+    caller.narrowed(|grant| grant.check_patch(names()))?.for_searches([scope])
 }
 
 /// A model may not give the same vector twice, so a retry is recognised by the request as it was sent.
@@ -181,6 +197,9 @@ fn reserve_for_filter(json: &[u8], memory: &Memory) -> Result<Charge> {
 pub struct SnapshotParameter {
     /// The snapshot to read. Defaults to the newest.
     snapshot: Option<u64>,
+    /// Treat what has been hidden from the caller since `snapshot` as absent, instead of refusing the snapshot.
+    #[serde(default)]
+    skip_hidden: bool,
 }
 
 /// Read a document
@@ -190,9 +209,10 @@ pub async fn read(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path((name, id)): Path<(String, DocId)>,
-    QueryString(SnapshotParameter { snapshot }): QueryString<SnapshotParameter>,
+    QueryString(SnapshotParameter { snapshot, skip_hidden }): QueryString<SnapshotParameter>,
 ) -> HandlerResult {
-    app.in_one_collection(&caller, &name, || fetch(&app, &caller, &name, id.clone(), snapshot)).await
+    app.in_one_collection(&caller, &name, || fetch(&app, &caller, &name, id.clone(), (snapshot, skip_hidden)))
+        .await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -203,6 +223,9 @@ pub struct DocumentParameters {
     id: DocId,
     /// The snapshot to read. Defaults to the newest.
     snapshot: Option<u64>,
+    /// Treat what has been hidden from the caller since `snapshot` as absent, instead of refusing the snapshot.
+    #[serde(default)]
+    skip_hidden: bool,
 }
 
 /// Read a document whose id is in the query string
@@ -215,9 +238,10 @@ pub async fn read_by_query(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-    QueryString(DocumentParameters { id, snapshot }): QueryString<DocumentParameters>,
+    QueryString(DocumentParameters { id, snapshot, skip_hidden }): QueryString<DocumentParameters>,
 ) -> HandlerResult {
-    app.in_one_collection(&caller, &name, || fetch(&app, &caller, &name, id.clone(), snapshot)).await
+    app.in_one_collection(&caller, &name, || fetch(&app, &caller, &name, id.clone(), (snapshot, skip_hidden)))
+        .await
 }
 
 impl App {
@@ -244,12 +268,20 @@ impl App {
 
 /// Fetches a document. One that the caller's filter hides gets exactly the same error as one that
 /// doesn't exist.
-async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Option<u64>) -> HandlerResult {
+async fn fetch(
+    app: &App,
+    caller: &Caller,
+    name: &str,
+    id: DocId,
+    (snapshot, skip_hidden): (Option<u64>, bool),
+) -> HandlerResult {
     let asked = snapshot.map(Snapshot);
+    let caller = &caller.for_ids(app, name, std::slice::from_ref(&id)).await?;
     let grant = caller.grant();
-    if let Some(asked) = asked {
-        app.node.searcher.check_snapshot(name, asked, grant).await?;
-    }
+    let left_out = match asked {
+        Some(asked) => hidden_since(app, caller, name, asked, skip_hidden).await?,
+        None => LeftOut::default(),
+    };
     let (snapshot, document) = match (app.node.searcher.document(name, id.clone(), asked).await, asked) {
         // The purged document may be one that this key must not know of. It counts as absent here,
         // and `check_unpurged` below decides by the key's own scopes.
@@ -262,7 +294,7 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
     let access_filter = caller.grant().access_filter_in(&schema)?;
     let access_filter = access_filter.map(|access_filter| access_filter.validate(&schema)).transpose()?;
     let pace = &mut Pacer::within(&app.node.env.memory.room_for_searches());
-    let document = match (document, access_filter) {
+    let document = match (document.filter(|_| !left_out.contains(&id)), access_filter) {
         (Some(document), Some(access_filter)) => {
             access_filter.allows(&document, pace).await?.then_some(document)
         }
@@ -280,6 +312,21 @@ async fn fetch(app: &App, caller: &Caller, name: &str, id: DocId, snapshot: Opti
             .send(document_bytes(&document), || to_json(&DocumentBody::new(document, Vector::Numbers)))
             .await?,
     ))
+}
+
+/// What has been hidden from the caller since a snapshot. Unless it may be skipped, the snapshot is refused instead.
+async fn hidden_since(
+    app: &App,
+    caller: &Caller,
+    collection: &str,
+    snapshot: Snapshot,
+    may_skip: bool,
+) -> Result<LeftOut> {
+    let second = SecondSnapshot { app, caller, collection, deadline: KeyWait::default().deadline(None) };
+    if may_skip && let Some((_, left_out)) = second.now(snapshot, None).await? {
+        return Ok(left_out);
+    }
+    app.node.searcher.check_snapshot(collection, snapshot, caller.grant()).await.map(|()| LeftOut::default())
 }
 
 /// Fails with `snapshot_purged` if a search in one of `scopes` would, or without scopes, a search of

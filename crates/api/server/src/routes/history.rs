@@ -35,7 +35,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
     let (key, cluster_state) = app.node.key_in_use().await?;
     let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
-    let Origin { created, last_write, through, chain, signers, holds, lost } =
+    let Origin { created, last_write, through, chain, signers, holds, hold_scopes, lost } =
         cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
@@ -50,6 +50,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         lost,
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
+        hold_scopes: hold_scopes.into_iter().map(|(label, scope)| (label, scope.into())).collect(),
         signers: signers.iter().map(ToString::to_string).collect(),
         sealed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
         ends: Some(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect()),
@@ -206,6 +207,11 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
         chain: seal.chain.parse()?,
         signers,
         holds,
+        hold_scopes: seal
+            .holds
+            .iter()
+            .filter_map(|it| Some((it.clone(), seal.hold_scopes.get(it)?.clone().into())))
+            .collect(),
         lost: seal.lost.clone(),
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, KeyBody, KeyList, KeySettings, NewKey, Secret, parse};
+use tideline_api::{Done, Identity, KeyBody, KeyList, KeySettings, NewKey, Secret, parse};
 use tideline_model::{Error, ErrorCode, Grant, Result};
 use tideline_state::ApiKey;
 
@@ -19,10 +19,16 @@ use crate::reply::{HandlerResult, json};
 /// sent along with each search.
 const MAX_SETTINGS_BYTES: usize = 64 << 10;
 
-/// Describe the key that this request was sent with
-#[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = KeyBody)))]
+/// Describe the key or the person that this request comes from
+#[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Identity)))]
 pub async fn whoami(Extension(caller): Extension<Caller>) -> HandlerResult {
-    Ok(json(&KeyBody::new(caller.name(), caller.grant())))
+    let mut identity =
+        Identity { key: KeyBody::new(caller.name(), caller.grant()), user: None, grants: Vec::new() };
+    if let Caller::Person(person) = &caller {
+        identity.user.clone_from(&person.token.user);
+        identity.grants.extend(person.grants.all().iter().map(|it| KeyBody::new(Some(&it.group), &it.grant)));
+    }
+    Ok(json(&identity))
 }
 
 /// List the keys that are not revoked
@@ -73,7 +79,7 @@ pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> HandlerResu
     Ok(json(&Done {}))
 }
 
-fn read_grant(json: &[u8]) -> Result<Grant> {
+pub(super) fn read_grant(json: &[u8]) -> Result<Grant> {
     if json.len() > MAX_SETTINGS_BYTES {
         let message = format!("body: a key's settings may take {} KiB", MAX_SETTINGS_BYTES >> 10);
         return Err(Error::new(ErrorCode::TooLarge, message));

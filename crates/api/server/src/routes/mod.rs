@@ -9,6 +9,7 @@ mod console;
 mod defaults;
 mod documents;
 mod embed;
+mod grants;
 mod health;
 mod history;
 mod idempotency;
@@ -18,7 +19,9 @@ mod load;
 mod report;
 mod rerun;
 mod retention;
+mod revisions;
 mod search;
+mod second_snapshot;
 mod versions;
 
 use std::sync::Arc;
@@ -53,8 +56,8 @@ struct Description;
 
 /// Every route of the public port. The OpenAPI description is built from the same list, so it can't
 /// miss one.
-pub fn router(app: Arc<App>) -> Router {
-    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+fn described_routes() -> OpenApiRouter<Arc<App>> {
+    OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(collections::list))
         .routes(routes!(
             collections::create,
@@ -68,6 +71,8 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(documents::patch))
         .routes(routes!(documents::read))
         .routes(routes!(documents::read_by_query))
+        .routes(routes!(revisions::read))
+        .routes(routes!(revisions::read_by_query))
         .routes(routes!(versions::list))
         .routes(routes!(search::search))
         .routes(routes!(batch::search_all))
@@ -93,6 +98,9 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(keys::whoami))
         .routes(routes!(keys::list))
         .routes(routes!(keys::create, keys::revoke))
+        .routes(routes!(grants::sign_in))
+        .routes(routes!(grants::list))
+        .routes(routes!(grants::set, grants::revoke))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::replicas))
         .routes(routes!(cluster::usage))
@@ -105,7 +113,11 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(health::live))
         .routes(routes!(health::ready))
         .routes(routes!(health::metrics))
-        .split_for_parts();
+}
+
+/// The routes, the console and the description, behind the middleware that they need.
+pub fn router(app: Arc<App>) -> Router {
+    let (router, mut description) = described_routes().split_for_parts();
     describe_errors(&mut description);
     describe_keys(&mut description);
     describe_users(&mut description);

@@ -59,18 +59,20 @@ async fn report(
     body: Body,
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
-    let access_filter = caller.forced_filter().cloned();
     let read = move |json: &[u8]| {
         let asked = ReportRequest::parse(kind, json)?.with_plain_terms()?;
-        let mut request = access_filter.iter().try_fold(asked, ReportRequest::within)?;
+        let (ReportRequest::Explain(ExplainRequest { scope, .. })
+        | ReportRequest::Terms(TermsRequest { scope, .. })) = &asked;
+        let caller = caller.for_searches([scope])?;
+        let mut request = caller.forced_filter().into_iter().try_fold(asked, ReportRequest::within)?;
         let timeout = request.take_timeout()?;
         Ok(match request.sentences()?.is_empty() {
-            true => (timeout, Parsed::Ready(Box::new((request.report()?, request)))),
-            false => (timeout, Parsed::WithSentences(Box::new(request))),
+            true => (caller, timeout, Parsed::Ready(Box::new((request.report()?, request)))),
+            false => (caller, timeout, Parsed::WithSentences(Box::new(request))),
         })
     };
     let body = app.shed_search(body).await?;
-    let ((timeout, parsed), _share) = app.other_bodies.read(body, read).await?;
+    let ((caller, timeout, parsed), _share) = app.other_bodies.read(body, read).await?;
     let mut deadline = waited.deadline(timeout);
     let (report, request) = match parsed {
         Parsed::Ready(ready) => *ready,

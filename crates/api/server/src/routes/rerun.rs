@@ -10,7 +10,9 @@ use tideline_api::{
     Done, Findings, HistoryEnd, MAX_RERUN_BYTES, Receipt, ReportRequest, RerunRequest, RerunResponse,
     SearchResponse, SignerBody, SignerList, check_timeout, name_digest, parse,
 };
-use tideline_model::{AccessRole, Answer, Digest, Error, ErrorCode, Query, Report, Result, Search, Snapshot};
+use tideline_model::{
+    AccessRole, Answer, Digest, Error, ErrorCode, Grant, Query, Report, Result, Scope, Search, Snapshot,
+};
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
 use tideline_state::{ClusterState, Collection, KeyEnd};
@@ -19,6 +21,7 @@ use tokio::time::Instant;
 use super::Shared;
 use super::known_histories::known_histories;
 use super::search::with_window;
+use super::second_snapshot::SecondSnapshot;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
@@ -32,6 +35,18 @@ enum OriginalRequest {
     Search(Box<Search>),
     Report(Box<(ReportRequest, Report)>),
 }
+
+impl OriginalRequest {
+    fn scope(&self) -> Option<&Scope> {
+        match self {
+            Self::Search(search) => search.scope.as_ref(),
+            Self::Report(asked) => asked.1.scope.as_ref(),
+        }
+    }
+}
+
+/// How a rerun runs, and whether it leaves out anything that is hidden from its caller now.
+type RerunOptions = (Options, bool);
 
 /// Rerun a search or a report
 ///
@@ -61,41 +76,43 @@ pub async fn rerun(
     let deadline = waited.deadline(check_timeout(timeout_ms)?);
     let cluster_state = deadline.cover(app.node.log.read_index()).await?;
     caller.is_valid_in(&cluster_state)?;
-    caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
-    check_confinement(&caller, &asked)?;
+    let caller = caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
+    let caller = caller.narrowed(|grant| check_confinement(grant, &asked))?;
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
-    let options =
-        Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
+    let second = SecondSnapshot { app: &app, caller: &caller, collection: &receipt.collection, deadline };
+    let (left_out, hides_any) =
+        second.for_rerun(receipt.snapshot, asked.scope(), receipt.hidden.as_ref()).await?;
+    let options = Options {
+        timeout: deadline.time_left(),
+        grant: caller.confinement(),
+        left_out,
+        ..Options::default()
+    };
     match asked {
-        OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, options).await,
+        OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, (options, hides_any)).await,
         OriginalRequest::Report(asked) => {
-            let findings = findings_again(&app.node, &receipt, &asked.0, &asked.1, options).await?;
+            let findings =
+                findings_again(&app.node, &receipt, &asked.0, &asked.1, (options, hides_any)).await?;
             super::report::send(&app, findings, receipt, |receipt, _| receipt).await
         }
     }
 }
 
 /// Fails unless the caller's key could have made the original request itself.
-fn check_confinement(caller: &Caller, asked: &OriginalRequest) -> Result<()> {
-    let access_filter = caller.forced_filter();
-    let (scope, is_bound) = match asked {
-        OriginalRequest::Search(search) => {
-            (&search.scope, access_filter.is_none_or(|access_filter| access_filter.is_enforced_in(search)))
-        }
-        OriginalRequest::Report(asked) => (
-            &asked.1.scope,
-            access_filter.is_none_or(|access_filter| access_filter.is_enforced_in_report(&asked.1)),
-        ),
-    };
+fn check_confinement(grant: &Grant, asked: &OriginalRequest) -> Result<()> {
+    let is_bound = grant.access_filter.as_ref().is_none_or(|access_filter| match asked {
+        OriginalRequest::Search(search) => access_filter.is_enforced_in(search),
+        OriginalRequest::Report(asked) => access_filter.is_enforced_in_report(&asked.1),
+    });
     if !is_bound {
         return Err(Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter"));
     }
-    caller.grant().check_scope(scope.as_ref())
+    grant.check_scope(asked.scope())
 }
 
-async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Options) -> HandlerResult {
+async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: RerunOptions) -> HandlerResult {
     let (include, form) = (search.include, search.form.clone());
     let window = if let Query::Rrf(rrf) = &search.query { Some(rrf.window) } else { None };
     let candidates = app.responses.reserve(&search)?;
@@ -116,11 +133,16 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Opti
 
 /// Runs the receipt's search again. If its snapshot has lost documents to a purge, it searches
 /// those that are left. Either way, the answer is returned only if it matches the receipt's digest.
-async fn answer_again(node: &Node, receipt: &Receipt, search: Search, options: Options) -> Result<Answer> {
+async fn answer_again(
+    node: &Node,
+    receipt: &Receipt,
+    search: Search,
+    (options, hides_any): RerunOptions,
+) -> Result<Answer> {
     let name = &receipt.collection;
     let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };
     let (answer, mismatch) = or_salvaged(
-        Options { is_rerun: true, ..options },
+        (Options { is_rerun: true, ..options }, hides_any),
         |options| node.searcher.search(name, search.clone(), options),
         |options| node.searcher.salvage(name, search.clone(), options, &salvage),
     )
@@ -136,7 +158,7 @@ async fn findings_again(
     receipt: &Receipt,
     request: &ReportRequest,
     report: &Report,
-    options: Options,
+    options: RerunOptions,
 ) -> Result<Findings> {
     let name = &receipt.collection;
     let (reported, mismatch) = or_salvaged(
@@ -154,7 +176,7 @@ async fn findings_again(
 /// Makes the `first` attempt, and if that meets a purge, `salvage` in the time that is left. With the
 /// result comes the error to give if it isn't the receipt's.
 async fn or_salvaged<T, First, Second>(
-    options: Options,
+    (options, hides_any): RerunOptions,
     first: impl FnOnce(Options) -> First,
     salvage: impl FnOnce(Options) -> Second,
 ) -> Result<(T, Error)>
@@ -168,8 +190,15 @@ where
             let timeout = options.timeout.saturating_sub(began.elapsed());
             Ok((salvage(Options { timeout, ..options }).await?, purged))
         }
-        outcome => Ok((outcome?, another_answer())),
+        outcome => Ok((outcome?, if hides_any { hidden_since() } else { another_answer() })),
     }
+}
+
+fn hidden_since() -> Error {
+    Error::new(
+        ErrorCode::Forbidden,
+        "the receipt's answer depends on a document that has since been hidden from this key",
+    )
 }
 
 fn another_answer() -> Error {
@@ -191,7 +220,7 @@ fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Dig
 #[utoipa::path(get, path = "/v1/signers", responses((status = 200, body = SignerList)))]
 pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    let collections = || cluster_state.collections().filter(|it| caller.grant().names(&it.name));
+    let collections = || cluster_state.collections().filter(|it| caller.names(&it.name));
     let mut all = inherited_signers(collections());
     let restored: Vec<_> = collections().filter(|it| it.origin.is_some()).collect();
     let mut in_lost_logs = ends_in_lost_logs(&cluster_state, collections());
@@ -300,7 +329,8 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(7)).await;
             Err(Error::new(ErrorCode::SnapshotPurged, "purged"))
         };
-        let (left, _) = or_salvaged(options, first, async |options| Ok(options.timeout)).await.unwrap();
+        let (left, _) =
+            or_salvaged((options, false), first, async |options| Ok(options.timeout)).await.unwrap();
         assert_eq!(left, Duration::from_secs(3));
     }
 }

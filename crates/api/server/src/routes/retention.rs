@@ -4,7 +4,10 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{Done, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse};
+use tideline_api::{
+    Done, HoldSettings, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse,
+};
+use tideline_model::Scope;
 use tideline_runtime::joined;
 use tideline_scheduler::{Demand, Phase, inherit, timed};
 use tideline_search::Lifetimes;
@@ -60,12 +63,21 @@ pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: B
 
 /// Place a legal hold
 ///
-/// While a collection has at least one hold, it can be neither purged nor dropped.
-#[utoipa::path(put, path = "/v1/collections/{name}/holds/{label}",
+/// While a collection has a hold it can't be dropped, and no document that the hold covers can be purged.
+#[utoipa::path(put, path = "/v1/collections/{name}/holds/{label}", request_body = Option<HoldSettings>,
     params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
-pub async fn place_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> HandlerResult {
+pub async fn place_hold(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((name, label)): Path<(String, String)>,
+    body: Body,
+) -> HandlerResult {
+    let read = |json: &[u8]| if json.is_empty() { Ok(None) } else { parse::<Option<HoldSettings>>(json) };
+    let (settings, _share) = app.other_bodies.read(body, read).await?;
+    caller.confirm(&app).await?;
     check_label("label", Some(&label))?;
-    app.node.place_hold(&name, label).await?;
+    let scope = settings.and_then(|it| it.scope).map(|value| Scope::new(value.into()));
+    app.node.place_hold_on(&name, scope, label).await?;
     Ok(json(&Done {}))
 }
 

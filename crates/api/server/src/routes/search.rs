@@ -6,7 +6,9 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
-use tideline_api::{Done, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse};
+use tideline_api::{
+    Done, HiddenBody, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse,
+};
 use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search};
 use tideline_node::Node;
 use tideline_scheduler::RequestContext;
@@ -15,6 +17,7 @@ use tideline_signature::SecretKey;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
+use super::second_snapshot::SecondSnapshot;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::observe::milliseconds_by_phase;
@@ -35,18 +38,22 @@ pub(super) struct ReplyForm {
     include: Include,
     hits: HitForm,
     has_profile: bool,
+    pub skips_hidden: bool,
+    pub hidden: Option<HiddenBody>,
 }
 
 impl SearchParts {
     pub fn of(request: SearchRequest) -> Result<Self> {
         let essentials = request.essentials();
-        let is_watched = request.watch;
+        let (is_watched, skips_hidden) = (request.watch, request.skip_hidden);
         let (search, asked) = request.into_parts()?;
         let form = ReplyForm {
             request: essentials,
             include: search.include,
             hits: search.form.clone(),
             has_profile: asked.profile,
+            skips_hidden,
+            hidden: None,
         };
         Ok(Self { form, is_watched, search, asked })
     }
@@ -71,6 +78,7 @@ impl ReplyForm {
     ) -> Vec<u8> {
         let root = node.scope_root(collection, self.request.scope.clone().map(Into::into), answer.snapshot);
         let mut receipt = Receipt::new(collection, &self.request, &answer, asked_at).with_scope_root(root);
+        receipt.hidden = self.hidden;
         receipt.asked_by = caller.name().map(str::to_owned);
         SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile)
     }
@@ -91,17 +99,18 @@ pub async fn search(
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
     let body = app.shed_search(body).await?;
-    let asker = caller.clone();
     let read = move |json: &[u8]| {
-        let mut request = asker.forced_filter().into_iter().try_fold(parse(json)?, SearchRequest::within)?;
+        let request: SearchRequest = parse(json)?;
+        let caller = caller.for_searches([&request.scope])?;
+        let mut request = caller.forced_filter().into_iter().try_fold(request, SearchRequest::within)?;
         let read = match request.sentences()?.is_empty() {
             true => Parsed::Ready(Box::new(SearchParts::of(request)?)),
             false => Parsed::WithSentences(Box::new(request)),
         };
-        Ok((read, json.len()))
+        Ok((caller, read, json.len()))
     };
-    let ((read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
-    let (deadline, SearchParts { form, is_watched, search, asked }) = match read {
+    let ((caller, read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
+    let (deadline, SearchParts { mut form, is_watched, search, asked }) = match read {
         Parsed::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
         Parsed::WithSentences(mut request) => {
             let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
@@ -111,10 +120,14 @@ pub async fn search(
         }
     };
     caller.grant().check_scope(search.scope.as_ref())?;
+    let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
+    let left_out;
+    (form.hidden, left_out) = second.for_search(&search, form.skips_hidden).await?.unzip();
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let window = form.request.fusion_window();
-    let options = Options { timeout, request_id, is_watched, grant: caller.confinement(), is_rerun: false };
+    let options =
+        Options { timeout, request_id, is_watched, grant: caller.confinement(), left_out, is_rerun: false };
     let candidates = app.responses.reserve(&search)?;
     // This future is large. Boxed, it isn't copied by each layer above, and costs a refusal nothing.
     let mut answer = Box::pin(app.node.searcher.search(&name, search, options)).await?;

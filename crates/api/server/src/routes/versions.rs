@@ -36,6 +36,8 @@ pub async fn list(
     body: Body,
 ) -> HandlerResult {
     let (request, _share): (VersionsRequest, _) = app.other_bodies.read(body, parse).await?;
+    let caller =
+        caller.for_ids(&app, &name, &request.ids[..request.ids.len().min(VersionsRequest::MAX_IDS)]).await?;
     app.in_one_collection(&caller, &name, || look_up(&app, &caller, &name, &request)).await
 }
 

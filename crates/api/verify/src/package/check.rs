@@ -127,6 +127,11 @@ impl Files<'_> {
     /// The receipt's search may use only attributes that its own root names.
     fn task_of(&self, entry: &Entry) -> Result<Task> {
         entry.receipt.check()?;
+        if entry.receipt.hidden.is_some() {
+            bail!(Undecided(
+                "the receipt has a second snapshot, which only a whole archive can check".into()
+            ));
+        }
         let schema = self.manifest.schema(entry.attributes);
         entry.receipt.check_token_rule(schema.token_rule)?;
         let mut task = match Task::of(&entry.receipt, &schema) {

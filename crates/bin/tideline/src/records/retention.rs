@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tideline_api::{PurgePreview, SnapshotRange};
+use tideline_api::{Attribute, PurgePreview, SnapshotRange};
 use tideline_archive::with_retries;
-use tideline_model::DocId;
+use tideline_model::{AttributeKind, DocId};
 
 use crate::connection::ConnectionArguments;
 
@@ -38,6 +38,9 @@ pub struct Hold {
     collection: String,
     /// A name that distinguishes this hold from others, such as a case number
     label: String,
+    /// Cover only this value of cluster_by, such as one matter [default: the whole collection]
+    #[arg(long, conflicts_with = "release")]
+    scope: Option<String>,
     /// Release the hold instead of placing it
     #[arg(long)]
     release: bool,
@@ -90,10 +93,23 @@ fn print_losses(preview: &PurgePreview, ids: usize, tense: &str) {
     println!("their receipts still rerun, unless they returned, counted or fused one of the documents");
 }
 
-pub async fn hold(Hold { collection, label, release, connection }: Hold) -> Result<()> {
+pub async fn hold(Hold { collection, label, scope, release, connection }: Hold) -> Result<()> {
     let client = connection.client()?;
-    client.set_hold(&collection, &label, !release).await?;
-    match &client.collection(&collection).await?.holds[..] {
+    if let Some(text) = scope {
+        let found = client.collection(&collection).await?;
+        let is_keyword =
+            found.cluster_by.is_some_and(|name| found.attributes[&name] == AttributeKind::Keyword);
+        let scope = if is_keyword { Attribute::Keyword(text) } else { crate::grant::scope(text) };
+        client.hold_scope(&collection, &label, scope).await?;
+    } else {
+        client.set_hold(&collection, &label, !release).await?;
+    }
+    let found = client.collection(&collection).await?;
+    let spelled = |label: &String| match found.hold_scopes.get(label) {
+        Some(scope) => format!("{label} (scope {})", serde_json::json!(scope)),
+        None => label.clone(),
+    };
+    match &Vec::from_iter(found.holds.iter().map(spelled))[..] {
         [] => println!("{collection} is under no hold"),
         holds => println!("{collection} is held by: {}", holds.join(", ")),
     }

@@ -37,6 +37,7 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             chain: Default::default(),
             signers: Default::default(),
             holds: Default::default(),
+            hold_scopes: Default::default(),
             lost: Default::default(),
         },
         Default::default(),

@@ -89,6 +89,7 @@ async fn the_like_of_an_access_filter_gives_way_to_other_tasks_while_it_tests_a_
         collection: MAIL,
         filter_made_for: None,
         may_hide: false,
+        left_out: None,
         author: None,
         idempotency_key: None,
         access_filter: Some(&access_filter),

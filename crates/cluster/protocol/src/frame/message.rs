@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, RankKey, Scope, Score, ShardId, ShardQuery,
-    ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
+    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, RankKey, RevisionQuery, Scope, Score,
+    ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -126,6 +126,12 @@ pub enum Task {
     /// Answered with whether this access filter hides, at the request's snapshot, a document that it showed at
     /// this earlier one.
     HidesAnyOf(Snapshot, Filter),
+    /// Like `HidesAnyOf`, but answered with the ids of those documents that were in the scope. It needs version 5.
+    HiddenSince(Snapshot, Filter, Option<Scope>),
+    /// Answered with an `Option<Revisions>` for each requested id. It needs version 5.
+    Revisions(Box<RevisionQuery>),
+    /// Answered, for each requested id, with the scopes of the versions that a purge would erase. It needs version 5.
+    ScopesToErase,
     /// Answered with whether a document that passed the first filter may have been deleted, as far as a key with
     /// the second may be told.
     MayHaveDeleted(Filter, Filter),
@@ -149,7 +155,9 @@ impl Task {
             Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => {
                 [query.filter.as_ref(), None]
             }
-            Task::StatisticsWithin(_, filter) | Task::HidesAnyOf(_, filter) => [Some(filter), None],
+            Task::StatisticsWithin(_, filter)
+            | Task::HidesAnyOf(_, filter)
+            | Task::HiddenSince(_, filter, _) => [Some(filter), None],
             Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
             Task::Tally(query) => [query.filter.as_ref(), None],
@@ -159,6 +167,8 @@ impl Task {
             | Task::Chain
             | Task::Lifetimes
             | Task::WriteSize
+            | Task::Revisions(_)
+            | Task::ScopesToErase
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersions => [None, None],

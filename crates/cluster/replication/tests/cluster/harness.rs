@@ -327,7 +327,16 @@ impl Cluster {
         let (last_write, seen) =
             (writes[writes.len() - 1].0, self.node(VOTER).log.cluster_state().position());
         let (created, signers, holds, lost) = Default::default();
-        let origin = Origin { created, last_write, through: last_write, chain, signers, holds, lost };
+        let origin = Origin {
+            created,
+            last_write,
+            through: last_write,
+            chain,
+            signers,
+            hold_scopes: Default::default(),
+            holds,
+            lost,
+        };
         let spec = CollectionSpec { name: name.into(), shards: Some(1), ..CollectionSpec::default() };
         let (sealed_by, key_ends) = Default::default();
         self.commit(Command::BeginRestore { spec, seen, origin, sealed_by, key_ends }).await;

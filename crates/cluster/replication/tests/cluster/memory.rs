@@ -162,8 +162,16 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
     let (number, write) = (Snapshot(2), long_patches(8));
     let chain = Digest::default().then(number, write.digest());
     let (signers, holds, lost) = Default::default();
-    let origin =
-        Origin { created: Snapshot(1), last_write: number, through: number, chain, signers, holds, lost };
+    let origin = Origin {
+        created: Snapshot(1),
+        last_write: number,
+        through: number,
+        chain,
+        signers,
+        hold_scopes: Default::default(),
+        holds,
+        lost,
+    };
     let spec = wide_collection();
     cluster
         .commit(Command::BeginRestore {

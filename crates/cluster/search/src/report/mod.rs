@@ -36,7 +36,8 @@ pub(crate) enum ShardAnswer {
 
 impl Coordinator<'_> {
     pub async fn report(&mut self, report: Report) -> Result<ReportResult> {
-        let report = self.collection.schema.validate_report(report)?;
+        let mut report = self.collection.schema.validate_report(report)?;
+        self.left_out.narrow_report(&mut report);
         self.require_version_5(report.feature_of_version_5()).await?;
         let Report { subject, within, scope, .. } = report;
         self.scope = scope;

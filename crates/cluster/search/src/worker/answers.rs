@@ -18,12 +18,7 @@ const QUICK_IDS: usize = 32;
 impl LeafTask {
     pub(super) async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let worker = &self.worker;
-        let view = match task {
-            Task::Lifetimes | Task::Presence(None) | Task::WriteSize | Task::Chain => {
-                self.bare_view(part).await?
-            }
-            _ => self.view(part).await?,
-        };
+        let view = if needs_patches(task) { self.view(part).await? } else { self.bare_view(part).await? };
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::StatisticsWithin(text, filter) => {
@@ -49,6 +44,9 @@ impl LeafTask {
             Task::HidesAnyOf(earlier, filter) => {
                 worker.shelves.replay(&view, *earlier, &self.room).await?;
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
+            }
+            Task::HiddenSince(..) | Task::Revisions(_) | Task::ScopesToErase => {
+                self.look_back(view, part, task).await?
             }
             Task::MayHaveDeleted(sought, access) => {
                 let _held = self.room.hold(view.bytes_to_judge_deletions())?;
@@ -81,6 +79,14 @@ impl LeafTask {
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
             Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),
         })
+    }
+
+    async fn look_back(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {
+        if let Task::HiddenSince(earlier, ..) = task {
+            self.worker.shelves.replay(&view, *earlier, &self.room).await?;
+        }
+        let answer = super::pasts::answer(view, task.clone(), part.ids.clone(), Pacer::within(&self.room));
+        in_turns(&self.worker.env, Box::pin(answer)).await
     }
 
     /// Answers a question that a write asks about its ids before it is committed.
@@ -123,4 +129,10 @@ impl LeafTask {
         let answer = report::count_terms(&self.worker.env, self.view(part).await?, asked.clone()).await?;
         Ok((encode(&answer), Held::default()))
     }
+}
+
+/// Whether the task reads attributes as they are at the request's snapshot.
+fn needs_patches(task: &Task) -> bool {
+    use Task::*;
+    !matches!(task, Lifetimes | Revisions(_) | ScopesToErase | Presence(None) | WriteSize | Chain)
 }

@@ -38,6 +38,7 @@ fn origin() -> Origin {
         through: number,
         chain,
         signers,
+        hold_scopes: Default::default(),
         holds,
         lost: Vec::new(),
     }
@@ -210,4 +211,32 @@ fn keys_have_their_chains_from_version_5_on_also_when_they_are_restored() {
         // In MessagePack, these begin a list of three whose first item has 16 bytes.
         assert_eq!(stored.windows(3).any(|bytes| bytes == [0x93, 0xc4, 16]), version == Version::V5);
     }
+}
+
+#[test]
+fn a_purge_must_have_been_checked_against_every_hold_on_a_scope() {
+    let mut story = Story::new();
+    let (collection, before) = (story.shard_ref().collection, story.state.position());
+    let scope = tideline_model::Value::Integer(1);
+    let placed_at = story.log(&Command::PlaceHoldOnScope { collection, label: "one".into(), scope }).unwrap();
+    let mut purge = |checked_at| {
+        story.log(&Command::Purge(Commit { purges: true, checked_at, ..story.commit_on(&[1, 2]) }))
+    };
+    assert_eq!([None, Some(before)].map(&mut purge), [Err(Refusal::Outdated), Err(Refusal::Outdated)]);
+    purge(Some(placed_at)).unwrap();
+}
+
+#[test]
+fn a_late_command_does_not_give_a_group_its_grant_back() {
+    let mut story = Story::new();
+    let set = Command::SetGrant {
+        group: "m1".into(),
+        grant: Some(Grant::EVERYTHING.into()),
+        seen: story.state.position(),
+    };
+    let seen = story.log(&set).unwrap();
+    assert!(story.log(&set).is_ok() && story.state.group_grant("m1").is_some());
+    story.log(&Command::SetGrant { group: "m1".into(), grant: None, seen }).unwrap();
+    assert_eq!((story.log(&set), story.state.group_grant("m1")), (Err(Refusal::Outdated), None));
+    assert!(story.state.has_had_api_keys());
 }

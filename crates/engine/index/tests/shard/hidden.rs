@@ -1,5 +1,7 @@
 //! Compares `View::hides_any_of` with a walk through every write, after merges and after the shard is opened again.
 
+use std::collections::BTreeSet;
+
 use tideline_model::{Change, DocId, Filter, Snapshot};
 use tideline_postings::{Pacer, run_steps};
 use tideline_reference::passes;
@@ -40,9 +42,19 @@ fn a_snapshot_is_found_to_show_something_hidden_exactly_if_it_does() {
                     attribute: name.into(),
                     values: values.into_iter().collect(),
                 }));
-                let mut shown = world.history.live(earlier).filter(|it| passes(&filter, it));
-                let expected = shown.any(|it| is_hidden(&world, &it.document.id, &filter, earlier, now));
-                let view = shard.view(now);
+                let shown = world
+                    .history
+                    .live(earlier)
+                    .filter(|it| passes(&filter, it))
+                    .map(|it| it.document.id.clone());
+                let ids =
+                    BTreeSet::from_iter(shown.filter(|id| is_hidden(&world, id, &filter, earlier, now)));
+                let (view, expected) = (shard.view(now), !ids.is_empty());
+                let listed = run_steps(
+                    view.hidden_since(earlier, &filter, None, usize::MAX, &mut Pacer::default()),
+                    &|| false,
+                );
+                assert_eq!(listed, Ok(ids));
                 let found = run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::default()), &|| false);
                 assert_eq!(found, Ok(expected), "seed {seed}, from {earlier} to {now}, {filter:?}");
                 outcomes[usize::from(expected)] += 1;

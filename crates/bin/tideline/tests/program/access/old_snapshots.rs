@@ -59,7 +59,6 @@ async fn a_snapshot_that_shows_what_is_hidden_now_is_refused_alike_whatever_is_a
     for (request, body) in &requests {
         reruns.push(json!({"receipt": secure.ok(key, request, body.clone()).await["receipt"]}));
     }
-    requests.extend(reruns.iter().map(|rerun| ("POST /v1/rerun".to_owned(), rerun.clone())));
     for id in ["a", "b", "absent"] {
         requests.push((format!("GET {REVIEW}/documents/{id}?snapshot={snapshot}"), json!({})));
         requests.push(post("patch", json!({"filter": {"eq": {"_id": id}}, "add": {"tags": ["x"]}})));
@@ -71,7 +70,9 @@ async fn a_snapshot_that_shows_what_is_hidden_now_is_refused_alike_whatever_is_a
     for (request, body) in requests {
         assert_eq!(secure.send(key, &request, body.clone()).await.body, refusal, "{request} {body}");
     }
-    for rerun in reruns {
+    // A rerun is refused only if its own answer has changed.
+    for (rerun, status) in reruns.into_iter().zip([403, 200, 200, 403, 403]) {
+        assert_eq!(secure.status(key, "POST /v1/rerun", rerun.clone()).await, status);
         secure.ok(&secure.root, "POST /v1/rerun", rerun).await;
     }
     review.write(json!({"upsert": [document("c", "m1")]})).await;

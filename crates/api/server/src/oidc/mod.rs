@@ -1,0 +1,136 @@
+//! Single sign-on by OpenID Connect: follows the identity provider's keys, and checks tokens against them.
+//!
+//! No request depends on the provider, unless its token is signed by a key that the node has not seen. The keys are
+//! also kept on the node's disk, so tokens outlast an outage of the provider even if the node restarts during it.
+
+mod discovery;
+mod settings;
+mod signatures;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tideline_api::{ProviderBody, Secret};
+use tideline_model::{Digest, Error, Result};
+use tideline_node::Node;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::discovery::Publication;
+pub use self::settings::OidcSettings;
+use self::settings::secure_url;
+pub use self::tokens::Token;
+use self::tokens::{Rejection, TokenChecker};
+
+const FILE: &str = "identity-provider";
+/// A key that the provider has withdrawn works for at most this long.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// Anyone can ask for a refresh, by a token that names an unknown key. This keeps them from flooding the provider.
+const LEAST_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_WAIT: Duration = Duration::from_secs(3);
+
+/// The provider whose tokens a node accepts.
+pub struct IdentityProvider {
+    settings: OidcSettings,
+    http: reqwest::Client,
+    known: RwLock<Option<Arc<(Publication, TokenChecker)>>>,
+    refresh_wanted: Notify,
+    /// When the last refresh that has ended began, whether or not it succeeded.
+    refreshed: watch::Sender<Option<Instant>>,
+}
+
+impl IdentityProvider {
+    pub fn new(settings: OidcSettings) -> Result<Self> {
+        secure_url(&settings.issuer)?;
+        if settings.audiences.is_empty() && settings.client_id.is_none() {
+            return Err(Error::invalid("name the client id or an audience that tokens must be for"));
+        }
+        signatures::install();
+        let (known, refresh_wanted, refreshed) = Default::default();
+        Ok(Self { http: discovery::client(&settings)?, settings, known, refresh_wanted, refreshed })
+    }
+
+    /// Checks all but the token's time. `hash` is that of `secret`.
+    pub(crate) async fn check(&self, secret: &Secret, hash: Digest) -> Result<Arc<Token>> {
+        let check = || self.known().ok_or(Rejection::UnknownKey)?.1.check(secret, hash, &self.settings);
+        match check() {
+            Err(Rejection::UnknownKey) => Box::pin(self.await_refresh()).await,
+            outcome => return Ok(outcome?),
+        }
+        Ok(check()?)
+    }
+
+    /// What the console needs to sign people in, if it can.
+    pub(crate) async fn for_console(&self) -> Option<ProviderBody> {
+        let client_id = self.settings.client_id.clone()?;
+        if self.known().is_none() {
+            self.await_refresh().await;
+        }
+        let known = self.known()?;
+        let endpoint = |url: &Option<String>| Some(secure_url(url.as_ref()?).ok()?.into());
+        Some(ProviderBody {
+            authorization_endpoint: endpoint(&known.0.metadata.authorization_endpoint)?,
+            token_endpoint: endpoint(&known.0.metadata.token_endpoint)?,
+            client_id,
+            scope: self.settings.scope.clone(),
+        })
+    }
+
+    fn known(&self) -> Option<Arc<(Publication, TokenChecker)>> {
+        self.known.read().clone()
+    }
+
+    async fn await_refresh(&self) {
+        let asked = Some(Instant::now());
+        self.refresh_wanted.notify_one();
+        _ = timeout(REFRESH_WAIT, self.refreshed.subscribe().wait_for(|&began| began >= asked)).await;
+    }
+
+    /// The task that keeps the provider's keys up to date.
+    pub(crate) async fn follow(&self, node: &Node) -> ! {
+        let disk = node.bootstrap_disk.clone();
+        let mut saved = node
+            .env
+            .blocking(move || disk.read(FILE))
+            .await
+            .ok()
+            .flatten()
+            .map(|it| it.to_vec())
+            .unwrap_or_default();
+        let kept = serde_json::from_slice::<Publication>(&saved).ok();
+        kept.filter(|it| it.metadata.issuer == self.settings.issuer)
+            .into_iter()
+            .for_each(|it| self.adopt(it));
+        loop {
+            let began = Instant::now();
+            if let Err(error) = self.refresh(node, &mut saved).await {
+                node.env.failures.report("refresh_identity_provider", &error);
+            }
+            self.refreshed.send_replace(Some(began));
+            sleep(LEAST_REFRESH_INTERVAL).await;
+            _ = timeout(REFRESH_INTERVAL, self.refresh_wanted.notified()).await;
+        }
+    }
+
+    /// `saved` is what the file holds.
+    async fn refresh(&self, node: &Node, saved: &mut Vec<u8>) -> Result<()> {
+        let publication = discovery::fetch(&self.http, &self.settings.issuer).await?;
+        let json = serde_json::to_vec(&publication).expect("it was read from JSON");
+        if self.known().is_none_or(|known| known.0 != publication) {
+            self.adopt(publication);
+        }
+        if json != *saved {
+            let disk = node.bootstrap_disk.clone();
+            let written = node.env.blocking(move || disk.replace(FILE, &json).map(|()| json)).await;
+            *saved = written.map_err(|error| Error::disk(FILE, &error))?;
+        }
+        Ok(())
+    }
+
+    fn adopt(&self, publication: Publication) {
+        let checker = TokenChecker::new(&publication.keys);
+        *self.known.write() = Some(Arc::new((publication, checker)));
+    }
+}

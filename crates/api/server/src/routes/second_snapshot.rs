@@ -1,0 +1,73 @@
+//! Finds what a request at an old snapshot must leave out, because it has been hidden from the caller since.
+
+use tideline_api::HiddenBody;
+use tideline_model::{LeftOut, Result, Scope, Search, Snapshot};
+use tideline_search::{OldSnapshot, Options};
+
+use crate::App;
+use crate::auth::{Caller, Deadline};
+
+/// One request's questions about a collection.
+pub(super) struct SecondSnapshot<'a> {
+    pub app: &'a App,
+    pub caller: &'a Caller,
+    pub collection: &'a str,
+    pub deadline: Deadline,
+}
+
+impl SecondSnapshot<'_> {
+    /// What the receipt is to say, and what the search is to leave out. With `None`, its snapshot is checked instead.
+    pub async fn for_search(
+        &self,
+        search: &Search,
+        is_wanted: bool,
+    ) -> Result<Option<(HiddenBody, LeftOut)>> {
+        match search.snapshot.filter(|_| is_wanted && search.ranks_each_alone()) {
+            Some(snapshot) => Box::pin(self.now(snapshot, search.scope.as_ref())).await,
+            None => Ok(None),
+        }
+    }
+
+    /// `scope` must be one that the caller may search.
+    pub async fn now(
+        &self,
+        snapshot: Snapshot,
+        scope: Option<&Scope>,
+    ) -> Result<Option<(HiddenBody, LeftOut)>> {
+        let old = OldSnapshot { collection: self.collection, snapshot, scope };
+        let mut options = self.options();
+        // The receipt will state the filter, and must not name the caller's other matters.
+        if let Some(scopes) = options.grant.as_mut().and_then(|grant| grant.scopes.as_mut()) {
+            scopes.retain(|own| scope.is_none_or(|scope| scope.value == *own));
+        }
+        let found = self.app.node.searcher.hidden_now(old, options).await?;
+        Ok(found.map(|(hiding, left_out)| (hiding.into(), left_out)))
+    }
+
+    /// A rerun leaves out what its receipt did, and for a confined caller also what is hidden now. The second
+    /// result says whether anything is.
+    pub async fn for_rerun(
+        &self,
+        snapshot: Snapshot,
+        scope: Option<&Scope>,
+        hidden: Option<&HiddenBody>,
+    ) -> Result<(Option<LeftOut>, bool)> {
+        let old = OldSnapshot { collection: self.collection, snapshot, scope };
+        // During an upgrade this fails, so `then` never stands in for a `now` that could not be found.
+        let then = match hidden {
+            Some(hidden) => {
+                Some(self.app.node.searcher.hidden_then(old, &hidden.hiding()?, self.options()).await?)
+            }
+            None => None,
+        };
+        let Some((_, now)) = self.app.node.searcher.hidden_now(old, self.options()).await? else {
+            return Ok((then, false));
+        };
+        let hides_any = !now.is_empty();
+        Ok((Some(now.and(then.unwrap_or_default())), hides_any))
+    }
+
+    fn options(&self) -> Options {
+        Options { timeout: self.deadline.time_left(), grant: self.caller.confinement(), ..Options::default() }
+    }
+}

@@ -1,0 +1,85 @@
+//! The rules for legal holds. Any hold keeps its collection from being dropped. One without a scope forbids every
+//! purge, and one with a scope those that would erase a version from it.
+
+use std::sync::Arc;
+
+use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value};
+
+use crate::{ClusterState, Collection, Outcome, Refusal};
+
+const MAX_HOLDS: usize = 1024;
+/// Holds on scopes have a limit of their own, since each of thousands of matters may need one.
+const MAX_HOLDS_ON_SCOPES: usize = 16_384;
+
+impl Collection {
+    /// Fails with `conflict` if the collection or one of its scopes is under a legal hold.
+    pub fn require_no_hold(&self) -> Result<(), Error> {
+        self.holds.keys().next().map_or(Ok(()), |label| Err(self.held_by(label)))
+    }
+
+    /// Fails with `conflict` if a legal hold covers the whole collection.
+    pub fn require_no_whole_hold(&self) -> Result<(), Error> {
+        let whole = self.holds.keys().find(|&label| !self.hold_scopes.contains_key(label));
+        whole.map_or(Ok(()), |label| Err(self.held_by(label)))
+    }
+
+    /// The log doesn't know the documents' scopes. So a purge's sender checks them against the holds, and says at
+    /// which position it did.
+    pub(crate) fn allows_purge(&self, checked_at: Option<Snapshot>) -> Result<(), Refusal> {
+        self.require_no_whole_hold()?;
+        let has_seen_all = self.holds.values().all(|&placed_at| Some(placed_at) <= checked_at);
+        if has_seen_all { Ok(()) } else { Err(Refusal::Outdated) }
+    }
+
+    fn held_by(&self, label: &str) -> Error {
+        Error::new(ErrorCode::Conflict, format!("{} is under the legal hold {label:?}", self.name))
+    }
+}
+
+impl ClusterState {
+    pub(crate) fn place_hold(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        label: &str,
+        scope: Option<&Value>,
+    ) -> Outcome {
+        let Collection { holds, hold_scopes, .. } = &**self.collection_by_id(id)?;
+        if holds.contains_key(label) {
+            let other = || {
+                Error::new(
+                    ErrorCode::Conflict,
+                    format!("the hold {label:?} covers something else; use another label"),
+                )
+            };
+            return if hold_scopes.get(label) == scope { Ok(self.position) } else { Err(other().into()) };
+        }
+        let (count, most) = match scope {
+            Some(_) => (hold_scopes.len(), MAX_HOLDS_ON_SCOPES),
+            None => (holds.len() - hold_scopes.len(), MAX_HOLDS),
+        };
+        if count >= most {
+            return Err(Error::invalid(format!("a collection has at most {most} such holds")).into());
+        }
+        let collection = self.collection_mut(id);
+        Arc::make_mut(&mut collection.holds).insert(label.to_owned(), at);
+        Arc::make_mut(&mut collection.hold_scopes).extend(scope.map(|it| (label.to_owned(), it.clone())));
+        Ok(at)
+    }
+
+    pub(crate) fn release_hold(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        label: &str,
+        placed_at: Snapshot,
+    ) -> Outcome {
+        if self.collection_by_id(id)?.holds.get(label) != Some(&placed_at) {
+            return Ok(self.position);
+        }
+        let collection = self.collection_mut(id);
+        Arc::make_mut(&mut collection.holds).remove(label);
+        Arc::make_mut(&mut collection.hold_scopes).remove(label);
+        Ok(at)
+    }
+}

@@ -1,0 +1,99 @@
+//! Leaves out of an old snapshot's answer the documents that have been hidden from the caller since.
+
+use std::sync::Arc;
+
+use crate::{AccessFilter, Digest, DocId, Filter, Report, Search, Snapshot, Subject, Value};
+
+/// A second snapshot, by which an answer leaves documents of its own snapshot out.
+///
+/// A document is left out if its version in the answer's snapshot passes `filter`, and that version or a later one
+/// up to `as_of` fails it. For the second test a version has all its patches up to `as_of`, so neither deleting nor
+/// replacing a marked document brings it back.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Hiding {
+    pub as_of: Snapshot,
+    /// The [`Self::digest_of`] the collection's hash chain at `as_of`.
+    pub history: Digest,
+    pub filter: AccessFilter,
+}
+
+impl Hiding {
+    /// The most documents that one answer leaves out. Their ids are sent to every shard.
+    pub const MAX_DOCUMENTS: usize = 100_000;
+
+    /// The chain itself is not given out, since two of them would confirm a guess at the write in between.
+    pub fn digest_of(chain: Digest) -> Digest {
+        Digest::of_fields([&b"hidden"[..], &chain.0])
+    }
+}
+
+/// The documents that an answer leaves out. They still count in its statistics, as with any filter.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LeftOut(Arc<[Value]>);
+
+impl LeftOut {
+    pub fn new(ids: impl IntoIterator<Item = DocId>) -> Self {
+        Self(ids.into_iter().map(|id| Value::Keyword(id.to_string())).collect())
+    }
+
+    pub fn contains(&self, id: &DocId) -> bool {
+        self.0.contains(&Value::Keyword(id.to_string()))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn and(self, others: Self) -> Self {
+        Self([self.0, others.0].concat().into())
+    }
+
+    /// Makes them fail a validated filter, and each `related` in it, so that they bring in no relatives either.
+    pub fn narrow(&self, filter: &mut Option<Filter>) {
+        if !self.0.is_empty() {
+            self.narrow_whole(filter.get_or_insert_with(|| Filter::And(Vec::new())));
+        }
+    }
+
+    pub fn narrow_search(&self, validated: &mut Search) {
+        self.narrow(&mut validated.filter);
+    }
+
+    pub fn narrow_report(&self, validated: &mut Report) {
+        self.narrow(&mut validated.within);
+        if let Subject::Terms(terms) = &mut validated.subject
+            && terms.filter.is_some()
+        {
+            self.narrow(&mut terms.filter);
+        }
+    }
+
+    fn narrow_whole(&self, filter: &mut Filter) {
+        self.narrow_related(filter);
+        let parts = match std::mem::replace(filter, Filter::And(Vec::new())) {
+            Filter::And(parts) => parts,
+            other => vec![other],
+        };
+        let any = Filter::In { attribute: Filter::ID.into(), values: self.0.clone() };
+        *filter = Filter::And(parts.into_iter().chain([Filter::Not(Box::new(any))]).collect());
+    }
+
+    fn narrow_related(&self, filter: &mut Filter) {
+        match filter {
+            Filter::And(parts) | Filter::Or(parts) => parts.iter_mut().for_each(|it| self.narrow_related(it)),
+            Filter::Not(part) => self.narrow_related(part),
+            Filter::Related(related) => self.narrow_whole(&mut related.to),
+            _ => {}
+        }
+    }
+}
+
+impl Search {
+    /// Whether leaving one document out moves no other, so that pages which leave out different ones still fit
+    /// together. Rank fusion changes the others' ranks, `collapse` promotes one, and `related` drops relatives.
+    pub fn ranks_each_alone(&self) -> bool {
+        !matches!(self.query, crate::Query::Rrf(_))
+            && self.collapse.is_none()
+            && self.filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
+    }
+}
