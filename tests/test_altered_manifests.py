@@ -53,7 +53,7 @@ def test_a_change_to_any_part_of_a_manifest_is_not_verified(verify_after):
     edits = [
         lambda manifest: manifest["runs"][0].update(bytes=1),
         lambda manifest: manifest["runs"][0]["heads"].update(bytes=1),
-        lambda manifest: manifest["runs"][0].update(partition=[1, 0]),
+        lambda manifest: manifest["runs"][0].update(partition=[2, 0]),
         lambda manifest: manifest["runs"][0].update(erased_through=2**50),
         lambda manifest: manifest["runs"][0].update(owes_erasure=True),
         lambda manifest: manifest.update(recipients=["age1"]),

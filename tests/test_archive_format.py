@@ -35,7 +35,7 @@ def test_a_reader_that_follows_the_reference_finds_every_kind_of_change_and_the_
     case.ok(
         "POST",
         "/write",
-        {"upsert": [*full, {"id": "long", "text": "東京", "passages": [passages[0] | {"end": 2}]}]},
+        {"upsert": [*full, {"id": "long", "text": "東京", "passages": [passages[0] | {"end": 6}]}]},
     )
     case.backup()
     case.ok(

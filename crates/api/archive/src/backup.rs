@@ -189,8 +189,7 @@ impl Backup<'_> {
             false => None,
         };
         self.summary.was_resumed = saved.is_some();
-        // Writes that have changed nothing are in no run.
-        let end = |base: &Manifest| if base.seal.chain == seal.chain { seal } else { &base.seal }.last_write;
+        let end = |base: &Manifest| if base.seal.chain == seal.chain { seal.last_write } else { last_change(base) };
         self.draft =
             saved.or_else(|| self.base.map(|it| Draft::new(it.runs.clone(), end(it)))).unwrap_or_default();
         let mut damaged = BTreeMap::new();
@@ -303,7 +302,7 @@ impl Backup<'_> {
     async fn read_back(&self, manifest: &Manifest) -> Result<()> {
         let mut head = ChainHead::default();
         if let Some(base) = self.base {
-            head = ChainHead { number: base.seal.last_write, chain: base.seal.chain.parse()? };
+            head = ChainHead { number: last_change(base), chain: base.seal.chain.parse()? };
             let old_changes = |runs: &[Run]| {
                 runs.iter().filter(|it| it.last_write <= head.number).map(|it| it.changes).sum::<u64>()
             };
@@ -394,6 +393,11 @@ impl BackupSummary {
             self.bytes += file.bytes;
         }
     }
+}
+
+/// The seal's last write may be a later one that has changed nothing, and whose number a forced recovery has reused.
+fn last_change(manifest: &Manifest) -> Snapshot {
+    manifest.runs.iter().map(|run| run.last_write).max().unwrap_or_default()
 }
 
 /// Whether a file of this name holds documents, or `None` if no backup would have left such a file behind.
