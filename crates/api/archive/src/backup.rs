@@ -189,7 +189,8 @@ impl Backup<'_> {
             false => None,
         };
         self.summary.was_resumed = saved.is_some();
-        let end = |base: &Manifest| if base.seal.chain == seal.chain { seal.last_write } else { last_change(base) };
+        let end =
+            |base: &Manifest| if base.seal.chain == seal.chain { seal.last_write } else { last_change(base) };
         self.draft =
             saved.or_else(|| self.base.map(|it| Draft::new(it.runs.clone(), end(it)))).unwrap_or_default();
         let mut damaged = BTreeMap::new();
@@ -292,7 +293,7 @@ impl Backup<'_> {
 
     async fn put_side_file(&self, prefix: &str, plain: Option<Vec<u8>>) -> Result<Option<ListedFile>> {
         let (writer, Some(plain)) = (&self.copier.writer, plain) else { return Ok(None) };
-        let (listed, file) = writer.finish(plain).await?;
+        let (listed, file) = writer.finish(vec![plain.into()]).await?;
         writer.archive.put(writer.collection, &listed.name(prefix, ""), file).await?;
         Ok(Some(listed))
     }

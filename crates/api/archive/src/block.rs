@@ -93,6 +93,9 @@ impl EncodedBlocks {
     /// Encodes consecutive writes, or their shares of one partition.
     pub fn of(writes: impl IntoIterator<Item = (ChainHead, Write)>, cluster_by: Option<&str>) -> Self {
         let (mut blocks, mut open) = (Self::default(), OpenBlock::default());
+        let writes = Vec::from_iter(writes);
+        let documents = writes.iter().flat_map(|(_, write)| &write.changes).filter_map(Change::document);
+        blocks.bodies.reserve(documents.map(Document::content_bytes).sum());
         for (at, write) in writes {
             for (place, change) in write.changes.iter().enumerate() {
                 if open.weight >= if place == 0 { USUAL_WEIGHT } else { MOST_WEIGHT } {

@@ -1,8 +1,10 @@
 //! Puts pages of blocks together as a run, and stores that. The command and the nodes both do so.
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
+use object_store::PutPayload;
 
-use crate::block::{Block, EncodedBlocks};
+use crate::block::Block;
 use crate::encryption::Recipients;
 use crate::manifest::{ListedFile, Run};
 use crate::store::Archive;
@@ -29,8 +31,9 @@ impl RunWriter<'_> {
     where
         F: Future<Output = Result<Message<PageEnd>>>,
     {
-        let (mut files, mut end, mut changes, mut writes) =
-            (EncodedBlocks::default(), PageEnd::default(), 0, None);
+        // The files stay in pieces, since joining them would cost as much as hashing and compressing them.
+        let (mut heads, mut bodies) = (Vec::new(), Vec::new());
+        let (mut end, mut bytes, mut changes, mut writes) = (PageEnd::default(), 0, 0, None);
         loop {
             let Message { header, attachments } = page(request.clone()).await?;
             let has_advanced =
@@ -40,21 +43,21 @@ impl RunWriter<'_> {
                 changes += block.changes;
                 writes.get_or_insert((block.first_write, block.last_write)).1 = block.last_write;
             }
-            files.heads.extend_from_slice(&attachments[0]);
-            files.bodies.extend_from_slice(&attachments[1]);
+            bytes += (attachments[0].len() + attachments[1].len()) as u64;
+            heads.push(attachments[0].clone());
+            bodies.push(attachments[1].clone());
             end.purged.extend(header.purged);
             end.is_overtaken |= header.is_overtaken;
             (end.through, request.stretch.after, request.after_id) =
                 (header.through, header.through, header.through_id);
-            let is_full =
-                (files.heads.len() + files.bodies.len()) as u64 >= self.run_bytes || changes >= RUN_CHANGES;
+            let is_full = bytes >= self.run_bytes || changes >= RUN_CHANGES;
             if end.through >= request.stretch.through || is_full && request.after_id.is_none() {
                 break;
             }
         }
         let Some((first_write, last_write)) = writes else { return Ok(CopiedRun { run: None, end }) };
-        let has_bodies = !files.bodies.is_empty();
-        let (heads, bodies) = tokio::try_join!(self.finish(files.heads), self.finish(files.bodies))?;
+        let has_bodies = bodies.iter().any(|piece| !piece.is_empty());
+        let (heads, bodies) = tokio::try_join!(self.finish(heads), self.finish(bodies))?;
         let run = Run {
             partition: request.stretch.partition,
             first_write,
@@ -72,11 +75,18 @@ impl RunWriter<'_> {
     }
 
     /// Encrypts a file, if that is wanted, and hashes it.
-    pub(crate) async fn finish(&self, plain: Vec<u8>) -> Result<(ListedFile, Vec<u8>)> {
+    pub(crate) async fn finish(&self, plain: Vec<Bytes>) -> Result<(ListedFile, PutPayload)> {
         let recipients = self.recipients.clone();
-        tokio::task::spawn_blocking(move || {
-            recipients.encrypt(plain).map(|file| (ListedFile::of(&file), file))
-        })
-        .await?
+        let finish = move || {
+            let pieces =
+                if recipients.is_empty() { plain } else { vec![recipients.encrypt_pieces(&plain)?.into()] };
+            let mut hasher = blake3::Hasher::new();
+            pieces.iter().for_each(|piece| _ = hasher.update(piece));
+            Ok((
+                ListedFile { bytes: hasher.count(), digest: hasher.finalize().to_string() },
+                PutPayload::from_iter(pieces),
+            ))
+        };
+        tokio::task::spawn_blocking(finish).await?
     }
 }

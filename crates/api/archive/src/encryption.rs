@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use age::{DecryptError, Decryptor, Encryptor, IdentityFile, pq, x25519};
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 const MAX_RECIPIENTS: usize = 16;
@@ -46,13 +47,15 @@ impl Recipients {
     }
 
     pub fn encrypt(&self, plain: Vec<u8>) -> Result<Vec<u8>> {
-        if self.is_empty() {
-            return Ok(plain);
-        }
-        let room = plain.len() as u64 / CHUNK_BYTES * TAG_BYTES + MAX_HEADER_BYTES;
+        if self.is_empty() { Ok(plain) } else { self.encrypt_pieces(&[plain.into()]) }
+    }
+
+    /// Makes one file of all the pieces. There must be a recipient.
+    pub(crate) fn encrypt_pieces(&self, pieces: &[Bytes]) -> Result<Vec<u8>> {
+        let most_bytes = stretch_for(&(0..pieces.iter().map(|piece| piece.len() as u64).sum())).end;
         let encryptor = Encryptor::with_recipients(self.keys()?.iter().map(|key| &**key))?;
-        let mut file = encryptor.wrap_output(Vec::with_capacity(plain.len() + room as usize))?;
-        file.write_all(&plain)?;
+        let mut file = encryptor.wrap_output(Vec::with_capacity(most_bytes as usize))?;
+        pieces.iter().try_for_each(|piece| file.write_all(piece))?;
         Ok(file.finish()?)
     }
 

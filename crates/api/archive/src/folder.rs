@@ -33,11 +33,11 @@ pub fn lock(folder: &Path) -> Result<Option<File>> {
 }
 
 /// Replaces a file atomically, with one that only its owner can read.
-pub fn put(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn put(path: &Path, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
     let draft = format!("{}{DRAFT_MARK}{}", path.display(), std::process::id());
     _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    file.write_all(bytes)?;
+    pieces.iter().try_for_each(|piece| file.write_all(piece.as_ref()))?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_parent(path)

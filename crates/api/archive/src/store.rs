@@ -187,10 +187,13 @@ impl Archive {
         deleted.with_context(|| format!("can't delete {collection}/{name}"))
     }
 
-    pub(crate) async fn put(&self, collection: &str, name: &str, bytes: Vec<u8>) -> Result<()> {
+    pub(crate) async fn put(&self, collection: &str, name: &str, bytes: impl Into<PutPayload>) -> Result<()> {
+        let bytes: PutPayload = bytes.into();
         let put = match self.folder_of(collection).map(|folder| folder.join(name)) {
-            Some(file) => tokio::task::spawn_blocking(move || Ok(folder::put(&file, &bytes)?)).await?,
-            None => self.upload(&path(collection, name), bytes.into()).await,
+            Some(file) => {
+                tokio::task::spawn_blocking(move || Ok(folder::put(&file, bytes.as_ref())?)).await?
+            }
+            None => self.upload(&path(collection, name), bytes).await,
         };
         put.with_context(|| format!("can't write {collection}/{name}"))
     }
