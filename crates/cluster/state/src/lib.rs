@@ -38,6 +38,7 @@ mod rules;
 mod scope_chains;
 mod shard;
 mod split;
+mod split_records;
 mod tickets;
 mod uid;
 mod version;
@@ -57,6 +58,8 @@ pub use planner::{
 };
 pub use recent_ids::Concern;
 pub use roll::{Roll, RollAnswers};
-pub use shard::{Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardState, Size};
-pub use split::{ChildHistory, ShardRole, SplitStep, Splits};
+pub use shard::{
+    Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardRole, ShardState, Size,
+};
+pub use split_records::{ChildHistory, SplitStep, Splits};
 pub use tickets::TicketTable;

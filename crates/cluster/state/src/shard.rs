@@ -9,7 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 
-use crate::{AttributeBits, Commit, IdBits, PartCopies, ShardRole};
+use crate::{AttributeBits, Commit, IdBits, PartCopies};
 
 /// Names a shard of a particular collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,6 +50,40 @@ pub struct ShardState {
     pub size: Option<Size>,
     #[serde(default, skip_serializing_if = "ShardRole::is_serving")]
     pub role: ShardRole,
+}
+
+/// What a shard is there for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ShardRole {
+    #[default]
+    Serving,
+    /// A child whose hash chain is not known yet. Its replicas only store parts. In its queue, each link has the
+    /// digest of that write's changes in place of a chain. `cut` is the parent's last write before them.
+    Unchained { cut: ChainLink },
+    /// A child whose replicas are catching up. Its writes up to `through` have no commit notes of their own, so the
+    /// replicas must have them in their checkpoints.
+    Incoming { through: Snapshot },
+    /// A parent after the switch. Only requests that began before it still read this shard.
+    Outgoing,
+}
+
+impl ShardRole {
+    pub fn is_serving(&self) -> bool {
+        *self == Self::Serving
+    }
+
+    pub fn is_child(self) -> bool {
+        matches!(self, Self::Unchained { .. } | Self::Incoming { .. })
+    }
+
+    pub fn is_unchained(self) -> bool {
+        matches!(self, Self::Unchained { .. })
+    }
+
+    /// Whether a write to the shard needs commit notes on its replicas.
+    pub fn takes_notes(self) -> bool {
+        matches!(self, Self::Serving | Self::Incoming { .. })
+    }
 }
 
 /// What a replica takes of a node, or what a node has to spare.

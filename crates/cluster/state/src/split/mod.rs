@@ -3,107 +3,20 @@
 //! The shards that serve are the *parents*, and each gets several *children*. A child is a shard like any other, with
 //! its own replicas, queue and hash chain. A split goes through these steps, which `rules` carries out:
 //!
-//! 1. [`SplitStep::Begin`] places the children. From now on every write has parts for both generations.
-//! 2. [`SplitStep::Chain`] gives one parent's children their hash chains, which only a replica can compute.
+//! 1. `Begin` places the children. From now on every write has parts for both generations.
+//! 2. `Chain` gives one parent's children their hash chains, which only a replica can compute.
 //! 3. The children's replicas copy their share of a parent's checkpoint, catch up, and report.
 //! 4. The last report *switches* the collection: the children serve, and the parents get no more writes.
-//! 5. [`SplitStep::Retire`] removes the parents, once the requests that began before the switch have ended.
+//! 5. `Retire` removes the parents, once the requests that began before the switch have ended.
 
 mod plan;
 mod rules;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, NodeId, ShardId, Snapshot};
+use tideline_model::{Digest, NodeId, ShardId, Snapshot};
 
-use crate::{ChainLink, Collection, ReplicaAssignment, ShardRef, ShardState};
-
-/// The commands of a split. They need cluster version 5.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum SplitStep {
-    Begin {
-        collection: CollectionId,
-        /// The position that the sender had read, so that a late duplicate can't undo a cancellation.
-        seen: Snapshot,
-        /// The nodes for each child.
-        placements: Vec<Vec<NodeId>>,
-    },
-    Chain {
-        parent: ShardRef,
-        /// The parent's hash chain when the split began, as computed from the same rows as the children's.
-        cut: ChainLink,
-        children: Vec<ChildHistory>,
-    },
-    /// Removes the children, unless the collection has been switched to them.
-    Cancel { collection: CollectionId, seen: Snapshot },
-    /// Removes the parents, unless a later split has been switched since the position `seen`.
-    Retire { collection: CollectionId, seen: Snapshot },
-}
-
-/// What a child's state would have said when the split began, if the collection had always had that shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ChildHistory {
-    pub shard: ShardId,
-    pub head: ChainLink,
-    pub last_purge: Snapshot,
-}
-
-/// What a shard is there for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum ShardRole {
-    #[default]
-    Serving,
-    /// A child whose hash chain is not known yet. Its replicas only store parts. In its queue, each link has the
-    /// digest of that write's changes in place of a chain. `cut` is the parent's last write before them.
-    Unchained { cut: ChainLink },
-    /// A child whose replicas are catching up. Its writes up to `through` have no commit notes of their own, so the
-    /// replicas must have them in their checkpoints.
-    Incoming { through: Snapshot },
-    /// A parent after the switch. Only requests that began before it still read this shard.
-    Outgoing,
-}
-
-impl ShardRole {
-    pub fn is_serving(&self) -> bool {
-        *self == Self::Serving
-    }
-
-    pub fn is_child(self) -> bool {
-        matches!(self, Self::Unchained { .. } | Self::Incoming { .. })
-    }
-
-    pub fn is_unchained(self) -> bool {
-        matches!(self, Self::Unchained { .. })
-    }
-
-    /// Whether a write to the shard needs commit notes on its replicas.
-    pub fn takes_notes(self) -> bool {
-        matches!(self, Self::Serving | Self::Incoming { .. })
-    }
-}
-
-/// What splits have added to a collection's state.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Splits {
-    /// The shards that don't serve: children before their switch, and parents after it.
-    pub(crate) others: BTreeMap<ShardId, Arc<ShardState>>,
-    /// The position at which a split last began, was cancelled or was switched.
-    changed_at: Snapshot,
-    switched_at: Snapshot,
-    /// Every number of shards that a split has set out for.
-    counts: BTreeSet<u32>,
-    /// The nodes that have yet to report that they deleted a cancelled child or a retired parent, each with the
-    /// position that took it away.
-    pub(crate) former_holders: Arc<BTreeMap<(NodeId, ShardId), Snapshot>>,
-}
-
-impl Splits {
-    pub(crate) fn are_none(&self) -> bool {
-        self.counts.is_empty()
-    }
-}
+use crate::{ChainLink, Collection, ReplicaAssignment, ShardRef, ShardRole, ShardState};
 
 impl Collection {
     /// The number of shards that the split which is under way leads to.
@@ -203,7 +116,7 @@ impl ShardState {
     }
 
     /// The link for a new write, whose changes to this shard have this digest.
-    pub(crate) fn next_link(&self, number: Snapshot, changes: tideline_model::Digest) -> ChainLink {
+    pub(crate) fn next_link(&self, number: Snapshot, changes: Digest) -> ChainLink {
         let chain = if self.role.is_unchained() { changes } else { self.head().chain.then(number, changes) };
         ChainLink { number, chain }
     }

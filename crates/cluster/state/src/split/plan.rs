@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 
-use super::SplitStep;
 use crate::placement::{PlacementOrder, Placer};
-use crate::{ClusterState, Collection, Size};
+use crate::{ClusterState, Collection, Size, SplitStep};
 
 /// What a replica takes besides its documents.
 const EMPTY_REPLICA: Size = Size { disk_bytes: 8 << 10, memory_bytes: 16 << 10 };

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, ShardId, Snapshot};
 
-use super::{ChildHistory, ShardRole, SplitStep};
-use crate::{Backlog, ChainLink, ClusterState, Collection, Outcome, Refusal, ShardRef, ShardState};
+use crate::{
+    Backlog, ChainLink, ChildHistory, ClusterState, Collection, Outcome, Refusal, ShardRef, ShardRole,
+    ShardState, SplitStep,
+};
 
 impl Collection {
     /// Whether a split into so many shards would have to begin, or why it would be refused.
@@ -41,12 +43,19 @@ impl Collection {
             let id = ShardId::after_split(index, into);
             let cut = self.shards[(index % self.shard_count()) as usize].head();
             let role = ShardRole::Unchained { cut };
-            self.splits
-                .others
-                .insert(id, Arc::new(ShardState { role, size, ..ShardState::new(nodes.clone(), at) }));
-            // What a cancelled split left on such a node is the beginning of this child's history.
-            let former_holders = Arc::make_mut(&mut self.splits.former_holders);
-            nodes.iter().for_each(|&node| _ = former_holders.remove(&(node, id)));
+            let child = ShardState { role, size, ..ShardState::new(nodes.clone(), at) };
+            self.splits.others.insert(id, Arc::new(child));
+        }
+        // A cancelled split may have had the same children, which now keep track of their former holders themselves.
+        // What it left on a node that holds one again is the beginning of that child's history.
+        let former = Arc::make_mut(&mut self.splits.former_holders);
+        for ((node, id), lost_at) in
+            Vec::from_iter(former.extract_if(.., |it, _| it.1.split_into() == Some(into)))
+        {
+            let child = self.shard_mut(id);
+            if child.holder(node).is_none() {
+                child.former_holders.insert(node, lost_at);
+            }
         }
         self.splits.counts.insert(into);
         self.splits.changed_at = at;

@@ -142,6 +142,19 @@ fn a_late_copy_of_the_beginning_does_not_undo_a_cancellation() {
 }
 
 #[test]
+fn a_node_that_gets_a_cancelled_child_again_owes_no_deletion() {
+    let mut story = Story::new();
+    let (collection, seen) = (story.cases().id, story.log(&story.beginning()).unwrap());
+    let seen = story.log(&Command::Split(SplitStep::Cancel { collection, seen })).unwrap();
+    let placements = vec![[2, 3, 4].map(NodeId).to_vec(); 2];
+    let placed_at = story.log(&Command::Split(SplitStep::Begin { collection, seen, placements })).unwrap();
+    let [shard, other] = [0, 1].map(|index| ShardRef { collection, shard: child(index) });
+    let seen = story.log(&Command::MoveReplica { shard, placed_at, from: NodeId(4), to: NodeId(1) }).unwrap();
+    assert_eq!(story.state.shards_lost_by(NodeId(1), seen), [other]);
+    assert_eq!(story.state.shards_lost_by(NodeId(2), seen), []);
+}
+
+#[test]
 fn children_go_where_there_is_room_or_the_full_node_is_named() {
     let story = Story::new();
     let ample = Size { disk_bytes: 1 << 30, memory_bytes: 1 << 30 };
