@@ -16,24 +16,9 @@ const IDS_PER_PAGE: usize = 2048;
 impl View {
     /// For each id, the scope of its last version up to the snapshot, even if that has been removed since.
     pub fn homes(&self, ids: &[DocId]) -> Result<Homes> {
-        let ids = Vec::from_iter(ids.iter().map(|id| HashedId::new(id.as_str())));
-        let mut last = vec![None; ids.len()];
-        for (place, segment) in self.all_segments().iter().enumerate() {
-            let (upserts, mut reader) = (segment.resident_upserts(), segment.row_reader());
-            for (&id, last) in ids.iter().zip(&mut last) {
-                let mut take = |number, ordinal| {
-                    *last = Some((number, place, ordinal)).filter(|_| number <= self.snapshot()).max(*last);
-                };
-                match &upserts {
-                    Some(upserts) => upserts.versions_of(id).for_each(|it| take(upserts.number(it), it)),
-                    None => reader.find(Kind::Upsert, id, &mut take)?,
-                }
-                reader.find(Kind::Erased, id, &mut take)?;
-            }
-        }
         let (mut homes, mut known) = (Homes::new(self.snapshot()), BTreeMap::new());
         let mut columns = vec![None; self.all_segments().len()];
-        for version in last {
+        for version in self.last_versions(ids)? {
             let Some((_, place, ordinal)) = version else {
                 homes.push(None);
                 continue;
@@ -58,6 +43,34 @@ impl View {
             homes.push(home);
         }
         Ok(homes)
+    }
+
+    /// For each id, the number, the segment and the ordinal of its last version up to the snapshot.
+    fn last_versions(&self, ids: &[DocId]) -> Result<Vec<Option<(Snapshot, usize, u32)>>> {
+        // Those of a patch by filter do.
+        let ascend = ids.len() > 1 && ids.is_sorted();
+        let ids = Vec::from_iter(ids.iter().map(|id| HashedId::new(id.as_str())));
+        let mut last = vec![None; ids.len()];
+        for (place, segment) in self.all_segments().iter().enumerate() {
+            let (upserts, mut reader, mut from) = (segment.resident_upserts(), segment.row_reader(), 0);
+            let has_erased = segment.rows.count(Kind::Erased) > 0;
+            for (&id, last) in ids.iter().zip(&mut last) {
+                let mut take = |number, ordinal| {
+                    *last = Some((number, place, ordinal)).filter(|_| number <= self.snapshot()).max(*last);
+                };
+                match &upserts {
+                    Some(upserts) if ascend => {
+                        upserts.next_versions_of(id, &mut from).for_each(|it| take(upserts.number(it), it))
+                    }
+                    Some(upserts) => upserts.versions_of(id).for_each(|it| take(upserts.number(it), it)),
+                    None => reader.find(Kind::Upsert, id, &mut take)?,
+                }
+                if has_erased {
+                    reader.find(Kind::Erased, id, &mut take)?;
+                }
+            }
+        }
+        Ok(last)
     }
 
     /// Whether [`Self::homes`] can answer without reading a file.

@@ -137,6 +137,19 @@ impl Upserts {
         self.by_id(first..self.count).take_while(move |&ordinal| self.id(ordinal) == id.id)
     }
 
+    /// Like [`Self::versions_of`], for ids that come in ascending order. `from` begins at 0, and is moved on, which
+    /// spares most of the search.
+    #[inline]
+    pub fn next_versions_of(&self, id: HashedId, from: &mut u32) -> impl Iterator<Item = u32> {
+        let may_be_here = id.may_be_in(&self.id_filter[id.block(self.id_filter.len())]);
+        if may_be_here {
+            let is_before = |place| self.id(self.ordinal_at(place as u32)) < id.id;
+            *from = tideline_model::partition_point(*from as usize..self.count as usize, is_before) as u32;
+        }
+        let end = if may_be_here { self.count } else { 0 };
+        self.by_id(*from..end).take_while(move |&ordinal| self.id(ordinal) == id.id)
+    }
+
     /// The ordinal of the last upsert of `id` whose number is at most `snapshot`.
     #[inline]
     pub fn version_at(&self, id: HashedId, snapshot: Snapshot) -> Option<u32> {
