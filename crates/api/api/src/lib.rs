@@ -28,10 +28,12 @@ mod known_history;
 mod load;
 mod passage;
 mod patch;
+mod production;
 mod receipt;
 mod report;
 mod report_response;
 mod revisions;
+mod scope_history;
 mod score_bits;
 mod search;
 mod secret;
@@ -72,10 +74,12 @@ pub use known_history::{KnownHistory, name_digest};
 pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
 pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
+pub use production::{ProducedDocument, ProductionPage, ProductionRequest};
 pub use receipt::{Receipt, RerunRequest, ScopeRootBody, StatisticsBody};
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use revisions::{DocumentHistory, RevisionBody, ValueChange};
+pub use scope_history::ScopeHistoryRequest;
 pub use score_bits::ScoreBits;
 pub use search::{
     After, CollapseBody, Fusion, Included, RrfBody, SearchOptions, SearchRequest, SumBody, VectorEncoding,

@@ -7,7 +7,7 @@ use tideline_model::{Digest, Error, Result, Snapshot};
 use utoipa::ToSchema;
 
 use crate::known_history::{Doubt, GONE, is_among, name_digest};
-use crate::{KnownHistory, Receipt, Seal};
+use crate::{KnownHistory, ProductionPage, Receipt, Seal};
 
 /// The public keys that sign this cluster's receipts, or that once did.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -129,6 +129,15 @@ impl SignerList {
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<KeyUse> {
         let Receipt { signer, collection, snapshot, chain, .. } = receipt;
         Ok(self.signer("receipt", signer, collection, *snapshot, chain)?.1)
+    }
+
+    pub fn is_in_use(&self, key: &str) -> bool {
+        self.signers.iter().any(|signer| signer.key == key && !signer.retired)
+    }
+
+    /// Fails unless the page's key could have signed it, and returns that key's entry.
+    pub fn check_production(&self, page: &ProductionPage) -> Result<&SignerBody> {
+        Ok(self.signer("list", &page.signer, &page.collection, page.snapshot, "")?.0)
     }
 
     /// Fails unless the seal's key could have made it, and returns that key's entry.

@@ -5,6 +5,7 @@
 //! that has already been scaled for `cosine` would be scaled twice.
 
 mod access;
+mod disclosure;
 mod failover;
 mod protocol;
 mod retention;

@@ -47,6 +47,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         ("POST", route) if is_search(route) => Permission::Collection(AccessRole::Read),
         ("GET", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/versions")
+        | ("POST", "/v1/collections/{name}/production")
         | ("GET", "/v1/collections/{name}/documents/{id}/history")
         | ("GET", "/v1/collections/{name}/document-history")
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {
@@ -61,6 +62,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
         | ("GET", "/v1/collections/{name}/idempotency")
+        | ("POST", "/v1/collections/{name}/history/scope")
         | ("POST", "/v1/collections/{name}/seal/files" | "/v1/collections/{name}/backup/plan")
         | ("POST", "/v1/collections/{name}/backup/page" | "/v1/collections/{name}/backup/run")
         | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {

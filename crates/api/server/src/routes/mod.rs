@@ -16,10 +16,12 @@ mod idempotency;
 mod keys;
 mod known_histories;
 mod load;
+mod production;
 mod report;
 mod rerun;
 mod retention;
 mod revisions;
+mod scopes;
 mod search;
 mod second_snapshot;
 mod versions;
@@ -89,6 +91,8 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(history::seal))
         .routes(routes!(history::seal_files))
         .routes(routes!(history::read))
+        .routes(routes!(scopes::history))
+        .routes(routes!(production::sign))
         .routes(routes!(history::begin_restore, history::restore))
         .routes(routes!(archives::plan_backup))
         .routes(routes!(archives::read_blocks))

@@ -76,6 +76,11 @@ pub fn sha256<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Digest {
     Digest(hasher.finalize().into())
 }
 
+pub fn sha256_of_stream(mut stream: impl std::io::Read) -> std::io::Result<Digest> {
+    let mut hasher = Sha256::new();
+    std::io::copy(&mut stream, &mut hasher).map(|_| Digest(hasher.finalize().into()))
+}
+
 /// A digest that says nothing about `bytes` to anyone who lacks the salt.
 pub fn salted(salt: Salt, bytes: &[u8]) -> Digest {
     sha256([&salt.0[..], bytes])
