@@ -9,7 +9,7 @@
 //! other speculative cutoff. It is too high only if every slice swept so far was richer in hits than the average.
 //! Until there is such a score, a sample of the slice stands in for it.
 //!
-//! Before the first sweep, a job scouts for a few estimates to begin with.
+//! Before the first sweep, a job scouts for an estimate to begin with.
 //!
 //! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
 //! under one is remembered as unproven. At the end of the scan either a proven cutoff has reached the
@@ -40,8 +40,8 @@ pub struct Speculation {
     /// How many hits the slices so far would hold if all were alike, and the estimate at a generous multiple of that.
     expected_hits: f64,
     early: Option<f32>,
-    /// The estimates that were found before the first sweep, the highest first. They stand in for too few leaders.
-    scouted: Vec<f32>,
+    /// A [`Scouted::Early`] estimate, and the expected hits up to which it stands in for `early`.
+    scouted: Option<(f32, f64)>,
     /// The lowest score at which any slice's share of the hits has ended.
     lowest: Option<f32>,
     /// Set if a slice fell short of the speculative cutoff by an unknown amount.
@@ -50,6 +50,14 @@ pub struct Speculation {
     is_over: bool,
     /// One for each slice at most.
     unproven: Vec<UnprovenSlice>,
+}
+
+/// An estimate that was found before the first sweep.
+pub enum Scouted {
+    /// More than the limit of the documents reach it.
+    Reached(f32),
+    /// It has the [`early_rank`] among documents that would hold so many hits.
+    Early { estimate: f32, expected_hits: f64 },
 }
 
 /// A slice whose documents score below the `speculative` cutoff, unless they were `listed`.
@@ -81,23 +89,25 @@ impl Speculation {
         Self { leaders: Leaders::new(limit as usize), ..Self::default() }
     }
 
-    /// Takes the estimates of some distinct documents, before any slice is swept.
-    pub fn begin_with(&mut self, mut scouted: Vec<f32>, limit: u32) {
-        scouted.sort_unstable_by(|a, b| b.total_cmp(a));
-        self.reached = scouted.get(limit as usize).copied();
-        self.scouted = scouted;
+    /// An early estimate is given up once a few times as many documents have been swept, in case those were unusually good.
+    pub fn begin_with(&mut self, scouted: Scouted) {
+        match scouted {
+            Scouted::Reached(estimate) => self.reached = Some(estimate),
+            Scouted::Early { estimate, expected_hits } => {
+                self.scouted = Some((estimate, EARLY_EXCESS * expected_hits))
+            }
+        }
     }
 
     /// For a slice that would hold `expected_hits` if all were alike. `threshold` is a true cutoff.
     pub fn shortlist(&self, limit: u32, threshold: f32, expected_hits: f64) -> Shortlist {
         let is_off = self.is_suspended || self.is_over || expected_hits < MIN_EXPECTED_HITS;
-        let scouted = || self.scouted.get(self.rank_to_follow(limit, expected_hits)?).copied();
         match self
             .lowest
             .filter(|_| !is_off)
             .into_iter()
             .chain(self.reached)
-            .chain(self.early.or_else(scouted))
+            .chain(self.early.or(self.scouted.map(|(estimate, _)| estimate)))
             .reduce(f32::max)
         {
             Some(speculative) if speculative > threshold => Shortlist::speculative(limit, speculative),
@@ -113,7 +123,8 @@ impl Speculation {
     /// If a sample of the slice is to set its speculative cutoff, the rank in that sample whose estimate does.
     pub fn rank_to_sample(&self, limit: u32, expected_hits: f64) -> Option<u32> {
         let rank = likely_hits(SAMPLED_EXCESS * expected_hits / f64::from(SAMPLED_ONE_IN)) as u32;
-        let lacks_level = (self.lowest.is_none() || self.is_suspended) && !self.is_over;
+        let lacks_level =
+            (self.lowest.is_none() || self.is_suspended) && self.scouted.is_none() && !self.is_over;
         (lacks_level && expected_hits >= MIN_EXPECTED_HITS && rank * SAMPLED_ONE_IN < limit).then_some(rank)
     }
 
@@ -127,6 +138,7 @@ impl Speculation {
         self.reached =
             self.leaders.add(estimates.iter().copied().filter(|&it| Some(it) > reached)).or(reached);
         self.expected_hits += expected_hits;
+        self.scouted.take_if(|&mut (_, until)| until <= self.expected_hits);
         self.early = None;
         if expected_hits < MIN_EXPECTED_HITS {
             self.early = self.leaders.at(early_rank(self.expected_hits));
@@ -147,7 +159,7 @@ impl Speculation {
     /// Some of what must be swept again, given `threshold`, a cutoff that the floor covers. If there is
     /// nothing, every slice is proven. It may be called only after every slice has been swept once.
     pub fn take_missed(&mut self, threshold: f32, slices: &[Slice]) -> Vec<Slice> {
-        (self.is_over, self.reached, self.early) = (true, None, None);
+        (self.is_over, self.reached, self.early, self.scouted) = (true, None, None, None);
         self.unproven.retain(|slice| slice.speculative > threshold);
         let missed = self.unproven.drain(..MAX_SWEPT_AGAIN.min(self.unproven.len()));
         let unlisted = |UnprovenSlice { position, listed, .. }| {
@@ -228,20 +240,22 @@ mod tests {
     }
 
     #[test]
-    fn scouted_estimates_are_cutoffs_until_their_ranks_run_out_or_the_sweep_is_over() {
-        let mut speculation = Speculation::new(LIMIT);
-        speculation.begin_with((200..210).map(|it| it as f32).collect(), LIMIT);
+    fn an_early_estimate_that_was_scouted_is_a_cutoff_only_for_the_first_slices() {
+        let scouted = || {
+            let mut speculation = Speculation::new(LIMIT);
+            speculation.begin_with(Scouted::Early { estimate: 200.0, expected_hits: 0.5 });
+            speculation
+        };
+        let mut speculation = scouted();
         let cutoffs = [(); 2].map(|()| {
-            let cutoff = speculation.shortlist(LIMIT, NO_CUTOFF, 1.0).speculative_threshold();
             sweep(&mut speculation, 1.0, 100.0);
-            cutoff
+            speculative(&speculation)
         });
-        assert_eq!(cutoffs, [Some(203.0), None]);
-        assert_eq!(speculation.take_missed(150.0, &[slice()]).len(), 1);
-        assert_eq!(speculation.shortlist(1, NO_CUTOFF, 1.0).speculative_threshold(), None);
-        let mut shallow = Speculation::new(1);
-        shallow.begin_with(vec![7.0, 9.0, 8.0], 1);
-        assert_eq!(shallow.shortlist(1, NO_CUTOFF, 1.0).speculative_threshold(), Some(8.0));
+        assert_eq!(cutoffs, [Some(200.0), None]);
+        assert_eq!(speculation.take_missed(150.0, &[slice()]).len(), 2);
+        let mut speculation = scouted();
+        speculation.take_missed(NO_CUTOFF, &[]);
+        assert_eq!(speculative(&speculation), None, "a second sweep is final");
     }
 
     #[test]

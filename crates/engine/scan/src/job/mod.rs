@@ -322,8 +322,10 @@ impl Job {
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
             plan.slices.rotate_left(first);
-            if self.has_vector() {
-                self.speculate(self.scout(&plan));
+            if self.has_vector()
+                && let Some(scouted) = self.scout(&plan)
+            {
+                self.speculate(scouted);
             }
             // A small scan would wait longer for others than it takes alone, and one with many terms, or one that
             // streams planes from the disk, would hold the others up.

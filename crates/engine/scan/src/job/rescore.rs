@@ -16,7 +16,7 @@ use super::Job;
 use super::sweep::{sampled_estimate, sweep};
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
-use crate::speculation::{Speculation, estimate_share};
+use crate::speculation::{Scouted, Speculation, estimate_share};
 
 /// A job may keep this many survivors waiting, and so many more for each hit that it wants.
 const MAX_WAITING: usize = 16_384;
@@ -183,9 +183,9 @@ impl Job {
         survivor.estimate(estimate_share(self.vector().len()))
     }
 
-    /// Sets speculative cutoffs before the first slice.
-    pub(super) fn speculate(&self, scouted: Vec<f32>) {
-        self.rescore_queue.lock().speculation.begin_with(scouted, self.query.limit);
+    /// Sets a speculative cutoff before the first slice.
+    pub(super) fn speculate(&self, scouted: Scouted) {
+        self.rescore_queue.lock().speculation.begin_with(scouted);
     }
 
     pub(super) fn expected_hits(&self, slice: &Slice) -> f64 {

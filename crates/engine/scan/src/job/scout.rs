@@ -1,4 +1,4 @@
-//! Finds a few good documents before the first sweep. Their estimates are the scan's first speculative cutoffs.
+//! Finds a few good documents before the first sweep. Their estimates give the scan its first speculative cutoff.
 //!
 //! A sweep without a cutoff takes its first thousand rows or so through all planes, and so does each thread that begins
 //! a slice before the first has ended. `journal/scouting.md` has the measurements.
@@ -11,35 +11,28 @@ use super::best_texts::{BestText, BestTexts};
 use super::sweep::wanted_in;
 use crate::plan::{Plan, Slice};
 use crate::shortlist::{Survivor, nth_highest};
-use crate::speculation::early_rank;
+use crate::speculation::{Scouted, early_rank};
 
-/// A vector search looks at the first plane of one in so many of its documents, within these limits.
-const SCOUTED_ONE_IN: u64 = 8;
-const MIN_SCOUTED: u64 = 1024;
-const MAX_SCOUTED: u64 = BLOCK_ROWS as u64;
+/// A vector search looks at the first plane of so many documents. It does that alone, so more cost more than they save.
+const SCOUTED: u32 = 2048;
 const MAX_SCOUTED_SLICES: usize = 4;
 /// It estimates this many of those for each rank that it needs. If that is over one in so many, a sweep does as well.
-const VECTORS_PER_RANK: usize = 4;
-const MIN_SCOUTED_PER_ESTIMATE: usize = 8;
-/// For a lower rank, a slice's own sample costs less.
-const MAX_RANK: usize = 64;
+const VECTORS_PER_RANK: usize = 3;
+const MIN_SCOUTED_PER_ESTIMATE: usize = 24;
 /// A sum estimates this many of its best texts for each hit, and at most so many in all.
 const TEXTS_PER_HIT: usize = 8;
 const MAX_TEXTS: usize = 2048;
 
 impl Job {
-    /// For each of some distinct matches, a score that it very likely reaches.
-    pub(super) fn scout(&self, plan: &Plan) -> Vec<f32> {
-        match self.best_texts.get().and_then(|texts| self.scout_best_texts(texts)) {
-            // They come from all of the shard, so no higher rank is a likely cutoff for its first slices.
-            Some(reached) => vec![reached; self.query.limit as usize + 1],
-            None if self.advisor.cutoff().is_none() => self.scout_first_plane(plan),
-            None => Vec::new(),
-        }
+    pub(super) fn scout(&self, plan: &Plan) -> Option<Scouted> {
+        let of_texts = self.best_texts.get().and_then(|texts| self.scout_best_texts(texts));
+        of_texts
+            .map(Scouted::Reached)
+            .or_else(|| self.advisor.cutoff().is_none().then(|| self.scout_first_plane(plan))?)
     }
 
-    fn scout_first_plane(&self, plan: &Plan) -> Vec<f32> {
-        let mut lacking = (plan.documents / SCOUTED_ONE_IN).clamp(MIN_SCOUTED, MAX_SCOUTED) as u32;
+    fn scout_first_plane(&self, plan: &Plan) -> Option<Scouted> {
+        let mut lacking = SCOUTED;
         let parts = plan.slices.iter().take(MAX_SCOUTED_SLICES).map_while(|slice| {
             let part = (lacking > 0).then(|| slice.beginning(lacking))?;
             lacking = lacking.saturating_sub(slice.documents);
@@ -48,12 +41,13 @@ impl Job {
         let parts = Vec::from_iter(parts);
         let scouted: usize = parts.iter().map(|it| it.documents as usize).sum();
         let limit = self.query.limit as usize;
-        let rank = early_rank(limit as f64 / plan.slices.len().max(1) as f64).min(limit);
+        let expected_hits = (limit * scouted) as f64 / plan.documents.max(1) as f64;
+        let rank = early_rank(expected_hits).min(limit);
         let count = VECTORS_PER_RANK * (rank + 1);
-        let mut estimates = Vec::new();
-        if rank > MAX_RANK || count * MIN_SCOUTED_PER_ESTIMATE > scouted {
-            return estimates;
+        if count * MIN_SCOUTED_PER_ESTIMATE > scouted {
+            return None;
         }
+        let mut estimates = Vec::with_capacity(count + parts.len());
         for part @ &Slice { segment, documents, .. } in &parts {
             let (block, coded) = self.coded_block((segment, part.passing.bounds().start / BLOCK_ROWS));
             let share = (count * documents as usize).div_ceil(scouted);
@@ -61,7 +55,12 @@ impl Job {
             let promising = Vec::from_iter(promising.into_iter().map(|document| (document, Score::ZERO)));
             self.estimate_each(&block, &coded, &promising, &mut estimates);
         }
-        estimates
+        let estimate = (rank < estimates.len()).then(|| nth_highest(&mut estimates, rank))?;
+        Some(if rank == limit {
+            Scouted::Reached(estimate)
+        } else {
+            Scouted::Early { estimate, expected_hits }
+        })
     }
 
     /// Most of a sum's hits are among its very best texts. This is an estimate that more than the limit of those reach.
