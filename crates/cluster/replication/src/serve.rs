@@ -258,7 +258,7 @@ impl LocalReplicas for Replication {
             let stored_bytes: u64 = self.replicas().iter().map(|replica| replica.stored_bytes()).sum();
             Size {
                 disk_bytes: free_bytes.saturating_sub(free_bytes / 10 + stored_bytes / 10),
-                memory_bytes: (memory.limit_bytes() / 10 * 7).saturating_sub(memory.used_bytes()),
+                memory_bytes: (memory.limit_bytes() / 10 * 7).saturating_sub(memory.needed_bytes()),
             }
         })
     }
