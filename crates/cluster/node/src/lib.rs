@@ -30,7 +30,7 @@ use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
-use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec};
+use tideline_state::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Handler, Network, Service};
 use tokio::time::{sleep, timeout};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
@@ -137,19 +137,19 @@ impl Node {
         }
         let seen = cluster_state.position();
         let creation = |spec| Command::CreateCollection { spec, seen };
-        self.scope_chainer.begin(self.commit_creation(&cluster_state, spec, creation).await?.id).await
+        self.scope_chainer.begin(self.commit_creation(spec, creation).await?.id).await
     }
 
-    /// Commits the `creation` of a collection, with the number of replicas that `cluster_state` gives it. If
+    /// Commits the `creation` of a collection, with the number of replicas that the cluster state gives it. If
     /// the cluster changes meanwhile, as when a drain begins, the command is refused and planned once more.
     async fn commit_creation(
         &self,
-        cluster_state: &ClusterState,
         spec: CollectionSpec,
         creation: impl Fn(CollectionSpec) -> Command,
     ) -> Result<Arc<Collection>> {
         let commit_with = |replicas| self.log.commit(creation(CollectionSpec { replicas, ..spec.clone() }));
-        let planned = cluster_state.replicas_for(&spec)?;
+        self.log.await_joining_nodes().await;
+        let planned = self.log.cluster_state().replicas_for(&spec)?;
         let mut outcome = commit_with(planned).await?;
         if outcome.is_err() {
             let replanned = self.log.cluster_state().replicas_for(&spec)?;

@@ -148,7 +148,7 @@ impl Node {
             sealed_by: None,
             key_ends: key_ends.clone(),
         };
-        let collection = self.commit_creation(&cluster_state, spec, begin).await?;
+        let collection = self.commit_creation(spec, begin).await?;
         if let Some(chains) = scope_chains.map(Arc::new).filter(|_| collection.scope_chains.is_none()) {
             self.commit(Command::ScopeChains(
                 collection.id,
