@@ -60,7 +60,9 @@ impl LogUpdate {
     fn moment_by(&self, position: Snapshot) -> Option<Moment> {
         let known = self.commands.iter().take_while(|(at, _)| *at <= position);
         Some(known.fold(self.from?, |before, (at, command)| match **command {
-            Command::BeginReign(reign) => Moment { position: *at, reign: Some(reign) },
+            Command::BeginLeaderEpoch(leader_epoch) => {
+                Moment { position: *at, leader_epoch: Some(leader_epoch) }
+            }
             _ => Moment { position: *at, ..before },
         }))
     }
@@ -483,7 +485,8 @@ mod tests {
         let (tail, other) = (empty_tail(), empty_tail());
         tail.accept(ticks(0, 1..=3));
         other.accept(ticks(0, 1..=2));
-        let commands = vec![(Snapshot(4), Arc::new(Command::BeginReign(tideline_state::Reign(1))))];
+        let commands =
+            vec![(Snapshot(4), Arc::new(Command::BeginLeaderEpoch(tideline_state::LeaderEpoch(1))))];
         other.accept(LogUpdate { commands, head: Snapshot(4), ..LogUpdate::default() });
         tail.accept(other.update_from(Snapshot(1)));
         assert!(tail.alarm().is_some() && tail.position() == Snapshot(3));

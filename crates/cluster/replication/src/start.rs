@@ -117,8 +117,8 @@ impl Replication {
             self.quarantine.add(shard).await?;
         }
         self.quarantine.set_forced(was_forced).await?;
-        let reigns = self.followed.get().map(|followed| followed.reigns).unwrap_or_default();
-        let kept = self.parts().with_files(move |files| files.keep_all(&reigns)).await;
+        let leader_epochs = self.followed.get().map(|followed| followed.leader_epochs).unwrap_or_default();
+        let kept = self.parts().with_files(move |files| files.keep_all(&leader_epochs)).await;
         kept.map_err(|error| Error::disk("setting parts aside", &error))
     }
 

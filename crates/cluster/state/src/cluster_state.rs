@@ -9,7 +9,7 @@ use tideline_signature::PublicKey;
 
 use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
-use crate::moment::Reigns;
+use crate::moment::LeaderEpochs;
 use crate::recent_ids::RecentIds;
 use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
 
@@ -47,8 +47,8 @@ pub struct ClusterState {
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) reigns: Option<Arc<Reigns>>,
+    #[serde(rename = "reigns", default, skip_serializing_if = "Option::is_none")]
+    pub(crate) leader_epochs: Option<Arc<LeaderEpochs>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) recent_ids: Option<Arc<RecentIds>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -11,7 +11,7 @@ use tideline_model::{
 use tideline_signature::PublicKey;
 
 use crate::{
-    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, NodeSpec, Origin, Reign,
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, LeaderEpoch, NodeSpec, Origin,
     ShardRef, Size,
 };
 
@@ -202,7 +202,8 @@ pub enum Command {
         command: Box<Command>,
     },
     /// Comes before the first command that a leader appends in its term.
-    BeginReign(Reign),
+    #[serde(rename = "BeginReign")]
+    BeginLeaderEpoch(LeaderEpoch),
     /// Pauses repairs for so long from now on, or with 0 resumes them. This needs version 5.
     PauseRepairs {
         seconds: u64,

@@ -99,8 +99,9 @@ impl ClusterState {
     pub fn doubted_after(&self, signer: &SignerRecord) -> Option<Snapshot> {
         let first_known = self.earlier_rotations.first().copied().unwrap_or(self.rotated_at);
         // Before version 4 a node made its next key only when it had something to sign, so that a rotation
-        // could leave no trace. Reigns come with that version.
-        let was_at_4 = self.reigns.iter().filter_map(|it| it.latest.front()).any(|(at, _)| *at < first_known);
+        // could leave no trace. Leader epochs come with that version.
+        let was_at_4 =
+            self.leader_epochs.iter().filter_map(|it| it.latest.front()).any(|(at, _)| *at < first_known);
         let is_doubted =
             signer.since < first_known && (!was_at_4 || self.has_new_key(signer.since, first_known));
         is_doubted.then_some(signer.since)
@@ -122,7 +123,7 @@ mod tests {
     use tideline_signature::SecretKey;
 
     use super::*;
-    use crate::Reign;
+    use crate::LeaderEpoch;
 
     /// Whether the first key is doubted. A letter is a new key of that node, `4` the raise to that version, and
     /// `|` a rotation. At `-`, a program up to 0.3.0 forgets all rotations but the last.
@@ -133,7 +134,7 @@ mod tests {
             match step {
                 '4' => {
                     state.version = Version::V4;
-                    state.begin_reign(at, Reign(1));
+                    state.begin_leader_epoch(at, LeaderEpoch(1));
                 }
                 '|' => _ = state.rotate_signers(at, at),
                 '-' => state.earlier_rotations = Arc::default(),

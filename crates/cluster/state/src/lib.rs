@@ -22,13 +22,13 @@ mod holds;
 mod id_hashes;
 mod idempotency;
 mod key_ends;
+mod leader_epochs;
 mod lineage;
 mod moment;
 mod node;
 mod placement;
 mod planner;
 mod recent_ids;
-mod reigns;
 mod repair_pause;
 mod replica_count;
 mod retention;
@@ -50,7 +50,7 @@ pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCo
 pub use credentials::{ApiKey, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
-pub use moment::{ClusterId, LogPlace, Moment, Reign};
+pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, plan_moves,

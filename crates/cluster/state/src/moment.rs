@@ -1,4 +1,4 @@
-//! The names of a cluster, of a reign and of a moment in its history. `reigns.rs` has their rules.
+//! The names of a cluster, of a leader epoch and of a moment in its history. `leader_epochs.rs` has their rules.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,9 +7,9 @@ use tideline_model::{Lineage, Snapshot};
 
 /// Names the commands that one leader has appended in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Reign(pub u64);
+pub struct LeaderEpoch(pub u64);
 
-/// Names a cluster, by its first reign.
+/// Names a cluster, by its first leader epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -17,8 +17,9 @@ pub struct ClusterId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
     pub position: Snapshot,
-    /// It is `None` before the first reign, which comes with version 4.
-    pub reign: Option<Reign>,
+    /// It is `None` before the first leader epoch, which comes with version 4.
+    #[serde(rename = "reign")]
+    pub leader_epoch: Option<LeaderEpoch>,
 }
 
 /// A position in one history of one cluster's log.
@@ -29,13 +30,13 @@ pub struct LogPlace {
     pub moment: Moment,
 }
 
-/// The latest reigns, each with the position at which it began.
+/// The latest leader epochs, each with the position at which it began.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Reigns {
+pub(crate) struct LeaderEpochs {
     pub cluster: ClusterId,
-    pub latest: VecDeque<(Snapshot, Reign)>,
-    /// For the position at which a reign began, that of the last command before it. No rule reads this, and a
-    /// state that has passed through release 0.3 lacks it for the reigns until then.
+    pub latest: VecDeque<(Snapshot, LeaderEpoch)>,
+    /// For the position at which a leader epoch began, that of the last command before it. No rule reads this, and a
+    /// state that has passed through release 0.3 lacks it for the leader epochs until then.
     #[serde(default)]
     pub gaps: BTreeMap<Snapshot, Snapshot>,
 }

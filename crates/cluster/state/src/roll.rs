@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Lineage, NodeId, Snapshot, Version};
 
-use crate::moment::Reigns;
+use crate::moment::LeaderEpochs;
 use crate::{ClusterState, LogPlace, ShardState};
 
 /// Legal holds, keys and placements leave no commit notes. They are vouched for by what each node records once a
@@ -36,7 +36,8 @@ pub struct Roll {
 /// Which commits the state has, and where the notes of later ones would be.
 #[derive(Debug, Serialize, Deserialize)]
 struct Commits {
-    reigns: Arc<Reigns>,
+    #[serde(rename = "reigns")]
+    leader_epochs: Arc<LeaderEpochs>,
     replica_sets: BTreeSet<Vec<NodeId>>,
 }
 
@@ -49,17 +50,18 @@ impl Roll {
 
     /// A roll with which commit notes can be compared, if the cluster's version has them. This reads every shard.
     pub fn of(term: u64, state: &ClusterState) -> Self {
-        let reigns = state.reigns.clone().filter(|_| state.version() >= Version::V5);
+        let leader_epochs = state.leader_epochs.clone().filter(|_| state.version() >= Version::V5);
         let replica_sets = || state.shards().flat_map(|(_, shard)| replica_sets(shard)).collect();
-        let commits = reigns.map(|reigns| Commits { reigns, replica_sets: replica_sets() });
+        let commits =
+            leader_epochs.map(|leader_epochs| Commits { leader_epochs, replica_sets: replica_sets() });
         Self { commits, ..Self::of_nodes(term, state) }
     }
 
     /// Finds a node with evidence of a commit that the state lacks. `lineage` is that of the state. Commits of
     /// earlier lineages don't count, since an operator has given them up.
     pub fn lost_commit(&self, lineage: Lineage, answers: &RollAnswers) -> Option<(NodeId, LogPlace)> {
-        let reigns = Some(self.commits.as_ref()?.reigns.clone());
-        let history = ClusterState { position: self.at.1, reigns, ..ClusterState::default() };
+        let leader_epochs = Some(self.commits.as_ref()?.leader_epochs.clone());
+        let history = ClusterState { position: self.at.1, leader_epochs, ..ClusterState::default() };
         let is_lost = |(_, place): &(_, LogPlace)| history.has_lost(lineage, *place);
         answers.iter().map(|(&node, &place)| (node, place)).find(is_lost)
     }
@@ -67,8 +69,9 @@ impl Roll {
     /// Whether enough nodes have answered for the others to be left out: a majority of each shard's replicas, two
     /// thirds of all nodes, and five that are not `voters`. An empty disk proves nothing, and so is no answer.
     pub fn is_quorate(&self, voters: &BTreeSet<NodeId>, answers: &RollAnswers) -> bool {
-        let Some(Commits { reigns, replica_sets }) = &self.commits else { return false };
-        let counts = |node: &&NodeId| answers.get(node).is_some_and(|it| it.cluster == Some(reigns.cluster));
+        let Some(Commits { leader_epochs, replica_sets }) = &self.commits else { return false };
+        let counts =
+            |node: &&NodeId| answers.get(node).is_some_and(|it| it.cluster == Some(leader_epochs.cluster));
         let present = self.nodes.keys().filter(counts);
         3 * present.clone().count() >= 2 * self.nodes.len()
             && present.filter(|node| !voters.contains(node)).count() >= LEAST_NON_VOTERS

@@ -69,7 +69,7 @@ impl ClusterState {
                 self.placed_shard(*shard, *placed_at)?;
                 Ok(self.set_move(at, *shard, None))
             }
-            Command::BeginReign(reign) => Ok(self.begin_reign(at, *reign)),
+            Command::BeginLeaderEpoch(leader_epoch) => Ok(self.begin_leader_epoch(at, *leader_epoch)),
             Command::PauseRepairs { seconds, replaces } => self.pause_repairs(at, *seconds, *replaces),
             Command::Tick(count) => self.tick(at, *count),
             Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {

@@ -55,7 +55,7 @@ impl Command {
             | Command::BeginRestore { .. }
             | Command::RestoreKeys { .. }
             | Command::RaiseVersion(_)
-            | Command::BeginReign(_)
+            | Command::BeginLeaderEpoch(_)
             | Command::AddAttributes { .. }
             | Command::Purge(_)
             | Command::Expire(_)

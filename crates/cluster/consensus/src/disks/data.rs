@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::Stored;
 use tideline_model::{Lineage, NodeId, Snapshot, Version};
 use tideline_runtime::Disk;
-use tideline_state::{ClusterId, Incarnation, LogPlace, Moment, Reign, ShardRef};
+use tideline_state::{ClusterId, Incarnation, LeaderEpoch, LogPlace, Moment, ShardRef};
 
 use super::{value_in, write_value};
 use crate::recovery::Tip;
@@ -57,11 +57,12 @@ pub struct Followed {
     pub cluster: Option<ClusterId>,
     pub lineage: Lineage,
     pub position: Snapshot,
-    /// The reign at `position`. It shows the history even when the log has long forgotten the node's start.
-    pub reign: Option<Reign>,
-    /// The reigns up to that one, which tell where another history parts from this.
-    #[serde(default)]
-    pub reigns: Vec<Reign>,
+    /// The leader epoch at `position`. It shows the history even when the log has long forgotten the node's start.
+    #[serde(rename = "reign")]
+    pub leader_epoch: Option<LeaderEpoch>,
+    /// The leader epochs up to that one, which tell where another history parts from this.
+    #[serde(rename = "reigns", default)]
+    pub leader_epochs: Vec<LeaderEpoch>,
     /// A log that was rolled back soon passes `position` again, but this only once a replica is placed anew.
     pub placed_at: Snapshot,
     pub version: Version,
@@ -100,10 +101,8 @@ impl ReplicasRecord {
     /// The newest commits that the disk has evidence of.
     pub fn commits(&self) -> impl Iterator<Item = LogPlace> {
         let followed =
-            self.followed.as_ref().map(|&Followed { cluster, lineage, position, reign, .. }| LogPlace {
-                cluster,
-                lineage,
-                moment: Moment { position, reign },
+            self.followed.as_ref().map(|&Followed { cluster, lineage, position, leader_epoch, .. }| {
+                LogPlace { cluster, lineage, moment: Moment { position, leader_epoch } }
             });
         self.noted.iter().copied().chain(followed)
     }

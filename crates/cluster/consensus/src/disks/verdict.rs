@@ -141,15 +141,16 @@ impl ReplicasRecord {
 
 impl Followed {
     fn leads_to(&self, state: &ClusterState, me: NodeId) -> bool {
-        let reign = state.moment_at(self.position).and_then(|moment| moment.reign);
-        let is_same_reign = reign.zip(self.reign).map(|(theirs, own)| theirs == own);
-        // Only later starts make the log forget one, and before version 4 a single one did. The reign alone is no
-        // proof if the state is from release 0.3, where an election may have taken the registration's position.
-        let is_forgotten = (self.version < Version::V4 || is_same_reign == Some(true))
+        let leader_epoch = state.moment_at(self.position).and_then(|moment| moment.leader_epoch);
+        let is_same_leader_epoch = leader_epoch.zip(self.leader_epoch).map(|(theirs, own)| theirs == own);
+        // Only later starts make the log forget one, and before version 4 a single one did. The leader epoch
+        // alone is no proof if the state is from release 0.3, where an election may have taken the registration's
+        // position.
+        let is_forgotten = (self.version < Version::V4 || is_same_leader_epoch == Some(true))
             && state.incarnation(me) > Some(self.incarnation);
         let knows_start = is_forgotten || state.node(me).is_some_and(|it| it.started_with(self.nonce));
         let is_as_far = self.position <= state.position() && self.placed_at <= state.placed_at();
-        knows_start && is_as_far && is_same_reign != Some(false)
+        knows_start && is_as_far && is_same_leader_epoch != Some(false)
     }
 }
 

@@ -201,7 +201,7 @@ impl Image {
             _ => None,
         };
         match (&*command(Tip::FOUNDED.index - 1)?, &*command(Tip::FOUNDED.index)?) {
-            (&Command::RaiseVersion(version), Command::BeginReign(first)) => {
+            (&Command::RaiseVersion(version), Command::BeginLeaderEpoch(first)) => {
                 Some(Founding { cluster: ClusterId(first.0), version })
             }
             _ => None,

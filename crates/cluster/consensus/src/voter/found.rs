@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
-use tideline_state::{Command, Reign};
+use tideline_state::{Command, LeaderEpoch};
 use tokio::time::Instant;
 
 use super::Voter;
@@ -77,7 +77,7 @@ impl Voter {
         let payloads = [
             EntryPayload::Membership(seeds.collect::<BTreeMap<_, _>>().into()),
             command(Command::RaiseVersion(version)),
-            command(Command::BeginReign(Reign(cluster.0))),
+            command(Command::BeginLeaderEpoch(LeaderEpoch(cluster.0))),
         ];
         let entry =
             |(index, payload)| Entry { log_id: LogId::new(Vote::new(0, NOBODY).leader_id, index), payload };

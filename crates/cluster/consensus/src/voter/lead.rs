@@ -11,7 +11,7 @@ use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
-use tideline_state::{Command, Health, Outcome, Refusal, Reign, Ticket, TicketTable};
+use tideline_state::{Command, Health, LeaderEpoch, Outcome, Refusal, Ticket, TicketTable};
 use tokio::time::{Instant, sleep};
 
 use super::confirmations::Confirmations;
@@ -30,9 +30,9 @@ const MAX_UNCOMMITTED: u64 = 8192;
 #[derive(Default)]
 pub(super) struct Leadership {
     confirmations: Confirmations,
-    /// The last term in which this node led, and the name that it drew for that reign. The term would not do as
-    /// a name, since a node on an old disk may lead in it twice.
-    reign: Mutex<Option<(u64, Reign)>>,
+    /// The last term in which this node led, and the name that it drew for that leader epoch. The term would not
+    /// do as a name, since a node on an old disk may lead in it twice.
+    leader_epoch: Mutex<Option<(u64, LeaderEpoch)>>,
     /// Which requests this process has let into the log, and which it has turned away.
     admissions: Mutex<TicketTable>,
 }
@@ -126,15 +126,15 @@ impl Voter {
 
     /// The command that must come before any other of this leader's, unless it has taken effect already.
     fn opening(&self, raft: &Raft) -> Option<Command> {
-        let reign = self.reign_in(raft.metrics().borrow_watched().current_term);
-        (self.context.tail.cluster_state().moment().reign != Some(reign))
-            .then_some(Command::BeginReign(reign))
+        let leader_epoch = self.leader_epoch_in(raft.metrics().borrow_watched().current_term);
+        (self.context.tail.cluster_state().moment().leader_epoch != Some(leader_epoch))
+            .then_some(Command::BeginLeaderEpoch(leader_epoch))
     }
 
-    fn reign_in(&self, term: u64) -> Reign {
-        let reign = &mut *self.leadership.reign.lock();
-        reign.take_if(|(known, _)| *known != term);
-        reign.get_or_insert_with(|| (term, Reign(self.context.env.random()))).1
+    fn leader_epoch_in(&self, term: u64) -> LeaderEpoch {
+        let leader_epoch = &mut *self.leadership.leader_epoch.lock();
+        leader_epoch.take_if(|(known, _)| *known != term);
+        leader_epoch.get_or_insert_with(|| (term, LeaderEpoch(self.context.env.random()))).1
     }
 
     pub(super) async fn lead_when_elected(&self, raft: &Raft) {

@@ -7,7 +7,7 @@ use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteRe
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, Env, MemoryDisk};
-use tideline_state::{NodeSpec, Reign};
+use tideline_state::{LeaderEpoch, NodeSpec};
 use tideline_transport::{LocalHub, decode, encode};
 
 use super::*;
@@ -193,7 +193,7 @@ async fn a_log_that_names_no_cluster_is_refused_and_left_as_it_is_unless_its_fol
 #[tokio::test(start_paused = true)]
 async fn a_node_joins_no_cluster_before_it_has_read_whose_its_folders_are() {
     let (peer, disk) = new_voter().await;
-    let naming = Arc::new(tideline_state::Command::BeginReign(Reign(2)));
+    let naming = Arc::new(tideline_state::Command::BeginLeaderEpoch(LeaderEpoch(2)));
     let (mut cluster_state, at) = (tideline_state::ClusterState::default(), tideline_model::Snapshot(1));
     cluster_state.apply(at, &naming).unwrap();
     peer.context.tail.publish(Default::default(), &cluster_state, Default::default(), vec![(at, naming)]);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tideline_model::{ErrorCode, Snapshot, Version, VersionRange};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
-use tideline_state::Reign;
+use tideline_state::LeaderEpoch;
 use tokio::time::sleep;
 
 use crate::A_WHILE;
@@ -30,7 +30,7 @@ async fn a_cluster_has_its_id_and_version_from_its_first_entries() {
         let first = changes.wait_for(|it| it.position() > Snapshot(0)).await.unwrap().clone();
         assert_eq!(first.version(), VersionRange::SUPPORTED.newest);
         let id = first.cluster_id().expect("the first state has an id");
-        assert_eq!(first.moment_at(Snapshot(2)).unwrap().reign, Some(Reign(id.0)));
+        assert_eq!(first.moment_at(Snapshot(2)).unwrap().leader_epoch, Some(LeaderEpoch(id.0)));
         cluster.wait_ready().await;
         for disk in cluster.disks.values() {
             assert_eq!(tideline_consensus::cluster_of(disk).unwrap(), Some(id));

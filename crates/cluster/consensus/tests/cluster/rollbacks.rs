@@ -1055,7 +1055,7 @@ async fn machines_that_all_go_back_serve_nothing_while_a_draining_witness_is_awa
     cluster.expect_all_or_nothing(1, 2).await;
 }
 
-/// A new leader's first entries are no commands, so its reign begins only after the position of the lost one.
+/// A new leader's first entries are no commands, so its leader epoch begins only after the position of the lost one.
 #[tokio::test(start_paused = true)]
 async fn a_witness_of_a_single_lost_command_objects() {
     for (is_restarted, others) in [(false, 1), (false, 40), (true, 1), (true, 40)] {
@@ -1084,7 +1084,7 @@ async fn a_witness_of_a_single_lost_command_objects() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_has_seen_the_last_command_of_a_reign_does_not_object() {
+async fn a_node_that_has_seen_the_last_command_of_a_leader_epoch_does_not_object() {
     for (is_restarted, others) in [(false, 1), (false, 40), (true, 1), (true, 40)] {
         let mut cluster = named(3, 4, 0).await;
         cluster.cut_off(&[4]);

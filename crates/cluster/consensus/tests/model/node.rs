@@ -20,7 +20,7 @@ pub type Vote = (u64, u8);
 pub struct Entry {
     pub vote: Vote,
     /// Tells apart two leaders that had the same vote, whose entries Raft would confuse.
-    pub reign: usize,
+    pub leader_epoch: usize,
     pub stage: Stage,
 }
 
@@ -48,7 +48,7 @@ impl Store {
 
     pub fn foreign() -> Self {
         let vote = (9, 1);
-        let log = vec![Entry::default(), Entry { vote, reign: usize::MAX, stage: 0 }];
+        let log = vec![Entry::default(), Entry { vote, leader_epoch: usize::MAX, stage: 0 }];
         Self { vote, log, is_foreign: true, ..Self::founded() }
     }
 

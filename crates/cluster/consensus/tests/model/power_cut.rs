@@ -12,7 +12,9 @@ use tideline_consensus::recovery::{
     VoterReport, VoterReports,
 };
 use tideline_model::{Lineage, Snapshot, Version};
-use tideline_state::{ClusterState, CollectionSpec, Command, LogPlace, NodeSpec, Reign, Roll, RollAnswers};
+use tideline_state::{
+    ClusterState, CollectionSpec, Command, LeaderEpoch, LogPlace, NodeSpec, Roll, RollAnswers,
+};
 
 use crate::scope::{Nodes, each, has, id, ids};
 
@@ -85,7 +87,7 @@ fn history(nodes: usize, version: Version) -> Vec<(Arc<Roll>, LogPlace)> {
     let stages = [
         vec![
             Command::RaiseVersion(version),
-            Command::BeginReign(Reign(1)),
+            Command::BeginLeaderEpoch(LeaderEpoch(1)),
             Command::AddNodes(specs.collect()),
         ],
         vec![Command::CreateCollection { spec, seen: Snapshot(0) }],

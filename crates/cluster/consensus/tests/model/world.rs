@@ -203,7 +203,7 @@ impl Scope {
                 *grants |= 1 << to;
                 if self.is_majority(*grants, stage) {
                     sender.role = Role::Leader(1 << from);
-                    sender.store.log.push(Entry { vote, reign: world.elected.len(), stage });
+                    sender.store.log.push(Entry { vote, leader_epoch: world.elected.len(), stage });
                     world.elected.insert(sender.store.log.clone());
                 }
             }
@@ -261,7 +261,8 @@ impl World {
     /// Every later leader has what was committed, and no two committed logs disagree. Only if an operator has
     /// `forced` the recoveries may a lineage give up the commits of earlier ones.
     fn is_safe(&self, forced: bool) -> bool {
-        let author = |log: &[Entry]| log.last().map(|last| (last.vote, last.reign)).unwrap_or_default();
+        let author =
+            |log: &[Entry]| log.last().map(|last| (last.vote, last.leader_epoch)).unwrap_or_default();
         let lineage = |log: &[Entry]| log.last().map(|last| last.lineage());
         !self.has_forked
             && self.committed.iter().all(|committed| {

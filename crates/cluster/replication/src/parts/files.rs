@@ -19,7 +19,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tideline_model::{Digest, Lineage, Snapshot};
 use tideline_runtime::{Disk, File, is_shortage};
-use tideline_state::{ClusterId, ClusterState, Reign, ShardRef};
+use tideline_state::{ClusterId, ClusterState, LeaderEpoch, ShardRef};
 use tokio::time::Instant;
 
 use self::kept::{DRAFT, UNCONFIRMED, kept_path_of};
@@ -74,8 +74,8 @@ struct Catalog {
     has_released: bool,
     /// The position of the cluster state at the last garbage collection.
     reviewed_at: Snapshot,
-    /// For each reign that the notes outside the kept files are of, the newest of their commits.
-    noted: BTreeMap<(Option<ClusterId>, Lineage, Option<Reign>), LogPlace>,
+    /// For each leader epoch that the notes outside the kept files are of, the newest of their commits.
+    noted: BTreeMap<(Option<ClusterId>, Lineage, Option<LeaderEpoch>), LogPlace>,
 }
 
 /// Where one part or note is stored, and for how long.
@@ -138,7 +138,7 @@ impl PartFiles {
         self.catalog.lock().file_lengths.values().sum()
     }
 
-    /// The newest commit of each reign that a note here names, or has named since the start.
+    /// The newest commit of each leader epoch that a note here names, or has named since the start.
     pub fn noted(&self) -> Vec<LogPlace> {
         self.catalog.lock().noted.values().copied().collect()
     }
@@ -450,7 +450,7 @@ impl Catalog {
 
     fn add_note(&mut self, note: &Note) {
         let LogPlace { cluster, lineage, moment } = note.commit;
-        let newest = self.noted.entry((cluster, lineage, moment.reign)).or_insert(note.commit);
+        let newest = self.noted.entry((cluster, lineage, moment.leader_epoch)).or_insert(note.commit);
         newest.moment.position = newest.moment.position.max(moment.position);
     }
 

@@ -30,7 +30,8 @@ impl Replication {
         let listed = self.env.blocking(move || sealed::read(&*disk, LIST)).await?;
         let listed: BTreeMap<Digest, IgnoredAny> = listed.unwrap_or_default();
         // A leader loses none of its own commits.
-        let may_have_gone_back = followed.reign.is_none() || followed.reign != cluster_state.moment().reign;
+        let may_have_gone_back =
+            followed.leader_epoch.is_none() || followed.leader_epoch != cluster_state.moment().leader_epoch;
         let is_in_doubt = move |name, place| {
             listed.contains_key(&name) || may_have_gone_back && place >= followed.settled.place
         };

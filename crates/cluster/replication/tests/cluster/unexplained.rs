@@ -165,7 +165,8 @@ async fn a_disk_from_very_many_starts_ago_still_gives_up_what_was_purged() {
     assert_eq!(cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases")), [].into());
 }
 
-/// The next leader's first entry is no command, so its reign begins only after the position of the registration.
+/// The next leader's first entry is no command, so its leader epoch begins only after the position of the
+/// registration.
 #[tokio::test(start_paused = true)]
 async fn a_log_that_ends_just_before_a_registration_explains_nothing_of_that_start() {
     let checkpoint_age = Duration::from_secs(3600);
@@ -210,7 +211,7 @@ async fn a_later_start_on_another_disk_explains_nothing_of_a_start_that_the_log_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_log_that_knows_the_start_but_went_on_in_another_reign_explains_nothing() {
+async fn a_log_that_knows_the_start_but_went_on_in_another_leader_epoch_explains_nothing() {
     lose_a_write_and_return_later(false).await;
 }
 

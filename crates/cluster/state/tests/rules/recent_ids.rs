@@ -13,7 +13,7 @@ fn upgrade(story: &mut Story) {
         let replaces = story.state.incarnation(node);
         story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V5 }).unwrap();
     }
-    story.log(&Command::BeginReign(Reign(1))).unwrap();
+    story.log(&Command::BeginLeaderEpoch(LeaderEpoch(1))).unwrap();
     story.log(&Command::RaiseVersion(Version::V5)).unwrap();
 }
 

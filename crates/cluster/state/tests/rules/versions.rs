@@ -42,16 +42,22 @@ fn a_command_needs_the_version_of_the_newest_field_that_it_uses() {
     assert_eq!(commit(None).name(), "Commit");
 }
 
-/// Makes a collection in this reign, before or after the version rises in a later one, and returns its uid.
-fn uid_of_collection(reign: u64, raising_reign: u64, is_older: bool) -> tideline_model::CollectionUid {
+/// Makes a collection in this leader epoch, before or after the version rises in a later one, and returns its uid.
+fn uid_of_collection(
+    leader_epoch: u64,
+    raising_leader_epoch: u64,
+    is_older: bool,
+) -> tideline_model::CollectionUid {
     let mut story = Story::with_nodes([(0, 0)]);
     let (node, replaces) = (NodeId(1), story.state.incarnation(NodeId(1)));
     story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V5 }).unwrap();
     story.log(&Command::RaiseVersion(if is_older { Version::V4 } else { Version::V5 })).unwrap();
-    [1, reign].into_iter().for_each(|reign| _ = story.log(&Command::BeginReign(Reign(reign))));
+    [1, leader_epoch]
+        .into_iter()
+        .for_each(|leader_epoch| _ = story.log(&Command::BeginLeaderEpoch(LeaderEpoch(leader_epoch))));
     story.create(None, None).unwrap();
     assert_eq!(story.state.collection("cases").unwrap().uid.is_none(), is_older);
-    story.log(&Command::BeginReign(Reign(raising_reign))).unwrap();
+    story.log(&Command::BeginLeaderEpoch(LeaderEpoch(raising_leader_epoch))).unwrap();
     story.log(&Command::RaiseVersion(Version::V5)).unwrap();
     story.state.collection("cases").unwrap().uid.unwrap()
 }

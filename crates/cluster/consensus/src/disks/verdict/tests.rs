@@ -1,7 +1,7 @@
 //! The verdict for every kind of record, against a table that is written out by hand.
 
 use tideline_model::{CollectionId, ShardId};
-use tideline_state::{Command, Incarnation, LogPlace, Moment, NodeSpec, Reign, ShardRef};
+use tideline_state::{Command, Incarnation, LeaderEpoch, LogPlace, Moment, NodeSpec, ShardRef};
 
 use super::Verdict::{Quarantine, Recover, Refuse, Serve};
 use super::*;
@@ -13,11 +13,11 @@ const NONCE: u64 = 99;
 const SET_ASIDE: Verdict = Quarantine { was_forced: false };
 const GIVEN_UP: Verdict = Quarantine { was_forced: true };
 
-/// A history of five commands in the reign 7. This node has registered with the fourth.
+/// A history of five commands in the leader epoch 7. This node has registered with the fourth.
 fn history() -> ClusterState {
     let commands = [
         Command::RaiseVersion(Version::V5),
-        Command::BeginReign(Reign(7)),
+        Command::BeginLeaderEpoch(LeaderEpoch(7)),
         Command::AddNodes(vec![NodeSpec { id: ME, ..NodeSpec::default() }]),
         Command::Register { node: ME, replaces: None, nonce: NONCE, supports: Version::V5 },
         Command::Tick(1),
@@ -35,8 +35,8 @@ fn diverged(lineage: u32) -> Verdict {
     Refuse(Refusal::Diverged(Alarm { lineage: Lineage(lineage), node: ME }))
 }
 
-fn moment(position: u64, reign: u64) -> Moment {
-    Moment { position: Snapshot(position), reign: Some(Reign(reign)) }
+fn moment(position: u64, leader_epoch: u64) -> Moment {
+    Moment { position: Snapshot(position), leader_epoch: Some(LeaderEpoch(leader_epoch)) }
 }
 
 fn log(index: u64, founded_as: u64, implies_commits: bool) -> Option<LogRecord> {
@@ -109,13 +109,13 @@ fn a_leader_must_have_all_that_the_node_has_seen_of_its_lineage() {
 #[test]
 fn replicas_serve_only_under_a_log_that_continues_their_history() {
     let state = history();
-    let followed = |cluster, Moment { position, reign }, nonce| ReplicasRecord {
+    let followed = |cluster, Moment { position, leader_epoch }, nonce| ReplicasRecord {
         followed: Some(Followed {
             cluster: Some(ClusterId(cluster)),
             lineage: Lineage(0),
             position,
-            reign,
-            reigns: Vec::new(),
+            leader_epoch,
+            leader_epochs: Vec::new(),
             placed_at: Snapshot(0),
             version: Version::V5,
             incarnation: Incarnation(Snapshot(4)),

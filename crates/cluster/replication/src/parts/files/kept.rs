@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! parts/0000000000000007.kept          a file that the log didn't explain
-//! parts/0000000000000007.reigns.kept   the reigns of the history that it and the files before it come from
+//! parts/0000000000000007.reigns.kept   the leader epochs of the history that it and the files before it come from
 //! parts/0000000000000000               the parts from before version 5 that have no commit: see `unconfirmed`
 //! ```
 
@@ -11,7 +11,7 @@ use std::io;
 
 use tideline_model::{Digest, DocId, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::{Disk, Memory, Purpose};
-use tideline_state::{ClusterState, Reign, ShardRef};
+use tideline_state::{ClusterState, LeaderEpoch, ShardRef};
 
 use super::records::{HEADER_BYTES, Scanned, header, is_intact_on_device, scan};
 use super::{Entry, FOLDER, KEPT, PartFiles, path_of};
@@ -21,7 +21,7 @@ use crate::sealed;
 
 /// The number of the file of unconfirmed parts. To 0.6.0 it is an ordinary file, so a node can go back to that.
 pub(super) const UNCONFIRMED: u64 = 0;
-const REIGNS: &str = ".reigns.kept";
+const LEADER_EPOCHS: &str = ".reigns.kept";
 /// A kept file that is being rewritten. A start deletes it.
 pub(super) const DRAFT: &str = "draft";
 /// Erasing from a part holds its bytes and its changes, both as they were and as they become.
@@ -52,16 +52,20 @@ pub(crate) fn kept_files_on(disk: &dyn Disk) -> io::Result<(Vec<String>, bool)> 
 }
 
 impl PartFiles {
-    /// Takes all files out of the reach of garbage collection, for good. Their parts can still be read. `reigns` are
+    /// Takes all files out of the reach of garbage collection, for good. Their parts can still be read. `leader_epochs` are
     /// those of the history that the node has followed.
-    pub fn keep_all(&self, reigns: &[Reign]) -> io::Result<()> {
+    pub fn keep_all(&self, leader_epochs: &[LeaderEpoch]) -> io::Result<()> {
         let tail = &mut *self.tail.lock();
         tail.file = None;
         let files = self.catalog.lock().file_lengths.clone();
-        let noted = Vec::from_iter(self.noted().into_iter().filter_map(|commit| commit.moment.reign));
+        let noted = Vec::from_iter(self.noted().into_iter().filter_map(|commit| commit.moment.leader_epoch));
         if let Some(&last) = files.keys().next_back().filter(|_| !noted.is_empty()) {
             // Without this file a purge erases more, so a full disk need not stop the start.
-            _ = sealed::write(&*self.disk, &(path_of(last) + REIGNS), &[reigns, &noted].concat());
+            _ = sealed::write(
+                &*self.disk,
+                &(path_of(last) + LEADER_EPOCHS),
+                &[leader_epochs, &noted].concat(),
+            );
         }
         for &number in files.keys() {
             self.disk.rename(&path_of(number), &kept_path_of(number))?;
@@ -150,11 +154,12 @@ impl PartFiles {
     ) -> io::Result<BTreeMap<Digest, (Note, Snapshot)>> {
         let mut partings = BTreeMap::new();
         for name in self.disk.list(FOLDER)? {
-            let Some(last) = name.strip_suffix(REIGNS).and_then(|it| it.parse::<u64>().ok()) else {
+            let Some(last) = name.strip_suffix(LEADER_EPOCHS).and_then(|it| it.parse::<u64>().ok()) else {
                 continue;
             };
-            let reigns: Option<Vec<Reign>> = sealed::read(&*self.disk, &format!("{FOLDER}/{name}"))?;
-            partings.insert(last, state.parts_from(&reigns.unwrap_or_default()));
+            let leader_epochs: Option<Vec<LeaderEpoch>> =
+                sealed::read(&*self.disk, &format!("{FOLDER}/{name}"))?;
+            partings.insert(last, state.parts_from(&leader_epochs.unwrap_or_default()));
         }
         let mut shared = BTreeMap::new();
         for (file, scanned) in files {

@@ -1,39 +1,40 @@
 //! Tells two histories of the log apart, even where their positions are the same.
 //!
-//! Each leader begins its commands with a random number, which names its *reign*. A leader only appends, so
-//! two logs that are in the same reign at some position hold the same commands up to there.
+//! Each leader begins its commands with a random number, which names its *leader epoch*. A leader only appends, so
+//! two logs that are in the same leader epoch at some position hold the same commands up to there.
 //!
-//! Elections take positions too, which may be those of lost commands. So a reign counts from just after the
+//! Elections take positions too, which may be those of lost commands. So a leader epoch counts from just after the
 //! last command before it. No node of the same history ever stands in that gap.
 
 use std::sync::Arc;
 
 use tideline_model::{Lineage, Snapshot, Version};
 
-use crate::moment::{ClusterId, LogPlace, Moment, Reign, Reigns};
+use crate::moment::{ClusterId, LeaderEpoch, LeaderEpochs, LogPlace, Moment};
 use crate::{ClusterState, Collection, PendingWrite};
 
 /// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
-const REIGNS_KEPT: usize = 1024;
+const LEADER_EPOCHS_KEPT: usize = 1024;
 
 impl ClusterState {
     /// It is `None` until the cluster has reached version 4.
     pub fn cluster_id(&self) -> Option<ClusterId> {
-        Some(self.reigns.as_ref()?.cluster)
+        Some(self.leader_epochs.as_ref()?.cluster)
     }
 
     /// Gives the state of an older cluster its id and version 4, at the same position. No command does this,
     /// so every log of the cluster must be replaced by this state while all nodes are stopped.
     pub fn migrate(&mut self, cluster: ClusterId) {
-        assert!(self.reigns.is_none(), "the cluster has an id already");
+        assert!(self.leader_epochs.is_none(), "the cluster has an id already");
         let (latest, gaps) = Default::default();
-        self.reigns = Some(Arc::new(Reigns { cluster, latest, gaps }));
+        self.leader_epochs = Some(Arc::new(LeaderEpochs { cluster, latest, gaps }));
         self.version = self.version.max(Version::V4);
     }
 
     pub fn moment(&self) -> Moment {
-        let reign = self.reigns.as_ref().and_then(|reigns| Some(reigns.latest.back()?.1));
-        Moment { position: self.position, reign }
+        let leader_epoch =
+            self.leader_epochs.as_ref().and_then(|leader_epochs| Some(leader_epochs.latest.back()?.1));
+        Moment { position: self.position, leader_epoch }
     }
 
     /// Where this history was at `position`. Returns `None` if that is still to come, or too long ago.
@@ -41,17 +42,21 @@ impl ClusterState {
         if position > self.position {
             return None;
         }
-        let Some(reigns) = &self.reigns else { return Some(Moment { position, reign: None }) };
-        let has_begun = |began| reigns.gaps.get(&began).map_or(began <= position, |last| *last < position);
-        match reigns.latest.partition_point(|(began, _)| has_begun(*began)) {
-            0 => (reigns.latest.len() < REIGNS_KEPT).then_some(Moment { position, reign: None }),
-            begun => Some(Moment { position, reign: Some(reigns.latest[begun - 1].1) }),
+        let Some(leader_epochs) = &self.leader_epochs else {
+            return Some(Moment { position, leader_epoch: None });
+        };
+        let has_begun =
+            |began| leader_epochs.gaps.get(&began).map_or(began <= position, |last| *last < position);
+        match leader_epochs.latest.partition_point(|(began, _)| has_begun(*began)) {
+            0 => (leader_epochs.latest.len() < LEADER_EPOCHS_KEPT)
+                .then_some(Moment { position, leader_epoch: None }),
+            begun => Some(Moment { position, leader_epoch: Some(leader_epochs.latest[begun - 1].1) }),
         }
     }
 
     /// Whether this history has come to the position of `moment` by other commands.
     pub fn contradicts(&self, moment: Moment) -> bool {
-        // The first reign has the cluster's name in every history, so its name alone doesn't show its gap.
+        // The first leader epoch has the cluster's name in every history, so its name alone doesn't show its gap.
         self.moment_at(moment.position).is_some_and(|own| own != moment) || self.is_in_gap(moment.position)
     }
 
@@ -73,19 +78,25 @@ impl ClusterState {
         let is_restored = collection.origin.as_ref().is_some_and(|it| write.link.number <= it.last_write);
         let otherwise = if is_restored { Snapshot(collection.id.0) } else { write.link.number };
         let position = write.restored_at.unwrap_or(otherwise);
-        self.moment_at(position).unwrap_or(Moment { position, reign: None })
+        self.moment_at(position).unwrap_or(Moment { position, leader_epoch: None })
     }
 
-    /// The reigns that this history remembers, oldest first.
-    pub fn reigns(&self) -> Vec<Reign> {
-        self.reigns.iter().flat_map(|reigns| &reigns.latest).map(|&(_, reign)| reign).collect()
+    /// The leader epochs that this history remembers, oldest first.
+    pub fn leader_epochs(&self) -> Vec<LeaderEpoch> {
+        self.leader_epochs
+            .iter()
+            .flat_map(|leader_epochs| &leader_epochs.latest)
+            .map(|&(_, leader_epoch)| leader_epoch)
+            .collect()
     }
 
-    /// The position after which this history has nothing in common with one that had these reigns.
-    pub fn parts_from(&self, reigns: &[Reign]) -> Snapshot {
+    /// The position after which this history has nothing in common with one that had these leader epochs.
+    pub fn parts_from(&self, leader_epochs: &[LeaderEpoch]) -> Snapshot {
         let mut end = self.position;
-        for (began, reign) in self.reigns.iter().flat_map(|reigns| &reigns.latest).rev() {
-            if reigns.contains(reign) {
+        for (began, leader_epoch) in
+            self.leader_epochs.iter().flat_map(|leader_epochs| &leader_epochs.latest).rev()
+        {
+            if leader_epochs.contains(leader_epoch) {
                 return end;
             }
             end = *began;
@@ -94,25 +105,26 @@ impl ClusterState {
     }
 
     fn is_in_gap(&self, position: Snapshot) -> bool {
-        let next = self.reigns.as_ref().and_then(|reigns| reigns.gaps.range(position..).next());
+        let next =
+            self.leader_epochs.as_ref().and_then(|leader_epochs| leader_epochs.gaps.range(position..).next());
         next.is_some_and(|(began, last)| *last < position && position < *began)
     }
 
-    pub(crate) fn begin_reign(&mut self, at: Snapshot, reign: Reign) -> Snapshot {
-        if self.moment().reign == Some(reign) {
+    pub(crate) fn begin_leader_epoch(&mut self, at: Snapshot, leader_epoch: LeaderEpoch) -> Snapshot {
+        if self.moment().leader_epoch == Some(leader_epoch) {
             return self.position;
         }
         let first = || {
             let (latest, gaps) = Default::default();
-            Arc::new(Reigns { cluster: ClusterId(reign.0), latest, gaps })
+            Arc::new(LeaderEpochs { cluster: ClusterId(leader_epoch.0), latest, gaps })
         };
-        let Reigns { latest, gaps, .. } = Arc::make_mut(self.reigns.get_or_insert_with(first));
-        if latest.len() == REIGNS_KEPT {
+        let LeaderEpochs { latest, gaps, .. } = Arc::make_mut(self.leader_epochs.get_or_insert_with(first));
+        if latest.len() == LEADER_EPOCHS_KEPT {
             gaps.remove(&latest[0].0);
             latest.pop_front();
         }
         gaps.insert(at, self.position);
-        latest.push_back((at, reign));
+        latest.push_back((at, leader_epoch));
         at
     }
 }
@@ -122,20 +134,20 @@ mod tests {
     use super::*;
     use crate::Command;
 
-    fn history(reigns: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
+    fn history(leader_epochs: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
         let mut state = ClusterState::default();
-        for (at, reign) in reigns {
-            state.apply(Snapshot(at), &Command::BeginReign(Reign(reign))).unwrap();
+        for (at, leader_epoch) in leader_epochs {
+            state.apply(Snapshot(at), &Command::BeginLeaderEpoch(LeaderEpoch(leader_epoch))).unwrap();
         }
         state
     }
 
     #[test]
-    fn a_history_contradicts_only_a_moment_that_it_has_passed_in_another_reign() {
-        let seen = Moment { position: Snapshot(7), reign: Some(Reign(1)) };
+    fn a_history_contradicts_only_a_moment_that_it_has_passed_in_another_leader_epoch() {
+        let seen = Moment { position: Snapshot(7), leader_epoch: Some(LeaderEpoch(1)) };
         let mut continued = history([(2, 1)]);
         continued.apply(seen.position, &Command::Tick(1)).unwrap();
-        continued.apply(Snapshot(9), &Command::BeginReign(Reign(2))).unwrap();
+        continued.apply(Snapshot(9), &Command::BeginLeaderEpoch(LeaderEpoch(2))).unwrap();
         assert!(!continued.contradicts(seen));
         assert!(history([(2, 1), (8, 2)]).contradicts(seen));
         assert!(!history([(2, 1), (5, 2)]).contradicts(seen));
@@ -144,16 +156,16 @@ mod tests {
     }
 
     #[test]
-    fn two_histories_part_where_the_last_reign_that_they_share_ends() {
+    fn two_histories_part_where_the_last_leader_epoch_that_they_share_ends() {
         let state = history([(2, 1), (5, 2), (9, 3), (12, 4)]);
-        let parting = |reigns: [u64; 3]| state.parts_from(&reigns.map(Reign)).0;
+        let parting = |leader_epochs: [u64; 3]| state.parts_from(&leader_epochs.map(LeaderEpoch)).0;
         assert_eq!([[1, 2, 7], [1, 7, 8], [2, 3, 4], [6, 7, 8]].map(parting), [9, 5, 12, 0]);
     }
 
     #[test]
-    fn a_cluster_keeps_its_name_when_its_first_reigns_are_forgotten() {
-        let state = history((1..=2 * REIGNS_KEPT as u64).map(|at| (at, at)));
+    fn a_cluster_keeps_its_name_when_its_first_leader_epochs_are_forgotten() {
+        let state = history((1..=2 * LEADER_EPOCHS_KEPT as u64).map(|at| (at, at)));
         assert_eq!(state.cluster_id(), Some(ClusterId(1)));
-        assert!(!state.contradicts(Moment { position: Snapshot(3), reign: Some(Reign(3)) }));
+        assert!(!state.contradicts(Moment { position: Snapshot(3), leader_epoch: Some(LeaderEpoch(3)) }));
     }
 }
