@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Replication;
 use crate::messages::Request;
 use crate::parts::worth_expiring;
-use crate::reporter::REPLICAS_PER_REPORT;
 use crate::space::free_bytes;
 
 /// A straggler that has kept purged parts from being deleted for this long is asked whether it needs them.
@@ -49,7 +48,8 @@ impl Replication {
             let (due, stuck): (Vec<_>, Vec<_>) = kept_since.iter().filter(is_due).partition(can_trim);
             let stuck = stuck.into_iter().filter(|(_, since)| since.elapsed() > ASK_STRAGGLERS_AFTER);
             self.release_saved_parts(&cluster_state, stuck.map(|it| *it.0).collect()).await;
-            let due: Vec<_> = due.into_iter().map(|it| *it.0).take(REPLICAS_PER_REPORT).collect();
+            let due: Vec<_> =
+                due.into_iter().map(|it| *it.0).take(self.settings.replicas_per_report).collect();
             if !due.is_empty()
                 && let Err(error) = self.log.commit(Command::TrimPurged(due)).await
             {

@@ -12,10 +12,6 @@ use crate::followed::Start;
 use crate::replica::Replica;
 use crate::{Replication, Settings};
 
-/// The most replicas in one report. After a start every replica has something to report, and one entry of the
-/// log must stay small enough for any link.
-pub(crate) const REPLICAS_PER_REPORT: usize = 2048;
-
 /// The handle through which other tasks reach the one that reports checkpoints.
 #[derive(Default)]
 pub(crate) struct Reporter {
@@ -53,10 +49,12 @@ impl Replication {
                     || cluster_state.shard(progress.shard).is_some_and(|it| self.awaits_copy(it))
             });
             let Settings { keep_for_copies, keep_for_stragglers, .. } = self.settings;
-            let awaited =
-                awaited.chunks(REPLICAS_PER_REPORT).map(|progress| (progress.to_vec(), keep_for_copies));
-            let others =
-                others.chunks(REPLICAS_PER_REPORT).map(|progress| (progress.to_vec(), keep_for_stragglers));
+            let awaited = awaited
+                .chunks(self.settings.replicas_per_report)
+                .map(|progress| (progress.to_vec(), keep_for_copies));
+            let others = others
+                .chunks(self.settings.replicas_per_report)
+                .map(|progress| (progress.to_vec(), keep_for_stragglers));
             for (progress, keep) in awaited.chain(others) {
                 if let Err(error) =
                     self.log.commit(Command::Report { node, incarnation, progress, keep }).await
@@ -100,7 +98,7 @@ impl Replication {
             let node = self.me();
             let mut deleted = self.log.cluster_state().shards_lost_by(node, seen);
             deleted.retain(|&shard_ref| self.replica(shard_ref).is_none());
-            for shards in deleted.chunks(REPLICAS_PER_REPORT).map(<[_]>::to_vec) {
+            for shards in deleted.chunks(self.settings.replicas_per_report).map(<[_]>::to_vec) {
                 if let Err(error) = self.log.commit(Command::ReportDeleted { node, seen, shards }).await {
                     self.env.failures.report("report_progress", &error);
                     replica_table.mark_changed();

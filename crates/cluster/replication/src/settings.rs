@@ -72,6 +72,9 @@ pub struct Settings {
     pub checkpoint_age: Duration,
     /// The least time between two reports of checkpoints, and between two garbage collections of parts.
     pub maintenance_interval: Duration,
+    /// The most replicas in one report. After a start every replica has something to report, and one entry of the
+    /// log must stay small enough for any link.
+    pub replicas_per_report: usize,
     /// The size of one step of a copy or a scrub. It is at least a huge page, so that the kernel can cache
     /// copied files in huge pages.
     pub chunk_bytes: u64,
@@ -109,6 +112,7 @@ impl Default for Settings {
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
             maintenance_interval: Duration::from_millis(500),
+            replicas_per_report: 2048,
             chunk_bytes: 2 * MIB,
             copy_bytes_per_second: 400 * MIB,
             scrub_bytes_per_second: 16 * MIB,
@@ -141,6 +145,7 @@ impl Settings {
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
             maintenance_interval: Duration::from_millis(200),
+            replicas_per_report: 20,
             chunk_bytes: 4096,
             scrub_interval: Duration::from_secs(5),
             ..Self::default()
