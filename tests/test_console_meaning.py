@@ -41,6 +41,8 @@ def test_a_passage_is_shown_and_close_documents_are_counted_and_tagged(visit, no
     assert [hit.id for hit in mail.search(filter={"eq": {"tags": "close"}})] == ["long", "pollution"]
     page.click("#similar")
     expect(page.locator("#asked")).to_contain_text("likeness to the meaning of long")
+    search(page, **{"at-least": 0.99})
+    assert shown(page) == ["long"]
 
 
 def test_a_hybrid_search_ranks_as_the_api_does(visit, node):  # noqa: F811

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, Self
 from urllib.parse import quote
 
@@ -148,6 +148,7 @@ def _headers(key: str | None, user: str | None) -> dict[str, str]:
     return headers | ({"Tideline-User": user} if user else {})
 
 
+@lru_cache
 def path_of(*segments: str) -> str:
     """Dots are escaped too, or the id `..` would be read as a step up."""
     return "/v1/" + "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)

@@ -128,18 +128,29 @@ class Hit:
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
-        spans = body.get("highlights")
-        highlights = (
-            None if spans is None else [Highlight(it["start"], it["end"], it["text"]) for it in spans]
-        )
-        best = body.get("passage")
-        passage = (
-            None if best is None else BestPassage(best["index"], best["start"], best["end"], best["text"])
-        )
-        lines = body.get("excerpt")
-        excerpt = None if lines is None else Excerpt(lines["start"], lines["end"], lines["parts"])
-        content = body.get("text"), body.get("attributes"), _vector(body), highlights, body.get("sort")
-        return cls(body["id"], body["score"], body["score_bits"], *content, passage, _passages(body), excerpt)
+        # The constructor of a frozen class takes several times as long, which shows in 100,000 hits.
+        hit = object.__new__(cls)
+        fields = vars(hit)
+        fields.update(EMPTY_HIT)
+        fields.update(body)
+        for name in body.keys() & HIT_READERS.keys():
+            fields[name] = HIT_READERS[name](body)
+        return hit
+
+
+EMPTY_HIT = dict.fromkeys(Hit.__dataclass_fields__)
+#: How to read those fields of a hit that aren't plain JSON.
+HIT_READERS: dict[str, Callable[[Mapping[str, Any]], object]] = {
+    "vector": lambda body: _vector(body),
+    "passages": lambda body: _passages(body),
+    "highlights": lambda body: [_from_fields(Highlight, it) for it in body["highlights"]],
+    "passage": lambda body: _from_fields(BestPassage, body["passage"]),
+    "excerpt": lambda body: _from_fields(Excerpt, body["excerpt"]),
+}
+
+
+def _from_fields(kind: Any, body: Mapping[str, Any]) -> object:
+    return kind(*[body[name] for name in kind.__dataclass_fields__])
 
 
 class Hits(Iterable[Hit]):

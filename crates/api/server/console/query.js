@@ -30,13 +30,13 @@ const allOf = (conditions) => (conditions.length > 1 ? { and: conditions } : con
 export async function plan(query, layout, signal) {
   const collection = layout.name;
   const where = { scope: scopeOf(query.get("scope"), layout), snapshot: query.has("snapshot") ? readInteger(query.get("snapshot")) : undefined };
-  const { ranking, ...reading } = await readBox(query, collection, where, signal);
+  const { ranking, near = ranking?.vector && [ranking.vector], ...reading } = await readBox(query, collection, where, signal);
   const conditions = [
     ...(reading.expression ? [{ match: reading.expression }] : []),
     ...conditionsOf(query, layout).map(({ filter }) => filter),
     ...(query.has("match") ? [{ match: query.get("match") }] : []),
     newSince(query.get("new_since"), layout),
-    atLeast(query.get("at_least"), ranking?.vector),
+    atLeast(query.get("at_least"), near),
   ].filter(Boolean);
   let request = { ...ranking, ...where, filter: allOf(conditions) };
   // The search must read the snapshot whose expansions are shown.
@@ -65,11 +65,11 @@ export function newSince(typed, { kinds }) {
   return { range: { _written: { gt: readInteger(typed) } } };
 }
 
-function atLeast(typed, vector) {
+function atLeast(typed, vectors) {
   if (!typed) return undefined;
-  if (!vector) throw new Error("A least score needs a search by meaning, or by the likeness to a document that has a vector.");
+  if (!vectors) throw new Error("A least score needs a search by meaning, or by the likeness to a document that has a vector.");
   if (!Number.isFinite(Number(typed))) throw new Error(`“${typed}” is not a score, such as 0.5.`);
-  return { similar: { vector, gte: Number(typed) } };
+  return allOf(vectors.map((vector) => ({ similar: { vector, gte: Number(typed) } })));
 }
 
 // Whether the search chooses a set of documents, which can be sorted, sampled and tagged. A vector alone ranks them all.
@@ -103,7 +103,9 @@ async function readBox(query, collection, where, signal) {
   if (query.has("like")) {
     const { passages, vector = meanOf(passages), text = "" } = await fetchDocument(collection, query.get("like"), where.snapshot, signal);
     const ranking = vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() };
-    return { ranking, said: `Ranked by likeness to the ${vector ? "meaning" : "first words"} of ${query.get("like")}.` };
+    // No passage is very close to the mean, so a least score holds for the first passage and for the middle one.
+    const near = passages && [0, Math.floor(passages.length / 2)].map((at) => passages[at].vector);
+    return { ranking, near, said: `Ranked by likeness to the ${vector ? "meaning" : "first words"} of ${query.get("like")}.` };
   }
   const typed = query.get("q");
   if (!typed) return { said: "With nothing in the box, every document that passes the filters is listed." };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use parquet::basic::{Compression, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
 use parquet::data_type::{ByteArrayType, DataType};
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type};
 use tideline_api::HitBody;
@@ -31,11 +31,12 @@ impl Table {
         let schema = Arc::new(schema);
         let mut properties =
             WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-        // The components of vectors hardly ever repeat, so looking for repeats would only take time.
+        // The components of vectors hardly ever repeat, and nobody filters by them.
         for leaf in SchemaDescriptor::new(schema.clone()).columns() {
             if leaf.physical_type() == Physical::FLOAT && leaf.max_rep_level() > 0 {
                 properties = properties
                     .set_column_dictionary_enabled(leaf.path().clone(), false)
+                    .set_column_statistics_enabled(leaf.path().clone(), EnabledStatistics::None)
                     .set_column_compression(leaf.path().clone(), Compression::UNCOMPRESSED);
             }
         }

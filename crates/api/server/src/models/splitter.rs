@@ -35,15 +35,25 @@ impl Window {
             _ => {}
         }
         let config = ChunkConfig::new(self.tokens - self.tokens / OVERLAP_DIVISOR).with_sizer(self);
-        // The library would rather cut at a line break than after a sentence, but mail and extracted text break
-        // their lines anywhere.
-        let unbroken = text.replace(['\r', '\n'], " ");
         let splitter = TextSplitter::new(config);
-        let chunks = splitter.chunk_indices(&unbroken).map(|(start, chunk)| start..start + chunk.len());
+        let chunk_from = |from| self.first_chunk(&splitter, text, from);
+        let chunks = std::iter::successors(chunk_from(0), |chunk| chunk_from(chunk.end));
         let pieces = chunks.scan(0, |previous, chunk| {
             Some(self.overlap_start(text, std::mem::replace(previous, chunk.start), &chunk)..chunk.end)
         });
         Some(Vec::from_iter(pieces.take(most + 1))).filter(|pieces| pieces.len() <= most)
+    }
+
+    /// The next chunk, unless only blanks are left. The library is shown little more than one chunk at a time. For
+    /// each chunk it measures the next sentence, which would take quadratic time in a text that has no full stop.
+    fn first_chunk(self, splitter: &TextSplitter<Self>, text: &str, from: usize) -> Option<Range<usize>> {
+        let rest = text[from..].trim_start();
+        let shown = rest.chars().take(self.characters.min(self.tokens.saturating_mul(TOKEN)) + 1);
+        // It would rather cut at a line break than after a sentence, but mail breaks its lines anywhere.
+        let unbroken = String::from_iter(shown.map(|it| if matches!(it, '\r' | '\n') { ' ' } else { it }));
+        let (offset, chunk) = splitter.chunk_indices(&unbroken).next()?;
+        let start = text.len() - rest.len() + offset;
+        Some(start..start + chunk.len())
     }
 
     /// Where a piece begins if it has the last words of the previous chunk too. The library's own overlap takes

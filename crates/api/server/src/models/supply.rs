@@ -26,8 +26,6 @@ const MAX_VECTOR_BYTES: usize = 8 << 20;
 const MAX_GIVEN_BYTES: usize = 4 * MAX_VECTOR_BYTES;
 /// A load waits for an endpoint that asks for pauses, unless they add up to more than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(10 * 60);
-/// Besides the gist, there is the copy that goes to the splitter's thread, and the splitter's own.
-const COPIES_WHILE_SPLITTING: u64 = 2;
 
 /// The vectors of one request, which may need several plans.
 pub struct VectorSupply<'a> {
@@ -127,7 +125,8 @@ impl<'a> VectorSupply<'a> {
         }
         let window = Window::new(model.max_tokens, model.max_characters, &model.document_prefix);
         let bytes = text.len() as u64;
-        let _while_splitting = self.env.memory.reserve(COPIES_WHILE_SPLITTING * bytes, Purpose::Growth)?;
+        // Another thread gets a copy of the text, and the coverage then keeps its gist.
+        let _for_copy = self.env.memory.reserve(bytes, Purpose::Growth)?;
         let (charge, text) = (self.env.memory.reserve(bytes, Purpose::Growth)?, text.to_owned());
         Ok(self.env.compute(bytes, move || Coverage::begin(&text, window, charge)).await)
     }
