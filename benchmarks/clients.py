@@ -142,11 +142,12 @@ def features(node: Node, inputs: Inputs) -> None:
     )
     node.settle()
     queries = [base64.b64encode(row.tobytes()).decode() for row in inputs.vectors[:BATCH]]
-    close = {"similar": {"vector": queries[0], "gte": float(np.sort(inputs.vectors @ inputs.vectors[0])[-20])}}
+    least = float(np.sort(inputs.vectors @ inputs.vectors[0])[-20])
+    close = {"similar": {"vector": queries[0], "gte": least}}
     (folder / "vector.json").write_text(json.dumps(queries[0]))
     kinds: dict[str, tuple[dict[str, Any], list[object], str]] = {
         "passage": ({"vector": queries[0], "include": ["passage"]}, ["--vector=vector.json"], "like=0000000"),
-        "similar": ({"filter": close}, ["--filter", json.dumps(close)], "like=0000000&at_least=0.5"),
+        "similar": ({"filter": close}, ["--filter", json.dumps(close)], f"like=0000000&at_least={least}"),
         "_written": (
             {"filter": {"range": {"_written": {"gt": snapshot - 1}}}},
             ["--new-since", snapshot - 1],

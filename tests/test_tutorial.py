@@ -188,6 +188,8 @@ def draw_the_sample(page):
     page.fill("#sample-seed", "order of 12 March")
     page.get_by_role("button", name="Draw").click()
     expect(page.locator("#count")).to_have_text("A sample of 400 from 6,169 documents")
+    page.click("#export")
+    page.get_by_label("Export them too").check()
     return ids_in(downloaded(page, "#export-csv", ".csv"))
 
 

@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
+from ._transport import Base64
+
 #: The fields of a record that are not attributes.
 OWN_FIELDS = ("id", "text", "vector")
 ROWS_AT_A_TIME = 1024
@@ -17,11 +19,11 @@ BATCH_BYTES = 4 << 20
 LARGEST_EXACT_FLOAT = 2**53
 
 
-def packed(vector: ArrayLike) -> str:
+def packed(vector: ArrayLike) -> Base64:
     components = np.asarray(vector, dtype="<f4")
     if components.ndim != 1:
         raise ValueError(f"a vector has one axis, but this has the shape {components.shape}")
-    return base64.b64encode(components.tobytes()).decode()
+    return Base64(base64.b64encode(components.tobytes()))
 
 
 def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
@@ -160,13 +162,15 @@ def _check_range_index(schema: Any) -> None:
 
 
 def _without_missing(record: Mapping[str, Any]) -> dict[str, Any]:
-    missing_values = [getattr(sys.modules.get("pandas"), name, None) for name in ("NA", "NaT")]
+    pandas = sys.modules.get("pandas")
+    no_value, no_time = getattr(pandas, "NA", None), getattr(pandas, "NaT", None)
     return {
         name: value
         for name, value in record.items()
         if not (
             value is None
-            or any(value is missing for missing in missing_values)
+            or value is no_value
+            or value is no_time
             or (isinstance(value, float) and value != value)
         )
     }

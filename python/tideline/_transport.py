@@ -6,10 +6,12 @@ import os
 import random
 import ssl
 import time
+import uuid
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import cache, lru_cache
+from itertools import chain
 from typing import Any, Self
 from urllib.parse import quote
 
@@ -19,10 +21,16 @@ from ._io import BlockingIo, Io, finish
 from .errors import BY_CODE, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
 
 DEFAULT_URL = "http://127.0.0.1:7700"
+#: It stands for a vector within `encoded`. It never leaves this process, so no text has it.
+PLACEHOLDER = uuid.uuid4().hex
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 #: After these, a change may or may not have been made.
 UNKNOWN_OUTCOMES = (NoAnswer, OutcomeUnknown)
+
+
+class Base64(bytes):
+    """A string that needs no escapes in JSON."""
 
 
 @dataclass
@@ -101,7 +109,7 @@ class Transport:
         final: tuple[type[Error], ...],
         failures: list[Error],
     ) -> Any:
-        content = None if body is None else json.dumps(body, default=_to_json, allow_nan=False).encode()
+        content = None if body is None else encoded(body)
         timeout_s = self._timeout_s + (body or {}).get("timeout_ms", 0) / 1000
         deadline = time.monotonic() + self._retry_for_s
         pause_s = FIRST_PAUSE_S
@@ -157,6 +165,20 @@ def path_of(*segments: str) -> str:
 def given(**fields: Any) -> dict[str, Any]:
     """The fields that are not None."""
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def encoded(body: Mapping[str, Any]) -> bytes:
+    """The body as JSON. Vectors are put in afterwards, since `json` would search them for what to escape."""
+    vectors: list[bytes] = []
+
+    def convert(value: object) -> object:
+        if not isinstance(value, Base64):
+            return _to_json(value)
+        vectors.append(value)
+        return PLACEHOLDER
+
+    parts = json.dumps(body, default=convert, allow_nan=False).encode().split(PLACEHOLDER.encode())
+    return b"".join(chain.from_iterable(zip(parts, [*vectors, b""], strict=True)))
 
 
 def _to_json(value: object) -> object:
