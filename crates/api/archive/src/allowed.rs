@@ -6,7 +6,6 @@ use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 
-use crate::draft::DRAFT;
 use crate::encryption::Identities;
 use crate::store::Archive;
 
@@ -57,14 +56,6 @@ impl AllowedArchives {
             );
         }
         Ok(open[location].clone())
-    }
-
-    /// Like [`Self::open`], but fails unless the archive is the one in which a command has begun this `draft`.
-    pub async fn open_to_write(&self, location: &str, collection: &str, draft: &str) -> Result<Archive> {
-        let archive = self.open(location)?;
-        let is_shared = draft.starts_with(DRAFT) && archive.has(collection, draft).await?;
-        ensure!(is_shared, "it sees other files at {location} than the command does");
-        Ok(archive)
     }
 }
 

@@ -115,7 +115,13 @@ pub async fn backup(
     let settings = serde_json::to_vec(&(&plan.history, &options.recipients))?;
     let copier = &Copier {
         client,
-        writer: RunWriter { archive, collection, recipients: &recipients, run_bytes: plan.run_bytes },
+        writer: RunWriter {
+            archive,
+            collection,
+            recipients: &recipients,
+            run_bytes: plan.run_bytes,
+            draft: None,
+        },
         plan,
         draft_key: DraftKey(Digest::of_fields([&settings, claim.manifest.as_deref().unwrap_or_default()])),
         own_streams: Semaphore::new(plan.streams),

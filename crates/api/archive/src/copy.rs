@@ -5,6 +5,7 @@ use bytes::Bytes;
 use object_store::PutPayload;
 
 use crate::block::Block;
+use crate::draft::DRAFT;
 use crate::encryption::Recipients;
 use crate::manifest::{ListedFile, Run};
 use crate::store::Archive;
@@ -19,6 +20,9 @@ pub struct RunWriter<'a> {
     pub collection: &'a str,
     pub recipients: &'a Recipients,
     pub run_bytes: u64,
+    /// A node stores nothing unless it finds the command's draft. Otherwise it has another folder under the same
+    /// path, or was held up until the backup had ended.
+    pub draft: Option<&'a str>,
 }
 
 impl RunWriter<'_> {
@@ -68,6 +72,10 @@ impl RunWriter<'_> {
             heads: heads.0,
             bodies: has_bodies.then_some(bodies.0),
         };
+        if let Some(draft) = self.draft {
+            let is_shared = draft.starts_with(DRAFT) && self.archive.has(self.collection, draft).await?;
+            ensure!(is_shared, "it sees other files at {} than the command does", self.archive.location);
+        }
         let put =
             async |((name, _), file): ((String, _), _)| self.archive.put(self.collection, &name, file).await;
         futures::future::try_join_all(Vec::from_iter(run.files().zip([heads.1, bodies.1]).map(put))).await?;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
@@ -34,8 +35,8 @@ pub fn lock(folder: &Path) -> Result<Option<File>> {
 
 /// Replaces a file atomically, with one that only its owner can read.
 pub fn put(path: &Path, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
-    let draft = format!("{}{DRAFT_MARK}{}", path.display(), std::process::id());
-    _ = fs::remove_file(&draft);
+    // Two machines may write the same file at once, from processes with the same id.
+    let draft = format!("{}{DRAFT_MARK}{}", path.display(), RandomState::new().hash_one(path));
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     pieces.iter().try_for_each(|piece| file.write_all(piece.as_ref()))?;
     file.sync_all()?;

@@ -62,11 +62,7 @@ impl Archiving {
 
     pub(super) async fn write_run_here(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
         let RunRequest { first_page, location, draft, recipients } = request;
-        let archive = self
-            .archives
-            .open_to_write(&location, name, &draft)
-            .await
-            .map_err(|it| self.on_node(refusal(it)))?;
+        let archive = self.archives.open(&location).map_err(|error| self.on_node(refusal(error)))?;
         let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
         // This is never refused, so that a node which is full can still be backed up.
         let _memory = self.node.env.memory.charge(COPIES_OF_A_RUN * self.run_bytes);
@@ -75,6 +71,7 @@ impl Archiving {
             collection: name,
             recipients: &recipients,
             run_bytes: self.run_bytes,
+            draft: Some(&draft),
         };
         let copied = writer.copy(first_page, |request| self.read_page(name, request).err_into()).await;
         copied.map_err(|error| self.on_node(refusal(error)))

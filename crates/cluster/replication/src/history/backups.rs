@@ -29,6 +29,11 @@ impl Replication {
         sealed: Snapshot,
         is_wanted: ShardFilter<'_>,
     ) -> Result<BackupPage> {
+        // The range may end among the snapshots that a restore has left out. They simply have no writes.
+        collection.require_whole()?;
+        if through > cluster_state.origin_for(collection).through {
+            return Err(Error::invalid(format!("snapshot {through} doesn't exist yet")));
+        }
         let after = from.0;
         let page = self.history_of(cluster_state, collection, from, through, is_wanted).await?;
         let chains = self.chains_of(collection, &page, after, is_wanted).await?;

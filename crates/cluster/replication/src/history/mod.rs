@@ -81,7 +81,9 @@ impl Replication {
         through: Snapshot,
     ) -> Result<HistoryPage> {
         let cluster_state = self.log.read_index().await?;
-        self.history_of(&cluster_state, cluster_state.collection(collection)?, from, through, &|_| true).await
+        let collection = cluster_state.collection(collection)?;
+        let through = cluster_state.snapshot_for(collection, Some(through))?;
+        self.history_of(&cluster_state, collection, from, through, &|_| true).await
     }
 
     pub(crate) async fn history_of(
@@ -97,7 +99,6 @@ impl Replication {
         let (turns, chunks) = if count == 1 { (0, CHUNKS_PER_PAGE / 4) } else { (1, CHUNKS_PER_PAGE) };
         let _turn =
             self.work_limits.history_pages.acquire_many(turns).await.expect("the semaphore is never closed");
-        let through = cluster_state.snapshot_for(collection, Some(through))?;
         let may_divide = cluster_state.version() >= Version::V5;
         if after_id.is_some() && !may_divide {
             return Err(Error::invalid("after_id: no write is divided until all nodes have been upgraded"));
