@@ -18,6 +18,7 @@ pub fn http(body: &[u8]) {
     _ = parse::<RerunRequest>(body)
         .map(|rerun| (rerun.receipt.check(), rerun.receipt.search(), rerun.receipt.report()));
     _ = parse::<RaiseReplicas>(body);
+    _ = parse::<tideline_api::SplitShards>(body);
     _ = parse::<PurgeRequest>(body);
     _ = parse::<BeginRestore>(body).and_then(|begin| begin.seal.check());
     _ = parse::<RestoreRequest>(body)

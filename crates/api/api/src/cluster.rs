@@ -30,6 +30,9 @@ pub struct ClusterBody {
     /// For about how much longer repairs are paused, or 0 if they are not.
     #[serde(default)]
     pub repairs_paused_seconds: u64,
+    /// The splits that are under way, by collection. Their new shards are listed only once they serve.
+    #[serde(default)]
+    pub splits: BTreeMap<String, crate::SplitProgress>,
 }
 
 /// What would stop if a zone failed now, on top of the nodes that are silent already.

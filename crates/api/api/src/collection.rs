@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 use crate::Attribute;
 use crate::json::{UniqueMap, object};
 
-/// The settings of a new collection. Attributes and replicas can be added later, but nothing else
-/// can change.
+/// The settings of a new collection. Attributes, replicas and shards can be added later, but nothing
+/// else can change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct CollectionSettings {
@@ -136,6 +136,12 @@ pub struct CollectionBody {
     /// Whether a restore is still in progress. Until it ends, the collection can be neither
     /// searched nor written.
     pub restoring: bool,
+    /// Whether the collection is being split. `shards` is the old number until that has ended.
+    #[serde(default)]
+    pub splitting: bool,
+    /// How far that has got.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub split: Option<crate::SplitProgress>,
 }
 
 /// The collections that the caller's key can see.

@@ -41,6 +41,7 @@ mod sentence;
 mod sign_in;
 mod signers;
 mod sort;
+mod split;
 #[cfg(test)]
 mod tests;
 mod vector;
@@ -89,6 +90,7 @@ pub use sentence::Sentence;
 pub use sign_in::{GROUP_HEADER, GrantList, Identity, ProviderBody, SignIn};
 pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
+pub use split::{SplitProgress, SplitShards};
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;

@@ -179,6 +179,17 @@ impl Client {
         read(request.json(&RaiseReplicas { replicas })).await
     }
 
+    /// Begins to split the collection into so many shards, and returns before that has ended. It is safe to retry.
+    pub async fn split(&self, name: &str, shards: u32) -> Result<CollectionBody> {
+        let request = self.request(Method::PUT, &["v1", "collections", name, "shards"]);
+        read(request.json(&tideline_api::SplitShards { shards })).await
+    }
+
+    /// Gives up the split that is under way, if there is one.
+    pub async fn cancel_split(&self, name: &str) -> Result<CollectionBody> {
+        read(self.request(Method::DELETE, &["v1", "collections", name, "split"])).await
+    }
+
     pub async fn collection(&self, name: &str) -> Result<CollectionBody> {
         read(self.request(Method::GET, &["v1", "collections", name])).await
     }

@@ -93,6 +93,7 @@ impl Metrics {
         scrape.searches(node);
         scrape.cluster(node);
         scrape.replicas(node);
+        scrape.splits(node);
         scrape.resources(node);
         scrape.failures(node);
         if let Some(Ok(bytes)) = audit.map(AuditLog::room_bytes) {
@@ -254,13 +255,25 @@ impl Scrape {
     }
 
     /// These are totals over all shards, so that the number of series doesn't grow with the shards.
+    fn splits(&mut self, node: &Node) {
+        let cluster_state = node.log.cluster_state();
+        let splits = cluster_state.collections().filter(|it| it.splitting_into().is_some()).count();
+        let awaited = cluster_state.collections().flat_map(|it| it.awaited_by_split()).count();
+        self.put("tideline_splits", splits, "Collections that are being split");
+        self.put("tideline_split_replicas_awaited", awaited, "Replicas that those splits are waiting for");
+    }
+
     fn replicas(&mut self, node: &Node) {
-        let status = node.replication.status();
+        let (mut status, cluster_state) = (node.replication.status(), node.log.cluster_state());
+        self.put("tideline_replicas", status.replicas.len(), "Replicas on this node");
+        // Nothing waits for the replicas that a split is still building, so they must raise no alert.
+        status
+            .replicas
+            .retain(|it| cluster_state.shard(it.shard).is_none_or(|shard| shard.role.is_serving()));
         let rejoining = status.replicas.iter().filter(|replica| !replica.phase.takes_searches()).count();
         let lost =
             status.replicas.iter().filter(|replica| matches!(replica.phase, ReplicaPhase::Lost(_))).count();
         let lag = status.replicas.iter().map(|replica| replica.lag.writes).max().unwrap_or(0);
-        self.put("tideline_replicas", status.replicas.len(), "Replicas on this node");
         self.put("tideline_replicas_rejoining", rejoining, "Replicas here that refuse searches");
         self.put("tideline_replicas_lost", lost, "Replicas here that need data which no node has");
         self.put(

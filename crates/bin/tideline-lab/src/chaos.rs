@@ -84,6 +84,11 @@ pub struct Extras {
     /// Add races of conditional writes, of which at most one may change the document
     #[arg(long, conflicts_with = "upgrade_from")]
     races: bool,
+    // Gains: splits are checked under faults too. Off so that earlier seeds keep their load, and because a cluster of
+    // an earlier release refuses them. Turn it on after a change to splits, moves or copies. See journal/splits.md.
+    /// Split the collections into more shards again and again, and cancel some of the splits
+    #[arg(long, conflicts_with = "upgrade_from")]
+    splits: bool,
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -128,8 +133,13 @@ async fn run_locally(
     let (heal, healed) = oneshot::channel::<()>();
     let losses = if extras.overlap_disk_losses { DiskLosses::Overlapping } else { DiskLosses::OneAtATime };
     let replicas = losses.replicas(nodes.into());
-    let options =
-        LoadOptions { root_key, replicas, outlasts_faults: extras.recover_under_load, races: extras.races };
+    let options = LoadOptions {
+        root_key,
+        replicas,
+        outlasts_faults: extras.recover_under_load,
+        races: extras.races,
+        splits: extras.splits,
+    };
     let load = Load::prepare(&urls, seed, &record, options).await?;
     let mut upgrade = match upgrade_from {
         Some(_) => Some(Upgrade::new(&cluster, program, load.collection_names(), duration).await?),

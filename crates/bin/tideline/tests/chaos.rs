@@ -36,6 +36,12 @@ fn keys_holds_and_purges_outlast_two_lost_disks_and_the_cluster_recovers_under_l
 }
 
 #[test]
+fn collections_that_are_split_while_nodes_fail_keep_the_promises() {
+    let said = survives_with("4", "6", false, &["--splits", "--drills"]);
+    assert!(said.contains("shards went from"), "{said}");
+}
+
+#[test]
 fn racing_conditional_writes_keep_their_conditions_while_nodes_fail() {
     let said = survives_with("3", "5", false, &["--races"]);
     let outcomes = said.lines().find(|line| line.starts_with("conditional write")).unwrap_or_default();

@@ -28,8 +28,10 @@ pub fn is_search(route: &str) -> bool {
 
 /// Whether the route is one by which an operator makes room on a full disk, or stops what fills it.
 pub fn is_repair(method: &str, route: &str) -> bool {
-    matches!((method, route), ("DELETE", "/v1/keys/{key}" | "/v1/collections/{name}"))
-        || route.starts_with("/v1/cluster/")
+    matches!(
+        (method, route),
+        ("DELETE", "/v1/keys/{key}" | "/v1/collections/{name}" | "/v1/collections/{name}/split")
+    ) || route.starts_with("/v1/cluster/")
 }
 
 /// The permission that a route requires. A route that is not listed requires a cluster admin, so

@@ -47,6 +47,9 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         name: loss.zone,
     });
     let replicas = app.node.replication.status().replicas.into_iter();
+    let splits = cluster_state.collections().filter_map(|it| {
+        super::splits::progress(&cluster_state, it).map(|split| (it.name.to_string(), split))
+    });
     Ok(json(&ClusterBody {
         node: app.name.clone(),
         waiting_for: waiting_for(&app.node).map(|reason| reason.message),
@@ -57,6 +60,7 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         shards: shards(&cluster_state),
         replicas: replicas.filter_map(|replica| local_replica(&cluster_state, replica)).collect(),
         zones: zones.collect(),
+        splits: splits.collect(),
         repairs_paused_seconds: cluster_state.repair_pause().map_or(0, |pause| pause.seconds),
     }))
 }
@@ -196,8 +200,9 @@ fn usage_body(cluster_state: &ClusterState, usage: NodeUsage) -> NodeUsageBody {
     }
 }
 
-/// Describes a replica, or returns `None` if its collection has been dropped.
+/// Describes a replica, or returns `None` if its shard doesn't serve, because of a drop or a split.
 fn local_replica(cluster_state: &ClusterState, replica: ReplicaStatus) -> Option<LocalReplica> {
+    cluster_state.shard(replica.shard).filter(|shard| shard.role.is_serving())?;
     let state = match replica.phase {
         ReplicaPhase::Starting | ReplicaPhase::Serving => ReplicaState::Serving,
         ReplicaPhase::Rejoining => ReplicaState::Rejoining,

@@ -191,5 +191,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
         erasing: erasing.into_iter().filter_map(name_of).collect(),
         restoring: collection.is_restoring,
+        splitting: collection.splitting_into().is_some(),
+        split: super::splits::progress(&cluster_state, collection),
     }
 }

@@ -24,6 +24,7 @@ mod revisions;
 mod scopes;
 mod search;
 mod second_snapshot;
+mod splits;
 mod versions;
 
 use std::sync::Arc;
@@ -68,6 +69,8 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
             collections::remove
         ))
         .routes(routes!(collections::raise_replicas))
+        .routes(routes!(splits::split))
+        .routes(routes!(splits::cancel_split))
         .routes(routes!(documents::write))
         .routes(routes!(load::load))
         .routes(routes!(documents::patch))

@@ -7,6 +7,7 @@ mod backups;
 mod burst;
 pub(crate) mod drills;
 mod races;
+mod splits;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -103,6 +104,8 @@ pub struct LoadOptions {
     pub outlasts_faults: bool,
     /// Whether the load includes races of conditional writes.
     pub races: bool,
+    /// Whether the collections are split during the load.
+    pub splits: bool,
 }
 
 /// The state that all virtual users of a run share.
@@ -166,6 +169,7 @@ impl Load {
         let (end, ended) = tokio::sync::watch::channel(());
         let drills = load.keep_drilling(ended.clone());
         let races = load.keep_racing(ended.clone());
+        let splits = load.keep_splitting(ended.clone());
         let backups = load.clone();
         // Backups run in a task of their own, because compressing would hold up the actions.
         let backups = tokio::spawn(async move { backups.keep_backing_up(ended).await });
@@ -181,10 +185,10 @@ impl Load {
                 _ = join_all((0..load.caller.nodes()).map(|node| watch(&load.caller, node))) => {}
             }
         };
-        let ((), (), drills) = tokio::join!(actions, races, drills);
+        let ((), (), drills, splits) = tokio::join!(actions, races, drills, splits);
         backups.await?;
         audit::run(&load, drills).await;
-        Arc::into_inner(load).expect("the archivist has ended").caller.finish().await
+        Arc::into_inner(load).expect("the archivist has ended").caller.finish().await.and(splits)
     }
 
     async fn run_actions(&self, rate: u32, healed: impl Future<Output = ()>) {

@@ -3,6 +3,7 @@
 mod membership;
 mod outages;
 mod setup;
+pub mod split;
 pub mod status;
 pub mod up;
 mod usage;

@@ -53,6 +53,7 @@ pub async fn run(Arguments { all, json, connection }: Arguments) -> Result<()> {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
     }
     print_zones(&cluster);
+    cluster.splits.iter().for_each(|(name, split)| println!("{}", super::split::describe(name, split)));
     if cluster.repairs_paused_seconds > 0 {
         let left = humantime::format_duration(Duration::from_secs(cluster.repairs_paused_seconds));
         println!("Repairs are paused for another {left}");

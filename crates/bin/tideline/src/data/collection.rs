@@ -12,7 +12,7 @@ use crate::table::{print_json, print_table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create a collection. Attributes and replicas can be added later, but nothing else can change
+    /// Create a collection. Attributes, replicas and shards can be added later, but nothing else can change
     Create(Create),
     /// Add attributes to a collection. Existing documents have no value for them
     AddAttributes {
@@ -33,6 +33,8 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
+    /// Split a collection into more shards while it serves, and show the progress
+    Split(crate::cluster::split::Arguments),
     /// List all collections
     List(Output),
     /// Show a collection's settings and its last snapshot
@@ -111,6 +113,7 @@ pub async fn run(command: Command) -> Result<()> {
             let raise = |node: Client| async move { node.raise_replicas(name, replicas).await };
             output.print(output.connection.failover()?.change(raise).await?)
         }
+        Command::Split(arguments) => crate::cluster::split::run(arguments).await,
         Command::List(Output { json, connection }) => {
             let all =
                 connection.failover()?.with_retries(|node| async move { node.collections().await }).await?;

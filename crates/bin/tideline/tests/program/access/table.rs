@@ -60,6 +60,8 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3 33", "PUT /v1/collections/{name}"),
     ("111 3y 33y 33y 33 3 3 33", "PATCH /v1/collections/{name}"),
     ("111 3y 33y 333 33 3 3 33", "PUT /v1/collections/{name}/replicas"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/collections/{name}/shards"),
+    ("111 3y 33y 333 33 3 3 33", "DELETE /v1/collections/{name}/split"),
     ("111 3y yyy yyy yy 3 3 yy", "GET /v1/collections/{name}/documents"),
     ("111 3y yyy yyy yy 3 3 yy", "GET /v1/collections/{name}/documents/{id}"),
     ("111 3y yyy yyy yy 3 3 yy", "GET /v1/collections/{name}/documents/{id}/history"),

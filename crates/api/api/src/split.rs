@@ -1,0 +1,28 @@
+//! The JSON with which a collection's shards are split.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::json::object;
+
+/// A request to split a collection into more shards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct SplitShards {
+    /// How many shards the collection should have. It must be a multiple of the present number.
+    #[schema(minimum = 1, maximum = 4096)]
+    pub shards: u32,
+}
+object!(SplitShards);
+
+/// How far a split has got. It ends when all the replicas of the new shards are ready.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SplitProgress {
+    /// How many shards the collection will have.
+    pub shards: u32,
+    /// How many replicas those have together.
+    pub replicas: u32,
+    pub ready_replicas: u32,
+    /// The nodes that hold the others.
+    pub waiting_for: Vec<String>,
+}

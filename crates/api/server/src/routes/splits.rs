@@ -1,0 +1,58 @@
+//! The routes that begin and cancel the split of a collection's shards.
+
+use std::collections::BTreeSet;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tideline_api::{CollectionBody, SplitProgress, SplitShards, parse};
+use tideline_state::{ClusterState, Collection};
+
+use super::Shared;
+use super::collections::described;
+use crate::auth::Caller;
+use crate::extract::Path;
+use crate::reply::{HandlerResult, json};
+
+/// Split a collection into more shards
+///
+/// This happens in the background, while searches and writes go on, and changes no answer. The collection has
+/// `splitting` until it has ended. The same number again is fine. One that is no multiple of the present number, or
+/// another one during a split, is a conflict. If a node lacks the room, this fails with `disk_full` or `memory_full`.
+#[utoipa::path(put, path = "/v1/collections/{name}/shards", params(("name" = String, Path)),
+    request_body = SplitShards, responses((status = 200, body = CollectionBody)))]
+pub async fn split(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
+    let (SplitShards { shards }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    Ok(json(&described(&app, &*app.node.split(&name, shards).await?)))
+}
+
+/// Cancel a split
+///
+/// The collection keeps its old shards. If no split is under way, this changes nothing.
+#[utoipa::path(delete, path = "/v1/collections/{name}/split", params(("name" = String, Path)),
+    responses((status = 200, body = CollectionBody)))]
+pub async fn cancel_split(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
+    Ok(json(&described(&app, &*app.node.cancel_split(&name).await?)))
+}
+
+/// How far the collection's split has got, if one is under way.
+pub fn progress(cluster_state: &ClusterState, collection: &Collection) -> Option<SplitProgress> {
+    let shards = collection.splitting_into()?;
+    let replicas = collection.children().map(|(_, child)| child.replicas.len() as u32).sum::<u32>();
+    let nodes = BTreeSet::from_iter(collection.awaited_by_split());
+    Some(SplitProgress {
+        shards,
+        replicas,
+        ready_replicas: replicas - collection.awaited_by_split().count() as u32,
+        waiting_for: nodes
+            .into_iter()
+            .filter_map(|id| Some(cluster_state.node(id)?.spec.name.clone()))
+            .collect(),
+    })
+}

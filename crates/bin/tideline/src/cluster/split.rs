@@ -1,0 +1,70 @@
+//! `tideline collection split`, which gives a collection more shards and shows how far that has got.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tideline_api::SplitProgress;
+use tideline_client::Client;
+
+use crate::connection::ConnectionArguments;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MOST_NAMED_NODES: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The collection's name
+    name: String,
+    /// How many shards it should have: a multiple of the present number, which can't be lowered again
+    #[arg(required_unless_present = "cancel")]
+    shards: Option<u32>,
+    /// Return once the split has begun. It goes on in any case if this command is interrupted
+    #[arg(long)]
+    no_wait: bool,
+    /// Give up the split that is under way, and keep the old shards
+    #[arg(long, conflicts_with_all = ["shards", "no_wait"])]
+    cancel: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(Arguments { name, shards, no_wait, cancel: _, connection }: Arguments) -> Result<()> {
+    let (name, nodes) = (&name, connection.failover()?);
+    let mut collection = match shards {
+        Some(shards) => nodes.change(|node: Client| async move { node.split(name, shards).await }).await?,
+        None => nodes.change(|node: Client| async move { node.cancel_split(name).await }).await?,
+    };
+    let mut shown = None;
+    while let Some(progress) = collection.split.filter(|progress| Some(progress.shards) == shards) {
+        if shown.as_ref() != Some(&progress) {
+            println!("{}", describe(name, &progress));
+        }
+        if no_wait {
+            return Ok(());
+        }
+        shown = Some(progress);
+        tokio::time::sleep(POLL_INTERVAL).await;
+        collection = nodes.with_retries(|node| async move { node.collection(name).await }).await?;
+    }
+    ensure!(
+        shards <= Some(collection.shards),
+        "the split was cancelled, and {name} keeps its {} shards",
+        collection.shards
+    );
+    println!("{name} has {} shards", collection.shards);
+    Ok(())
+}
+
+pub fn describe(
+    name: &str,
+    SplitProgress { shards, replicas, ready_replicas, waiting_for }: &SplitProgress,
+) -> String {
+    let nodes = match waiting_for.len() {
+        0 => "a move".to_owned(),
+        1..=MOST_NAMED_NODES => waiting_for.join(", "),
+        count => format!("{count} nodes"),
+    };
+    format!(
+        "Splitting {name} into {shards} shards: {ready_replicas} of {replicas} replicas are ready, waiting for {nodes}"
+    )
+}
