@@ -26,6 +26,7 @@ from .errors import (
     TooLarge,
     Unauthorized,
 )
+from .history import Change
 from .ranking import AsyncRanking, Ranking
 from .reports import Counts, Explanation, Group, Term, TermReport
 from .results import (
@@ -49,6 +50,7 @@ __all__ = [
     "AsyncCollection",
     "AsyncRanking",
     "BestPassage",
+    "Change",
     "Client",
     "Collection",
     "Conflict",

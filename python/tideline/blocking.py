@@ -58,12 +58,16 @@ class Collection:
     explain = blocking(AsyncCollection.explain)
     terms = blocking(AsyncCollection.terms)
     document = blocking(AsyncCollection.document)
+    history = blocking(AsyncCollection.history)
+    place_hold = blocking(AsyncCollection.place_hold)
+    release_hold = blocking(AsyncCollection.release_hold)
 
 
 class Client:
     """Talks to one of `urls`, and moves on to the next when that one fails. Threads may share it.
 
     `urls`, `key`, `user` and `ca` default to TIDELINE_URL, TIDELINE_KEY, TIDELINE_USER and TIDELINE_CA.
+    `key` is an API key, or a token from the identity provider.
     `user` names the person behind a shared key, for the audit log and for fair shares. `ca` is the file of
     the only authority to trust for HTTPS. A node that is silent for `timeout_s` has failed. A request
     that may yet succeed is tried on every node, and then again for `retry_for_s`. With `http2`, which
@@ -94,6 +98,12 @@ class Client:
         view._inner = self._inner.as_user(user, key=key)
         return view
 
+    def as_group(self, group: str) -> Self:
+        """The same client and connections, acting as just one of the groups in its token."""
+        view = copy.copy(self)
+        view._inner = self._inner.as_group(group)
+        return view
+
     def collection(self, name: str) -> Collection:
         """Opens a collection. This sends no request, so it doesn't check that the collection exists."""
         return Collection(self._inner.collection(name))
@@ -103,6 +113,10 @@ class Client:
     drop_collection = blocking(Calls.drop_collection)
     rerun = blocking(Calls.rerun)
     rerun_report = blocking(Calls.rerun_report)
+    whoami = blocking(Calls.whoami)
+    set_grant = blocking(Calls.set_grant)
+    revoke_grant = blocking(Calls.revoke_grant)
+    grants = blocking(Calls.grants)
     cancel = blocking(Calls.cancel)
     cluster = blocking(Calls.cluster)
     usage = blocking(Calls.usage)

@@ -3,6 +3,7 @@
 import copy
 import os
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import Any, Literal, Self
 
 from ._transport import Transport, given, path_of
@@ -25,6 +26,42 @@ class Calls:
         view = copy.copy(self)
         view._transport = self._transport.as_user(user, key)
         return view
+
+    def as_group(self, group: str) -> Self:
+        """The same client and connections, acting as just one of the groups in its token."""
+        view = copy.copy(self)
+        view._transport = self._transport.as_group(group)
+        return view
+
+    async def whoami(self) -> dict[str, Any]:
+        """The name of the key or the person, and what they may do."""
+        return dict(await self._transport.read("GET", path_of("whoami")))
+
+    async def set_grant(
+        self,
+        group: str,
+        *,
+        role: Literal["read", "review", "write", "admin"],
+        collections: Sequence[str] | None = None,
+        scopes: Sequence[str | int | bool] | None = None,
+        filter: Mapping[str, Any] | None = None,
+        may_patch: Sequence[str] | None = None,
+        weight: int | None = None,
+        expires_at: datetime | str | None = None,
+    ) -> None:
+        """Sets what one of the identity provider's groups may do, in place of its earlier grant.
+
+        Never sent twice: the second might undo another admin's change.
+        """
+        body = given(role=role, collections=collections, scopes=scopes, filter=filter, may_patch=may_patch)
+        body |= given(weight=weight, expires_at=expires_at)
+        await self._transport.change("PUT", path_of("grants", group), body, repeatable=False)
+
+    async def revoke_grant(self, group: str) -> None:
+        await self._transport.change("DELETE", path_of("grants", group), None, repeatable=True)
+
+    async def grants(self) -> list[dict[str, Any]]:
+        return list((await self._transport.read("GET", path_of("grants")))["grants"])
 
     async def create_collection(
         self,

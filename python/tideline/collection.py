@@ -14,6 +14,7 @@ from ._documents import OWN_FIELDS, batches, columns, document_body, last_record
 from ._transport import Transport, given, path_of
 from ._upload import Upload
 from .errors import InvalidRequest
+from .history import Change
 from .ranking import AsyncRanking, Pager
 from .reports import Explanation, TermReport
 from .results import Answer, Document, Hit, Patched, Uploaded, fusion_window, unpacked
@@ -117,11 +118,12 @@ class AsyncCollection:
         *,
         scope: str | int | bool | None = None,
         snapshot: int | None = None,
+        skip_hidden: bool | None = None,
         idempotency_key: str | None = None,
         **edit: Unpack[Edit],
     ) -> Patched:
         """Patches every document that passes the filter at `snapshot`, or now, in one atomic write."""
-        body = given(filter=filter, scope=scope, snapshot=snapshot, **edit)
+        body = given(filter=filter, scope=scope, snapshot=snapshot, skip_hidden=skip_hidden, **edit)
         reply = await self._change("patch", body, idempotency_key)
         return Patched(reply["snapshot"], reply["count"])
 
@@ -180,15 +182,20 @@ class AsyncCollection:
         k: int = 10,
         snapshot: int | None = None,
         after: Hit | None = None,
+        skip_hidden: bool | None = None,
         count: bool = False,
         facets: Mapping[str, Mapping[str, int | str]] | None = None,
         profile: bool = False,
         request_id: str | None = None,
         **query: Unpack[Query],
     ) -> Answer:
-        """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`."""
+        """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`.
+
+        With `skip_hidden`, which is the default for a later page, documents that have been hidden from the
+        caller since `snapshot` are left out. Without it, they make the search `Forbidden`.
+        """
         asked = given(k=k, snapshot=snapshot, after=after, count=count, facets=facets, profile=profile)
-        body = _search_body(asked | given(request_id=request_id, **query))
+        body = _search_body(asked | given(request_id=request_id, skip_hidden=skip_hidden, **query))
         reply = await self._transport.read("POST", self._path("search"), body)
         return Answer.from_json(reply, self._describe_blocking)
 
@@ -265,6 +272,25 @@ class AsyncCollection:
         path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
         return Document.from_json(await self._transport.read("GET", path))
 
+    async def history(self, id: str) -> list[Change]:
+        """Who changed the document and when, newest first."""
+        changes: list[Change] = []
+        query = "?limit=1000"
+        while True:
+            page = await self._transport.read("GET", self._path("documents", id, "history") + query)
+            changes += map(Change.from_json, page["changes"])
+            if "before" not in page:
+                return changes
+            query = f"?limit=1000&before={page['before']}"
+
+    async def place_hold(self, label: str, *, scope: str | int | bool | None = None) -> None:
+        """Forbids dropping the collection, and purging from it, or only from one `scope`."""
+        await self._transport.change("PUT", self._path("holds", label), given(scope=scope), repeatable=True)
+
+    async def release_hold(self, label: str) -> None:
+        """Never sent twice: the second might release a new hold with the same label."""
+        await self._transport.change("DELETE", self._path("holds", label), None, repeatable=False)
+
     def _describe_blocking(self) -> Mapping[str, Any]:
         return dict(self._transport.get_blocking(self._path()))
 
@@ -308,4 +334,5 @@ def _search_body(body: dict[str, Any]) -> dict[str, Any]:
     if after := body.get("after"):
         place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
         body["after"] = place | {"id": after.id}
+        body.setdefault("skip_hidden", True)
     return body

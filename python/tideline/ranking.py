@@ -52,10 +52,13 @@ class AsyncRanking:
         """The pages in order, each with a receipt of its own."""
         page = self._first
         seen = len(page.hits)
+        # Documents may be hidden from the caller between two pages. The count then no longer holds.
+        may_lack_some = False
         yield page
         while page.hits and seen < self.count:
             page = await self._pager.page(snapshot=self.snapshot, after=page.hits[-1])
-            if self._is_collapsed and not page.hits:
+            may_lack_some |= "hidden" in page.receipt
+            if (self._is_collapsed or may_lack_some) and not page.hits:
                 return
             seen += len(page.hits)
             yield page
@@ -67,6 +70,7 @@ class Ranking(Hits):
     """Every match at one snapshot, fetched page by page. Iterating gives all `count` of them, or raises.
 
     With `collapse` it gives the first of each group. `count` still counts documents, so it has no `len`.
+    A caller with a filter or scopes does not get those that are hidden from it while it reads.
     """
 
     def __init__(self, inner: AsyncRanking) -> None:

@@ -1,9 +1,7 @@
 // Calls to the node that served this page. Attributes are 64-bit, so integers that a double would
 // round travel as BigInt.
 
-const KEY = "tideline-key";
-
-export const setKey = (key) => sessionStorage.setItem(KEY, key.trim());
+import { credentials } from "./sign-in.js";
 
 export const collectionPath = (name) => `v1/collections/${encodeURIComponent(name)}`;
 
@@ -25,15 +23,14 @@ function exactly(integer) {
 
 // Throws an error with the API's `code` unless the node answers with a result.
 export async function send(method, path, body, signal) {
-  const key = sessionStorage.getItem(KEY);
-  const headers = { "content-type": "application/json", ...(key && { authorization: `Bearer ${key}` }) };
+  const headers = { "content-type": "application/json", ...(await credentials()) };
   const response = await fetch(path, { method, headers, body: toJson(body), signal }).catch(() => {
     throw new Error("The node that served this page doesn't answer. Any other node has the same console.");
   });
   const text = await response.text();
   if (response.ok) return text;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
-  if (response.status === 401 && !key) throw new Error("This cluster needs an API key.");
+  if (response.status === 401 && !headers.authorization) throw new Error("This cluster needs an API key, or a sign-in.");
   const { message, code } = fromJson(text).error;
   throw Object.assign(new Error(message), { code });
 }
@@ -41,7 +38,12 @@ export async function send(method, path, body, signal) {
 // Sends a POST if there is a body, and otherwise a GET.
 export const call = async (path, body, signal) => fromJson(await send(body ? "POST" : "GET", path, body, signal));
 
-export const post = (collection, route, body, signal) => call(`${collectionPath(collection)}/${route}`, body, signal);
+// A result is read at one snapshot, and must go on working while colleagues hide some of its documents from the user.
+export function post(collection, route, body, signal) {
+  const skipping = (request) => ({ ...request, skip_hidden: true });
+  const bodies = { search: skipping, patch: skipping, searches: (batch) => ({ ...batch, searches: batch.searches.map(skipping) }) };
+  return call(`${collectionPath(collection)}/${route}`, (body.snapshot !== undefined && bodies[route]?.(body)) || body, signal);
+}
 
 export function pageAfter(collection, request, hit, signal) {
   const place = request.sort ? { sort: hit?.sort ?? null } : { score_bits: hit?.score_bits };
@@ -50,6 +52,6 @@ export function pageAfter(collection, request, hit, signal) {
 
 // The id goes in the query, because a browser drops the ids "." and ".." from a path.
 export function fetchDocument(collection, id, snapshot, signal) {
-  const query = `id=${encodeURIComponent(id)}${snapshot === undefined ? "" : `&snapshot=${snapshot}`}`;
+  const query = `id=${encodeURIComponent(id)}${snapshot === undefined ? "" : `&snapshot=${snapshot}&skip_hidden=true`}`;
   return call(`${collectionPath(collection)}/documents?${query}`, undefined, signal);
 }

@@ -11,6 +11,7 @@ const PAGE_OF_IDS = 50_000;
 const PAGE_OF_MARKS = 5000;
 // The file is built in the tab's memory.
 const MAX_HITS = 200_000;
+const HIDDEN_SINCE = "Nothing was exported, because some of these documents have been hidden from you since. Search again.";
 const FORMATS = { dat: loadFile, csv: (hits, content) => csv(rowsOf(hits, content)), jsonl: hitLines };
 
 // `run` runs the export as the page's current action. `onWithhold` adds a field to the query.
@@ -146,8 +147,15 @@ async function refuseDeleted({ collection, request: { scope, snapshot } }, hits,
     const gone = ids.find((id) => Object.hasOwn(versions, id) || !left.has(id));
     if (gone) throw new Error(`Nothing was exported, because ${gone} has gone or been replaced since, and may have been marked first. Search again, or use “tideline export”.`);
   }
-  // A version that is hidden from the key or purged is not listed, but it makes the node refuse the snapshot.
-  await post(collection, "search", { scope, snapshot, k: 1 }, signal);
+}
+
+// A document may have been hidden from the user after its page was read. No other check sees the mark that did it.
+async function refuseHidden({ collection, request: { scope, snapshot } }, hits, signal) {
+  for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
+    const ids = hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id);
+    const { count } = await post(collection, "search", { filter: { in: { _id: ids } }, scope, snapshot, k: 1, count: true }, signal);
+    if (count < ids.length) throw new Error(HIDDEN_SINCE);
+  }
 }
 
 const warning = (text, buttons) => element("div", { className: "warning", role: "alert" }, text, element("div", { className: "row" }, ...buttons));
@@ -167,6 +175,7 @@ async function exportAll(result, format, content, warned, signal) {
   const { hits, receipts } = await fetchAll(result, content, showProgress, signal).finally(() => (byId("export").textContent = label));
   await refuseMarked(result, hits, warned, signal);
   await refuseMarkedFamilies(result, hits, signal);
+  await refuseHidden(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy: result.request.sort?.by }));
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
@@ -191,7 +200,7 @@ async function fetchAll({ collection, request, total }, { names, hasText }, onPr
     onProgress(hits.length / Math.max(wanted, 1));
     if (page.hits.length < k) break;
   } while (hits.length < wanted);
-  if (hits.length !== wanted && !request.collapse) throw new Error(`${hits.length} of ${wanted} documents arrived`);
+  if (hits.length !== wanted && !request.collapse) throw new Error(receipts.some((it) => it.hidden) ? HIDDEN_SINCE : `${hits.length} of ${wanted} documents arrived`);
   return { hits, receipts };
 }
 

@@ -1,6 +1,7 @@
 // Shows the page that the address names, and handles what is in the header.
 
-import { call, fromJson, setKey } from "./api.js";
+import { openAccount } from "./account.js";
+import { call, fromJson } from "./api.js";
 import { watchCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { attempt, clearResult, openSearch, showRerun } from "./search.js";
@@ -102,19 +103,10 @@ async function rerun(file, signal) {
   return rerunReport(receipt, answer);
 }
 
-const askForKey = () => byId("key-dialog").open || byId("key-dialog").showModal();
-
 byId("rerun").onchange = ({ target }) => {
   const [file] = target.files;
   if (file) attempt((signal) => rerun(file, signal).finally(() => (target.value = "")));
 };
 byId("help-button").onclick = () => byId("help-dialog").showModal();
-byId("key-button").onclick = askForKey;
-byId("key-dialog").onsubmit = () => {
-  setKey(byId("key").value);
-  // Reloading removes whatever only the previous key was allowed to see.
-  location.reload();
-};
-addEventListener("unauthorized", askForKey);
 addEventListener("hashchange", followAddress);
-followAddress();
+openAccount().then(followAddress);

@@ -41,7 +41,9 @@ export function showCoding(result, hit, onCoded, signal) {
       const change = await decide();
       if (!change) return;
       await post(collection, "write", { patch: [{ id: hit.id, ...change }], idempotency_key: newKey() });
-      const now = await fetchDocument(collection, hit.id);
+      const now = await fetchDocument(collection, hit.id).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
+      // A reviewer may mark a document out of her own sight.
+      if (!now) return signal.aborted || fillPanel(() => [hint("Saved. This document is now hidden from you.")]);
       onCoded(hit, now.attributes);
       await refresh(now);
     };

@@ -2,6 +2,7 @@
 
 import { pageAfter, post } from "./api.js";
 import { button, byId, element, hint, number, plural } from "./dom.js";
+import { showHistory } from "./history.js";
 import { caption, display, isAttachment, neededBy, titleOf, valueOf } from "./layout.js";
 import { showCoding } from "./tagging.js";
 import { wholeText } from "./text.js";
@@ -44,6 +45,7 @@ export function showDocument(result, hit, actions) {
     (error) => show(hit, `The text could not be fetched: ${error.message}`),
   );
   showFamily(result, hit, actions, signal);
+  showHistory(result.collection, hit.id);
   showCoding(result, hit, actions.onCoded, signal);
 }
 

@@ -17,10 +17,11 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; f
                       require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 23] = [
+const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../../console/icon.svg")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
+    ("/console/account.js", SCRIPT, include_str!("../../console/account.js")),
     ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
     ("/console/cluster.js", SCRIPT, include_str!("../../console/cluster.js")),
     ("/console/cost.js", SCRIPT, include_str!("../../console/cost.js")),
@@ -28,12 +29,14 @@ const FILES: [(&str, &str, &str); 23] = [
     ("/console/export.js", SCRIPT, include_str!("../../console/export.js")),
     ("/console/facets.js", SCRIPT, include_str!("../../console/facets.js")),
     ("/console/filters.js", SCRIPT, include_str!("../../console/filters.js")),
+    ("/console/history.js", SCRIPT, include_str!("../../console/history.js")),
     ("/console/layout.js", SCRIPT, include_str!("../../console/layout.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/privilege.js", SCRIPT, include_str!("../../console/privilege.js")),
     ("/console/query.js", SCRIPT, include_str!("../../console/query.js")),
     ("/console/reading.js", SCRIPT, include_str!("../../console/reading.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
+    ("/console/sign-in.js", SCRIPT, include_str!("../../console/sign-in.js")),
     ("/console/table.js", SCRIPT, include_str!("../../console/table.js")),
     ("/console/tagging.js", SCRIPT, include_str!("../../console/tagging.js")),
     ("/console/terms.js", SCRIPT, include_str!("../../console/terms.js")),
@@ -49,7 +52,7 @@ const FILES: [(&str, &str, &str); 23] = [
 
 /// A route for each of the console's files.
 pub fn router() -> Router<Arc<App>> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, content)| {
+    FILES.iter().fold(Router::new(), |router, &(path, kind, content)| {
         let headers = [
             (header::CONTENT_TYPE, kind),
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -1,0 +1,285 @@
+"""Tokens from an identity provider, the grants of groups, and first-level review through each client."""
+
+import json
+import re
+import time
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect
+
+import tideline
+from browsing import downloaded, settled, shown
+from providers import SigningKey, StandIn, real_provider
+from support import Cluster, eventually
+
+UNMARKED = {"not": {"eq": {"privileged": True}}}
+FIRST_LEVEL = {"role": "review", "may_patch": ["tags", "privileged"], "filter": UNMARKED}
+
+
+def make_mail(cluster, size=3, name="mail"):
+    attributes = {"matter": "keyword", "tags": "keywords", "privileged": "boolean"}
+    mail = cluster.client().create_collection(name, attributes=attributes, cluster_by="matter")
+    matters = ["m1", "m2", "m3"]
+    mail.write({"id": f"{it}-{n:03}", "text": "memo", "matter": it} for it in matters for n in range(size))
+    return mail
+
+
+def mark(collection, id):
+    collection.write(patch=[{"id": id, "set": {"privileged": True}}])
+
+
+def send(cluster, token, request="GET /v1/whoami", body=None, node=0):
+    method, path = request.split()
+    headers = {"Authorization": f"Bearer {token}"}
+    return cluster.http.request(method, cluster.urls[node] + path, headers=headers, json=body)
+
+
+def cluster_with_stand_in(folder, nodes):
+    with StandIn() as provider, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TIDELINE_OIDC_ISSUER", provider.url)
+        patch.setenv("TIDELINE_OIDC_AUDIENCES", "tideline")
+        with Cluster(folder, nodes) as cluster:
+            patch.undo()
+            cluster.nodes[0]["command"] += ["--oidc-issuer", provider.url, "--oidc-audiences", "tideline"]
+            cluster.client().set_grant("staff", role="read")
+            yield cluster, provider
+
+
+@pytest.fixture(scope="module")
+def firm(tmp_path_factory):
+    yield from cluster_with_stand_in(tmp_path_factory.mktemp("firm"), 3)
+
+
+@pytest.fixture
+def own_firm(tmp_path):
+    yield from cluster_with_stand_in(tmp_path / "firm", 1)
+
+
+def test_a_token_that_is_wrong_in_any_way_gets_a_401(firm):
+    cluster, provider = firm
+    key, now, good = provider.keys[0], int(time.time()), provider.claims("staff")
+    assert send(cluster, key.sign(good)).json()["name"] == "sso:u-17"
+    changes = [{"iss": "https://other.example"}, {"aud": "other"}, {"aud": []}, {"sub": ""}, {"events": {}}]
+    changes += [{"exp": now - 1}, {"exp": "never"}, {"nbf": now + 600}, {"nbf": "x"}, {"iat": now + 600}]
+    changes += [{name: None} for name in ["iss", "aud", "sub", "exp"]]
+    bad = {str(change): provider.token("staff", **change) for change in changes}
+    bad |= {name: key.sign(good, alg=name) for name in ["none", "HS256", "PS256"]}
+    bad["another key"] = SigningKey().sign(good, kid=key.id)
+    bad["another kind of key"] = SigningKey("ES256").sign(good, kid=key.id)
+    bad["its own key"] = (own := SigningKey()).sign(good, jwk=own.published)
+    signature = provider.token().rpartition(".")[2]
+    bad["other claims"] = f"{key.sign(good).rpartition('.')[0]}.{signature}"
+    bad["no token"] = "a.b"
+    assert {name: send(cluster, token).status_code for name, token in bad.items()} == dict.fromkeys(bad, 401)
+    assert send(cluster, provider.token("strangers")).status_code == 403
+    brief = provider.token("staff", exp=int(time.time()) + 2)
+    eventually("a remembered token to expire", lambda: send(cluster, brief).status_code == 401)
+
+
+def test_rotated_keys_are_picked_up_and_an_outage_ends_no_token(own_firm):
+    cluster, provider = own_firm
+    old = provider.token("staff")
+    assert send(cluster, old).status_code == 200
+    provider.keys = [SigningKey("ES256")]
+    new = provider.token("staff")
+    assert [send(cluster, token).status_code for token in [new, old]] == [200, 401]
+    provider.is_down, provider.keys = True, [SigningKey()]
+    cluster.stop(0)
+    cluster.start(0)
+    cluster.wait_until_ready()
+    assert [send(cluster, it).status_code for it in [new, old, provider.token("staff")]] == [200, 401, 401]
+
+
+def test_every_route_treats_a_group_as_it_treats_a_key_with_the_same_grant(own_firm):
+    cluster, provider = own_firm
+    make_mail(cluster).place_hold("keep")
+    roles = [{"role": "read"}, {"role": "review", "may_patch": ["tags"]}, {"role": "write"}]
+    limits = [{}, {"collections": ["mail"]}, {"collections": ["other"]}]
+    grants = [{"role": "admin"} | limit for limit in limits]
+    limits += [{"filter": UNMARKED}, {"scopes": ["m1"]}]
+    grants += [role | limit for role in roles for limit in limits]
+    paths = send(cluster, "none", "GET /openapi.json").json()["paths"]
+    routes = [f"{method.upper()} {path}" for path, methods in paths.items() for method in methods]
+    routes = [re.sub("[{}]", "", it.replace("{name}", "mail").replace("{id}", "m1-000")) for it in routes]
+    for number, grant in enumerate(grants):
+        key = send(cluster, cluster.key, f"PUT /v1/keys/k{number}", grant).json()["secret"]
+        cluster.client().set_grant(f"g{number}", **grant)
+        callers = [key, provider.token(f"g{number}")]
+        for route in routes:
+            statuses = [send(cluster, caller, route, {}).status_code for caller in callers]
+            assert 401 not in statuses and statuses.count(403) != 1, (grant, route, statuses)
+
+
+def test_two_groups_never_combine_into_more_than_either_gives(firm):
+    cluster, provider = firm
+    everything, admin = make_mail(cluster, name="two"), cluster.client()
+    for id in ["m1-001", "m2-001"]:
+        mark(everything, id)
+    admin.set_grant("/review/m1", scopes=["m1"], **FIRST_LEVEL)
+    admin.set_grant("counsel m2", role="read", scopes=["m2"])
+    admin.set_grant("load m3", role="write", scopes=["m3"])
+    admin.set_grant("load m4", role="write", scopes=["m4"])
+    admin.set_grant("elsewhere", role="admin", collections=["other"])
+    ada = cluster.client(key=provider.token("/review/m1", "counsel m2", "load m3", "load m4", "elsewhere"))
+    mail = ada.collection("two")
+    answers = [mail.search(scope=scope, count=True) for scope in ["m1", "m2", "m3"]]
+    assert [ada.rerun(answer.receipt).count for answer in answers] == [2, 3, 3]
+    assert all(mail.document(id) and mail.history(id) for id in ["m1-000", "m2-001", "m3-000"])
+    mail.write(patch=[{"id": "m1-000", "add": {"tags": ["hot"]}}])
+    mail.write(delete=["m3-002"])
+    assert mail.patch({"and": []}, scope="m1", add={"tags": ["seen"]}).count == 2
+    for refused in [
+        lambda: mail.search(),
+        lambda: mail.search_all([{"scope": "m2"}, {"scope": "m1"}]),
+        lambda: mail.document("m1-001"),
+        lambda: mail.history("m1-001"),
+        lambda: ada.rerun(everything.search(scope="m1").receipt),
+        lambda: mail.write(patch=[{"id": "m2-000", "add": {"tags": ["hot"]}}]),
+        lambda: mail.patch({"and": []}, scope="m2", add={"tags": ["hot"]}),
+        lambda: mail.write(delete=["m1-000"]),
+        lambda: mail.write([{"id": "m3-000", "matter": "m4"}]),
+        lambda: mail.place_hold("mine"),
+    ]:
+        with pytest.raises((tideline.Forbidden, tideline.NotFound)):
+            refused()
+
+
+def test_a_search_that_two_groups_would_answer_differently_must_choose_one(firm):
+    cluster, provider = firm
+    make_mail(cluster, name="choice")
+    for matter in ["m1", "m2"]:
+        cluster.run(
+            "grant", "set", matter, "--role", "read", "--filter", json.dumps({"eq": {"matter": matter}})
+        )
+    token = provider.token("m1", "m2")
+    with pytest.raises(tideline.InvalidRequest, match="choose the group"):
+        cluster.client(key=token).collection("choice").search()
+    assert cluster.client(key=token).as_group("m2").collection("choice").search().hits[0].id == "m2-000"
+    assert "m1-000" in cluster.run("search", "choice", "--key", token, "--as-group", "m1")
+    with pytest.raises(tideline.Forbidden):
+        cluster.client(key=token).as_group("staff").whoami()
+
+
+def test_a_changed_grant_binds_a_token_on_every_node_at_once(firm):
+    cluster, provider = firm
+    make_mail(cluster, name="changing")
+    token = provider.token("changing")
+    nodes = [cluster.client(url, key=token).collection("changing") for url in cluster.urls]
+    for allowed, barred in [("m1", "m2"), ("m2", "m1")] * 3:
+        cluster.client().set_grant("changing", role="read", scopes=[allowed])
+        for mail in reversed(nodes):
+            with pytest.raises(tideline.Forbidden):
+                mail.search(scope=barred)
+            assert mail.search(scope=allowed).hits
+    cluster.run("grant", "revoke", "changing")
+    assert [send(cluster, token, node=node).status_code for node in range(3)] == [403] * 3
+
+
+def test_receipts_histories_and_the_audit_log_name_the_verified_subject(firm):
+    cluster, provider = firm
+    everything = make_mail(cluster, name="named")
+    cluster.client().set_grant("named", **FIRST_LEVEL)
+    token = provider.token("named", sub="u-99")
+    mail = cluster.client(cluster.urls[0], key=token, user="someone else").collection("named")
+    assert mail.search().receipt["asked_by"] == "sso:u-99"
+    mark(mail, "m1-000")
+    assert everything.history("m1-000")[0].by == "sso:u-99"
+    told = cluster.run("history", "named", "m1-000")
+    assert "by sso:u-99 (ada@firm.example)\n    privileged: null -> true" in told
+    send(cluster, token, f"GET /v1/whoami?access_token={token}")
+    audit = "".join(file.read_text() for file in cluster.folder.glob("*/audit/*.jsonl"))
+    assert '"key":"sso:u-99","user":"ada@firm.example"' in audit
+    assert "someone else" not in audit and token not in audit
+
+
+def test_pages_survive_marks_and_a_backup_keeps_their_proof_the_authors_and_the_holds(firm):
+    cluster, provider = firm
+    everything = make_mail(cluster, 6, "paged")
+    cluster.client().set_grant("paged", **FIRST_LEVEL)
+    token = provider.token("paged")
+    ranking = cluster.client(key=token).collection("paged").ranking(text="memo", scope="m1", page_size=2)
+    mark(everything, "m1-003")
+    pages = list(ranking.pages())
+    assert [hit.id[-1] for page in pages for hit in page] == list("01245")
+    assert len(ranking.to_pandas()) == 5
+    export = ["export", "paged", "--scope", "m2", "--snapshot", ranking.snapshot, "--page-size", 2]
+    assert "Exported 6 of 6" in cluster.run(*export, "-o", "m2.jsonl", "--key", token)
+
+    assert '27-cv-1 (scope "m2")' in cluster.run("hold", "paged", "27-cv-1", "--scope", "m2")
+    history = everything.history("m1-003")
+    cluster.run("backup", "paged", "--archive", "archive")
+    Path("page.json").write_text(json.dumps(pages[1].receipt))
+    Path("signers.json").write_text(send(cluster, cluster.key, "GET /v1/signers").text)
+    assert "VERIFIED" in cluster.run(
+        "verify", "page.json", "--archive", "archive", "--signers", "signers.json"
+    )
+    everything.release_hold("27-cv-1")
+    cluster.client().drop_collection("paged")
+    cluster.run("restore", "paged", "--archive", "archive")
+    assert everything.history("m1-003") == history
+    assert everything.describe()["hold_scopes"] == {"27-cv-1": "m2"}
+
+
+def test_a_reviewer_signs_in_to_the_console_and_reviews_beside_a_colleague(browser, tmp_path, monkeypatch):
+    with real_provider() as (issuer, register):
+        monkeypatch.setenv("TIDELINE_OIDC_ISSUER", issuer)
+        monkeypatch.setenv("TIDELINE_OIDC_CLIENT_ID", "console")
+        with Cluster(tmp_path / "firm", 1) as cluster, browser.new_context(ignore_https_errors=True) as tabs:
+            register(f"{cluster.urls[0]}/")
+            everything = make_mail(cluster, 60)
+            cluster.client().set_grant("m1", scopes=["m1"], **FIRST_LEVEL)
+            # The provider's pages ask for a font from the internet.
+            tabs.route(re.compile("googleapis"), lambda route: route.abort())
+            page = tabs.new_page()
+            sign_in(page, f"{cluster.urls[0]}/#search?collection=mail&scope=m1", "ada+m1")
+            review(page, everything)
+
+
+def sign_in(page, url, login):
+    page.goto(url.replace("#", "?code=stolen&state=forged#"))
+    expect(page.locator("#key-dialog .error")).to_contain_text("did not begin in this tab")
+    page.click("#sign-in")
+    page.fill("[name=login]", login)
+    page.fill("[name=password]", "any")
+    page.get_by_role("button", name="Sign-in").click()
+    page.get_by_role("button", name="Continue").click()
+    expect(page.locator("#key-button")).to_have_text("ada@firm.example")
+    expect(page.locator("#count")).to_contain_text("60")
+    assert page.url == url
+
+
+def review(page, everything):
+    page.select_option("#coding [name=privileged]", "true")
+    expect(page.locator("#coding")).to_contain_text("now hidden from you")
+    expect(page.locator("#failed-saves")).to_be_empty()
+    assert everything.history("m1-000")[0].user == "ada@firm.example"
+
+    mark(everything, "m1-055")
+    page.evaluate("document.getElementById('more').click()")
+    expect(page.locator(".hit")).to_have_count(59)
+    expect(page.locator("#more")).to_be_hidden()
+    assert "m1-055" not in shown(page)
+
+    everything.write(patch=[{"id": "m1-001", "add": {"tags": ["<b>hot</b>"]}}])
+    page.click("#next")
+    page.clock.set_fixed_time(time.time() + 7200)
+    with page.expect_request(lambda request: "refresh_token" in (request.post_data or "")):
+        page.click("#history summary")
+    expect(page.locator("#history li").first).to_contain_text(re.compile("root.*<b>hot</b>"))
+
+    page.reload()
+    expect(page.locator("#count")).to_contain_text("58")
+    settled(page)
+    mark(everything, "m1-002")
+    page.click("#export")
+    page.click("#export-jsonl")
+    expect(page.locator("#search-error")).to_contain_text("hidden")
+    page.reload()
+    expect(page.locator("#count")).to_contain_text("57")
+    assert len(Path(downloaded(page, "#export-jsonl", ".jsonl")).read_text().splitlines()) == 57
+
+    page.click("#key-button")
+    page.click("#sign-out")
+    expect(page.locator("#sign-in")).to_be_visible()
+    assert shown(page) == []
