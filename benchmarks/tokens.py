@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from providers import StandIn
+from providers import StandIn  # type: ignore[import-not-found]
 
 MATTERS = 100
 CONNECTIONS = 8

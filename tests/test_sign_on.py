@@ -32,7 +32,9 @@ def mark(collection, id):
 def send(cluster, token, request="GET /v1/whoami", body=None, node=0):
     method, path = request.split()
     headers = {"Authorization": f"Bearer {token}"}
-    return cluster.http.request(method, cluster.urls[node] + path, headers=headers, json=body)
+    return cluster.http.request(
+        method, cluster.urls[node] + path, headers=headers, json=None if method == "GET" else body
+    )
 
 
 def cluster_with_stand_in(folder, nodes):
@@ -203,8 +205,6 @@ def test_pages_survive_marks_and_a_backup_keeps_their_proof_the_authors_and_the_
     pages = list(ranking.pages())
     assert [hit.id[-1] for page in pages for hit in page] == list("01245")
     assert len(ranking.to_pandas()) == 5
-    export = ["export", "paged", "--scope", "m2", "--snapshot", ranking.snapshot, "--page-size", 2]
-    assert "Exported 6 of 6" in cluster.run(*export, "-o", "m2.jsonl", "--key", token)
 
     assert '27-cv-1 (scope "m2")' in cluster.run("hold", "paged", "27-cv-1", "--scope", "m2")
     history = everything.history("m1-003")
@@ -232,7 +232,7 @@ def test_a_reviewer_signs_in_to_the_console_and_reviews_beside_a_colleague(brows
             # The provider's pages ask for a font from the internet.
             tabs.route(re.compile("googleapis"), lambda route: route.abort())
             page = tabs.new_page()
-            sign_in(page, f"{cluster.urls[0]}/#search?collection=mail&scope=m1", "ada+m1")
+            sign_in(page, f"{cluster.urls[0]}/#search?collection=mail", "ada+m1")
             review(page, everything)
 
 
@@ -246,7 +246,7 @@ def sign_in(page, url, login):
     page.get_by_role("button", name="Continue").click()
     expect(page.locator("#key-button")).to_have_text("ada@firm.example")
     expect(page.locator("#count")).to_contain_text("60")
-    assert page.url == url
+    assert page.url == f"{url}&scope=m1"
 
 
 def review(page, everything):

@@ -74,6 +74,11 @@ class Transport:
         view._headers = _headers(view._key, user)
         return view
 
+    def as_group(self, group: str) -> Self:
+        view = copy.copy(self)
+        view._headers = self._headers | {"Tideline-Group": group}
+        return view
+
     def get_blocking(self, path: str) -> Any:
         """For code that can't await, whichever client it has its data from."""
         view = copy.copy(self)

@@ -1,7 +1,7 @@
 // The dialog in which the user signs in or gives an API key, and the button that opens it.
 
 import { call } from "./api.js";
-import { byId, showError } from "./dom.js";
+import { byId, element, showError } from "./dom.js";
 import { beginSignIn, chooseGroup, chosenGroup, credentials, finishSignIn, setKey, signOut } from "./sign-in.js";
 
 const dialog = byId("key-dialog");
@@ -40,6 +40,19 @@ function showIdentity({ name, user, grants = [] }) {
   byId("group").replaceChildren(new Option("whichever of my groups fits", ""), ...grants.map((it) => new Option(it.name, it.name)));
   byId("group").value = chosenGroup();
   byId("group").parentElement.hidden = grants.length < 2 && !chosenGroup();
+  offerScopes(grants);
+}
+
+// A person was given no key with instructions, and so may not know which matters are theirs.
+function offerScopes(grants) {
+  const scopes = [...new Set(grants.flatMap((grant) => grant.scopes ?? []))];
+  byId("scope").after(element("datalist", { id: "own-scopes" }, ...scopes.map((scope) => new Option(scope))));
+  byId("scope").setAttribute("list", "own-scopes");
+  const [page, query] = (location.hash || "#search").split("?");
+  const fields = new URLSearchParams(query);
+  if (page !== "#search" || fields.has("scope") || scopes.length === 0 || grants.some((grant) => !grant.scopes)) return;
+  fields.set("scope", scopes[0]);
+  location.replace(`#search?${fields}`);
 }
 
 byId("key-button").onclick = open;

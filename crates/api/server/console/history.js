@@ -13,7 +13,8 @@ export function showHistory(collection, id) {
   const list = section.querySelector("ol");
   const load = async (before) => {
     loading.abort();
-    const { signal } = (loading = new AbortController());
+    loading = new AbortController();
+    const { signal } = loading;
     if (before === undefined) list.replaceChildren();
     if (!section.open) return;
     try {

@@ -8,6 +8,9 @@ use tideline_state::{ClusterState, Command};
 
 use crate::Node;
 
+/// Every node keeps every hold in memory.
+const MAX_SCOPE_BYTES: usize = 1024;
+
 impl Node {
     /// Places a hold on the whole collection.
     pub async fn place_hold(&self, collection: &str, label: String) -> Result<()> {
@@ -18,6 +21,11 @@ impl Node {
     pub async fn place_hold_on(&self, collection: &str, scope: Option<Scope>, label: String) -> Result<()> {
         let found = self.collection(collection).await?;
         let command = match found.schema.validate_scope(scope)? {
+            Some(scope) if scope.value.bytes() > MAX_SCOPE_BYTES => {
+                return Err(Error::invalid(format!(
+                    "scope: that of a hold has at most {MAX_SCOPE_BYTES} bytes"
+                )));
+            }
             Some(scope) => Command::PlaceHoldOnScope { collection: found.id, label, scope: scope.value },
             None => Command::PlaceHold { collection: found.id, label },
         };

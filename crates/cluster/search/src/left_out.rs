@@ -23,7 +23,7 @@ pub struct OldSnapshot<'a> {
 
 impl Searcher {
     /// Takes the newest snapshot as the second one, and finds what [`Options::grant`] hides there. It returns `None`
-    /// if there is no later snapshot or no grant, or while an upgrade is under way. The usual check then applies.
+    /// if there is no grant, or while an upgrade is under way. The usual check then applies.
     pub async fn hidden_now(
         &self,
         old: OldSnapshot<'_>,
@@ -34,12 +34,15 @@ impl Searcher {
         let work = async {
             let _permit = self.admission.admit(Demand::Read).await?;
             let now = Coordinator::begin(self, &trace, old.collection, Some(old.snapshot)).await?.at_newest();
-            let is_possible =
-                old.snapshot < now.snapshot && self.log.cluster_state().version() >= Version::V5;
+            let is_possible = self.log.cluster_state().version() >= Version::V5;
             let Some(filter) = grant.access_filter_in(&now.collection.schema)?.filter(|_| is_possible) else {
                 return Ok(None);
             };
-            let left_out = now.left_out(old, &filter).await?;
+            let left_out = if old.snapshot < now.snapshot {
+                now.left_out(old, &filter).await?
+            } else {
+                LeftOut::default()
+            };
             let history = Hiding::digest_of(now.collection.chain);
             Ok(Some((Hiding { as_of: now.snapshot, history, filter }, left_out)))
         };

@@ -114,7 +114,7 @@ async fn leave_out_hidden(
         if !by_scope.contains_key(&scope) {
             by_scope.insert(scope.clone(), second.now(snapshot, search.scope.as_ref()).await?);
         }
-        (form.hidden, options.left_out) = by_scope[&scope].clone().unzip();
+        (form.hidden, options.left_out) = by_scope[&scope].clone();
     }
     Ok(())
 }

@@ -140,7 +140,7 @@ pub async fn patch(
         collection: &name,
         deadline: KeyWait::default().deadline(None),
     };
-    let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?.unzip();
+    let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
@@ -323,7 +323,7 @@ async fn hidden_since(
     may_skip: bool,
 ) -> Result<LeftOut> {
     let second = SecondSnapshot { app, caller, collection, deadline: KeyWait::default().deadline(None) };
-    if may_skip && let Some((_, left_out)) = second.now(snapshot, None).await? {
+    if may_skip && let (_, Some(left_out)) = second.now(snapshot, None).await? {
         return Ok(left_out);
     }
     app.node.searcher.check_snapshot(collection, snapshot, caller.grant()).await.map(|()| LeftOut::default())

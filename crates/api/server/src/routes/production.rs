@@ -14,7 +14,8 @@ use tideline_model::{Error, ErrorCode, Filter, Hit, Include, Ranking, Result, Sc
 use tideline_search::Options;
 
 use super::Shared;
-use crate::auth::Caller;
+use super::second_snapshot::SecondSnapshot;
+use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json};
 
@@ -37,7 +38,12 @@ pub async fn sign(
     let caller = caller.for_searches([&request.scope])?;
     let search = listing_of(&request, &caller)?;
     let ProductionRequest { snapshot, scope, ids, has_text, previous, file } = request;
-    let options = Options { grant: caller.confinement(), ..Options::default() };
+    // A document that has been hidden since counts as absent, and other marks don't matter.
+    let deadline = KeyWait::default().deadline(None);
+    let (_, left_out) = SecondSnapshot { app: &app, caller: &caller, collection: &collection, deadline }
+        .for_search(&search, true)
+        .await?;
+    let options = Options { grant: caller.confinement(), left_out, ..Options::default() };
     let hits = Box::pin(app.node.searcher.search(&collection, search, options)).await?.hits;
     caller.confirm(&app).await?;
     let bytes = hits.iter().flat_map(|hit| &hit.document).map(|document| document.text.len() as u64).sum();

@@ -122,7 +122,7 @@ pub async fn search(
     caller.grant().check_scope(search.scope.as_ref())?;
     let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
     let left_out;
-    (form.hidden, left_out) = second.for_search(&search, form.skips_hidden).await?.unzip();
+    (form.hidden, left_out) = second.for_search(&search, form.skips_hidden).await?;
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let window = form.request.fusion_window();

@@ -7,6 +7,9 @@ use tideline_search::{OldSnapshot, Options};
 use crate::App;
 use crate::auth::{Caller, Deadline};
 
+/// What the receipt is to say, and what the request is to leave out. Without the second, its snapshot is checked instead.
+type Hidden = (Option<HiddenBody>, Option<LeftOut>);
+
 /// One request's questions about a collection.
 pub(super) struct SecondSnapshot<'a> {
     pub app: &'a App,
@@ -16,32 +19,23 @@ pub(super) struct SecondSnapshot<'a> {
 }
 
 impl SecondSnapshot<'_> {
-    /// What the receipt is to say, and what the search is to leave out. With `None`, its snapshot is checked instead.
-    pub async fn for_search(
-        &self,
-        search: &Search,
-        is_wanted: bool,
-    ) -> Result<Option<(HiddenBody, LeftOut)>> {
+    pub async fn for_search(&self, search: &Search, is_wanted: bool) -> Result<Hidden> {
         match search.snapshot.filter(|_| is_wanted && search.ranks_each_alone()) {
             Some(snapshot) => Box::pin(self.now(snapshot, search.scope.as_ref())).await,
-            None => Ok(None),
+            None => Ok((None, None)),
         }
     }
 
     /// `scope` must be one that the caller may search.
-    pub async fn now(
-        &self,
-        snapshot: Snapshot,
-        scope: Option<&Scope>,
-    ) -> Result<Option<(HiddenBody, LeftOut)>> {
+    pub async fn now(&self, snapshot: Snapshot, scope: Option<&Scope>) -> Result<Hidden> {
         let old = OldSnapshot { collection: self.collection, snapshot, scope };
         let mut options = self.options();
         // The receipt will state the filter, and must not name the caller's other matters.
         if let Some(scopes) = options.grant.as_mut().and_then(|grant| grant.scopes.as_mut()) {
             scopes.retain(|own| scope.is_none_or(|scope| scope.value == *own));
         }
-        let found = self.app.node.searcher.hidden_now(old, options).await?;
-        Ok(found.map(|(hiding, left_out)| (hiding.into(), left_out)))
+        let (hiding, left_out) = self.app.node.searcher.hidden_now(old, options).await?.unzip();
+        Ok((hiding.filter(|it| it.as_of > snapshot).map(Into::into), left_out))
     }
 
     /// A rerun leaves out what its receipt did, and for a confined caller also what is hidden now. The second

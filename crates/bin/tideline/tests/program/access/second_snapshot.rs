@@ -134,3 +134,25 @@ async fn a_rerun_is_refused_only_if_its_answer_depends_on_what_is_hidden_now() {
         secure.ok(&secure.root, RERUN, rerun).await;
     }
 }
+
+/// A mark may come at any moment, also between the choice of the second snapshot and the search.
+#[tokio::test]
+async fn no_page_is_refused_while_a_colleague_marks() {
+    let secure = SecureCluster::with_mail(3).await;
+    let key = secure.key("ada", first_level()).await;
+    let marking = async {
+        for round in 0..200 {
+            secure.ok(&secure.root, WRITE, mark("a0", round % 2 == 0)).await;
+        }
+    };
+    let paging = async {
+        loop {
+            let first = secure.ok(&key, SEARCH, json!({"k": 1})).await;
+            secure.ok(&key, SEARCH, skipping(&first["snapshot"], json!({}))).await;
+        }
+    };
+    tokio::select! {
+        () = marking => {}
+        () = paging => {}
+    }
+}

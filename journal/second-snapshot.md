@@ -1,0 +1,35 @@
+# A second snapshot for paging and reruns
+
+A request may ask to leave out the documents that have been hidden from its caller since its snapshot. The node asks the shards for those ids as of the newest snapshot, and adds them to
+the search's filter. The receipt records that second snapshot and the caller's filter, so a rerun or `verify` finds the same ids again.
+
+## The problem
+
+An answer depended on its snapshot alone, so a snapshot that showed a document which had since been marked was [refused whole](bug-d2-hidden-at-old-snapshots.md). One colleague's mark on any document ended every other reviewer's
+paging, and their receipts. With fifty reviewers that happens all the time.
+
+## Options
+
+| option | cost | verdict |
+|---|---|---|
+| Drop hidden hits after ranking | Short pages, and counts, facets and `related` that tell of the hidden documents | Leaks |
+| A new kind of filter, which each shard evaluates against two snapshots | No extra round, but every round of a search repeats the work, each must wait for the newer snapshot, and a segment alone can't evaluate it, since later versions lie in others | Not built |
+| **Collect the ids, and filter by them** | One round, which the refusal needed anyway. The ids go to every shard, so they are limited to 100,000 in the search's scope. | Chosen |
+
+With the ids as an ordinary filter, the proof, the scans and the reference need no change. Shards whose writes since then touched none of the filter's attributes are not asked.
+
+## What I got wrong at first
+
+- **Statistics.** A receipt states how many documents hold each word. For a key with only scopes it stated all of them, since such a key sees its whole scope. With a document left out that is no longer so, and the count would have confirmed any
+  guess at the words of a document that had moved to another matter. Now a word is stated only if a document that is still shown holds it.
+- **The receipt's filter** named all the key's scopes, and a receipt goes to the other side. It now names only the search's. The price is that a document which has moved between two of the key's own scopes is left out too.
+- **A race.** If nothing had been written since the first page, I skipped the second snapshot and let the old check run. That reads the log again, so a mark in between still refused the page. Now the empty list counts as the answer.
+- **Exports relied on the refusal.** Their check for later marks can't see a mark that hides its document, and counted on the snapshot being closed. They now ask at the end whether all that they wrote is still shown, and write nothing if not.
+
+## Why it is off by default
+
+Without it an answer depends on the request and the snapshot alone, which programs rely on. So a request must ask, and the clients do so for their later pages. The command line asks only after a refusal, because a receipt with a second snapshot can be
+verified only from a whole archive.
+
+Rank fusion, `collapse` and `related` keep the refusal even on a first page. If that page left a document out and its mark were then taken off, the next page would be allowed, and would come from another ranking.
+A rerun has no next page, and its digest decides, so it leaves documents out in all cases. It leaves out both what its receipt did and what is hidden now.

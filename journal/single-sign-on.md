@@ -1,0 +1,45 @@
+# Single sign-on
+
+Nodes accept OpenID Connect tokens beside API keys, and the log says what each of the provider's groups may do. Each request runs under exactly one of a
+person's grants, so two grants can't combine into more than either gives. A node checks a token's signature once, and then remembers its hash.
+
+## The problem
+
+Tried as a review firm would use it, first-level review could not be set up. Six thousand people needed six thousand keys, which never expired, and changing
+someone's matters meant a new key under a new name. The only other way was a shared key with `Tideline-User`, for which nothing vouches.
+Whoever could tag could also delete evidence, and a reviewer who was barred from privileged documents could not mark one.
+
+## Several groups
+
+| option | why not |
+|---|---|
+| The highest role, with the union of collections, scopes and filters | A writer in one matter and reader in another would write in both. |
+| For each role, the union of the grants that have it | A writer in two matters could move a document between them, and `related` could join across two filters. Neither grant allows that. Every safety argument about keys would need to be made again. |
+| The caller always names a group | Safe, but the usual person has one group for each matter, and would name the matter twice in every request. |
+| Try the grants in turn until one isn't refused | A write would store its parts once for each try. A partner may be in hundreds of groups. |
+| **The node chooses one grant** | |
+
+Because a request then runs as a key with that grant would, no choice can leak by its result. Two things still needed care.
+
+- **A search could be silently short.** With the filters `matter = m1` and `matter = m2` in two groups, either choice lacks documents that the person can read. My first
+  design took the first grant. Now such a search is refused until it names a group.
+- **The choice could leak.** A patch by id needs the grant that shows its documents. I first chose one that shows all that exist. A patch of a visible and a hidden document
+  would then fall back to another grant than one of a visible and an absent document, and the errors would name different ids. Now the grant that shows the most wins, and a hidden document counts like an absent one.
+
+## Where things are kept
+
+Grants are in the log, since a change must bind every node at once, as a revocation does. The provider is in each node's configuration: it is a URL that nodes fetch, and an
+admin's key should not be able to point them anywhere. Each node saves the provider's keys, or an outage together with a restart would end valid tokens. Keeping those in the log would also serve a brand-new node,
+but needs a rule for which node's fetch is the newest, and the provider gives its key sets no order.
+
+`jsonwebtoken` parses and validates. Its two backends would have brought in a second C library, or five crates of RustCrypto, so 70 lines connect it to `ring`, which TLS needs anyway.
+The console redeems its code at the provider itself. Through the node, that would be a route by which strangers make the node call out.
+
+## Who may hide a document
+
+Only the role `review` may patch a document out of its own filter. An admin has named each attribute that it can change, so that is a deliberate permission. A `write` key with the filter `matter = m1` can change any attribute,
+and could otherwise push documents into another matter.
+
+## What a token costs
+
+FIGURES
