@@ -160,7 +160,12 @@ def test_an_exported_load_file_imports_as_the_same_documents(cluster, name):
     Path("out").mkdir()
     cluster.run("export", name, "--include-privileged", "--all-attributes", "-o", "out/p.dat")
     assert "p_TEXT is in the way" in cluster.refuse("export", name, "-o", "out/p.dat")
-    assert sorted(path.name for path in Path("out").iterdir()) == ["p.dat", "p.dat.receipts.jsonl", "p_TEXT"]
+    assert sorted(path.name for path in Path("out").iterdir()) == [
+        "p.dat",
+        "p.dat.receipts.jsonl",
+        "p.dat.signed.jsonl",
+        "p_TEXT",
+    ]
     cluster.run("import", f"{name}-again", "out/p.dat", "--create")
     expected = documents(cluster, name)
     expected["A-2"]["subject"] = "a real\nbreak"

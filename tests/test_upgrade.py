@@ -11,6 +11,7 @@ import pytest
 
 import tideline
 from support import PROGRAM, ROOT, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
+from test_disclose import REQUESTS, Firm, assert_verdict, document
 
 NO_HISTORY = 3
 
@@ -240,3 +241,25 @@ def test_upgraded_voters_take_no_foreign_log_from_a_node_of_the_previous_version
         cluster.start(2)
         cluster.wait_until_ready()
         assert cases.search(text="price").hits == before
+
+
+def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", program=previous) as cluster:
+        firm = Firm(cluster).fill()
+        firm.mark_advice()
+        firm.write(upsert=[document(f"other{n}", f"matter{n}") for n in range(300)])
+        firm.write(upsert=[document(f"bulk{n}", "acme") for n in range(7000)])
+        firm.call("POST", "/purge", {"ids": ["A011"]})
+        old = firm.receipts(REQUESTS[:1])
+        for index in range(3):
+            install(cluster, index, PROGRAM)
+        eventually("the bases", lambda: "scope_root" in firm.receipts(REQUESTS[:1])[0])
+        receipts = firm.receipts(REQUESTS[:2])
+        firm.write(delete=["A012", "deleted"], patch=[{"id": "A001", "remove": {"tags": ["smokinggun"]}}])
+        receipts += firm.receipts(REQUESTS[:2])
+        assert_verdict(firm.disclose(receipts, "--with-attributes", "tags"), 4, "with 10 withheld")
+        assert_verdict(firm.disclose(firm.receipts(REQUESTS[:1], scope="matter99")), 0)
+        unaffected = firm.receipts([("search", {"text": "acmeword"})])
+        firm.call("POST", "/purge", {"ids": ["advice1"]})
+        assert_verdict(firm.disclose(unaffected), 4, "with 10 withheld")
+        assert "only a whole archive" in cluster.refuse(*firm.disclosing(old)[1])

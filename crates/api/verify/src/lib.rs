@@ -7,6 +7,7 @@ mod archived;
 mod hidden;
 pub mod package;
 mod passes;
+mod production;
 mod rerun;
 mod saved;
 mod trust;
@@ -14,5 +15,6 @@ mod verdict;
 
 pub use archived::CheckedArchive;
 pub use passes::{Source, Version};
+pub use production::Production;
 pub use saved::SavedAnswer;
 pub use verdict::{Undecided, Verdict};

@@ -41,7 +41,7 @@ pub(crate) fn trust_in_package(
     receipt: &Receipt,
     seal: Option<&Receipt>,
 ) -> Result<KeyTrust> {
-    let is_in_use = |receipt: &Receipt| list.signers.iter().any(|it| it.key == receipt.signer && !it.retired);
+    let is_in_use = |receipt: &Receipt| list.is_in_use(&receipt.signer);
     Ok(match list.check_receipt(receipt)? {
         KeyUse::InUse if is_in_use(receipt) => KeyTrust::Listed,
         KeyUse::InUse if seal.is_some_and(is_in_use) => KeyTrust::RetiredSeal,

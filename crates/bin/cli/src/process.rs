@@ -14,16 +14,27 @@ const HOW_TO_REACH: &str =
 
 /// The outcome of a check that found nothing wrong, but had to leave something open. The text says what.
 #[derive(Debug)]
-pub struct Qualified(pub String);
+pub enum Qualified {
+    /// It holds only on a condition.
+    OnlyIf(String),
+    /// It covers only a part of the whole.
+    InPart(String),
+}
 
 impl Qualified {
     /// A failure has 1, and a mistake in the command line has 2.
-    const EXIT_CODE: u8 = 3;
+    fn exit_code(&self) -> u8 {
+        match self {
+            Self::OnlyIf(_) => 3,
+            Self::InPart(_) => 4,
+        }
+    }
 }
 
 impl std::fmt::Display for Qualified {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.0)
+        let (Self::OnlyIf(text) | Self::InPart(text)) = self;
+        f.write_str(text)
     }
 }
 
@@ -86,7 +97,7 @@ pub fn exit_code(outcome: Result<()>) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<Qualified>() => {
             eprintln!("{error}");
-            ExitCode::from(Qualified::EXIT_CODE)
+            ExitCode::from(error.downcast_ref().map_or(1, Qualified::exit_code))
         }
         // The reader of the output has seen enough, as `head` does, so there is nothing to report.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {

@@ -13,6 +13,7 @@ mod migrate;
 mod models;
 mod node;
 mod process;
+mod receipts;
 mod records;
 mod serve;
 mod table;

@@ -17,12 +17,12 @@ const SCORE_COLUMN: usize = 2;
 
 pub struct Table {
     file: BufWriter<File>,
-    texts: Option<Texts>,
+    pub texts: Option<Texts>,
     is_ranked: bool,
 }
 
 /// The folder of text files. It has a temporary name until all of them have been written.
-struct Texts {
+pub struct Texts {
     draft: TempDir,
     path: PathBuf,
     count: u64,
@@ -51,24 +51,24 @@ impl Table {
     }
 
     pub fn finish(self) -> Result<File> {
-        self.texts.map(Texts::finish).transpose()?;
         Ok(self.file.into_inner()?)
     }
 
-    /// The format has no escapes, so a separator within a value becomes a blank.
     fn write_line(&mut self, mut fields: Vec<String>) -> Result<()> {
         if !self.is_ranked {
             // Review tools expect the id in the first column, and the other side has no use for these.
             fields.remove(SCORE_COLUMN);
             fields.remove(RANK_COLUMN);
         }
-        let quote = |field: String| {
-            let field = field.replace("\r\n", "\n").replace(['\r', '\n'], &NEWLINE.to_string());
-            format!("{QUOTE}{}{QUOTE}", field.replace(SEPARATOR, " "))
-        };
+        let quote = |field: String| format!("{QUOTE}{}{QUOTE}", as_written(&field));
         let line = fields.into_iter().map(quote).collect::<Vec<_>>().join(&SEPARATOR.to_string());
         Ok(write!(self.file, "{line}\r\n")?)
     }
+}
+
+/// The format has no escapes, so a separator within a value becomes a blank.
+pub fn as_written(field: &str) -> String {
+    field.replace("\r\n", "\n").replace(['\r', '\n'], &NEWLINE.to_string()).replace(SEPARATOR, " ")
 }
 
 impl Texts {
@@ -96,7 +96,7 @@ impl Texts {
         Ok(format!(r"{}\{folder}\{name}", self.path.file_name().unwrap_or_default().display()))
     }
 
-    fn finish(self) -> Result<()> {
+    pub fn finish(self) -> Result<()> {
         rustix::fs::syncfs(File::open(self.draft.path())?)?;
         std::fs::rename(self.draft.path(), &self.path)?;
         _ = self.draft.keep();

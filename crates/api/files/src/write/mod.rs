@@ -2,6 +2,7 @@ mod csv;
 mod dat;
 mod parquet;
 mod parquet_vectors;
+mod read_back;
 
 use std::fmt;
 use std::fs::File;
@@ -10,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use csv::SafeCsv;
+pub use read_back::{ExportedRow, read_export};
 use tideline_api::{Attribute, HitBody, Vector};
 use tideline_model::AttributeKind;
 
@@ -104,13 +106,29 @@ impl Writer {
 
     /// Returns once all of it is on the disk.
     pub fn finish(self) -> Result<()> {
+        self.close()?.persist()
+    }
+
+    /// Like [`Self::finish`], but a load file's texts keep their temporary name for now.
+    pub fn close(mut self) -> Result<Written> {
+        let texts = if let Table::Dat(table) = &mut self.table { table.texts.take() } else { None };
         let file = match self.table {
             Table::Csv(csv) => csv.finish()?,
             Table::Dat(table) => table.finish()?,
             Table::Jsonl(file) => file.into_inner()?,
             Table::Parquet(table) => table.finish()?,
         };
-        Ok(file.sync_all()?)
+        file.sync_all()?;
+        Ok(Written(texts))
+    }
+}
+
+/// A finished file. The folder of its texts, if it has one, is deleted unless this is persisted.
+pub struct Written(Option<dat::Texts>);
+
+impl Written {
+    pub fn persist(self) -> Result<()> {
+        self.0.map_or(Ok(()), dat::Texts::finish)
     }
 }
 

@@ -3,6 +3,7 @@
 mod batch;
 mod collection;
 mod condition;
+mod disclose;
 mod explain;
 mod export;
 mod families;
@@ -45,6 +46,8 @@ pub enum Command {
     Search(search::Arguments),
     /// Write every match to a DAT, CSV, JSONL or Parquet file, from one snapshot
     Export(export::Arguments),
+    /// Write a package with which the other side can verify one scope's receipts
+    Disclose(disclose::Arguments),
     /// Show how an expression is read, and the words that its patterns stand for
     Explain(explain::Arguments),
     /// Count the exact hits of each term in a list: alone, with their families, and unique to the
@@ -60,6 +63,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Patch(arguments) => patch::run(arguments).await,
         Command::Search(arguments) => search::run(arguments).await,
         Command::Export(arguments) => export::run(arguments).await,
+        Command::Disclose(arguments) => disclose::run(arguments).await,
         Command::Explain(arguments) => explain::run(arguments).await,
         Command::Terms(arguments) => terms::run(arguments).await,
     }

@@ -6,6 +6,7 @@ mod backups_made;
 mod progress;
 mod receipt;
 mod retention;
+mod verify;
 
 use anyhow::Result;
 
@@ -13,8 +14,8 @@ use anyhow::Result;
 pub enum Command {
     /// Run a receipt's search again, and print the same answer
     Rerun(receipt::Rerun),
-    /// Check a receipt against an archive, with no cluster, and print a verdict
-    Verify(receipt::Verify),
+    /// Check a package, an export, or receipts against an archive, with no cluster, and print a verdict
+    Verify(verify::Arguments),
     /// List or rotate the keys that sign receipts
     Signers(receipt::Signers),
     /// Back collections up to an archive in a folder or on S3. Only what is new is copied
@@ -32,7 +33,7 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Rerun(arguments) => receipt::rerun(arguments).await,
-        Command::Verify(arguments) => receipt::verify(arguments).await,
+        Command::Verify(arguments) => verify::run(arguments).await,
         Command::Signers(arguments) => receipt::signers(arguments).await,
         Command::Backup(arguments) => archive::backup(arguments).await,
         Command::Restore(arguments) => archive::restore(arguments).await,

@@ -5,6 +5,7 @@ mod content;
 mod later_marks;
 mod privilege;
 mod relatives;
+mod signed_list;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -13,18 +14,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tideline_api::{SearchRequest, SearchResponse, VectorEncoding};
+use tideline_api::{Attribute, ProductionRequest, SearchRequest, SearchResponse, VectorEncoding};
 use tideline_files::{Columns, Writer};
-use tideline_model::{ErrorCode, Snapshot};
+use tideline_model::{DocId, ErrorCode, Snapshot};
 
 use self::content::{Chosen, Content};
 use self::later_marks::Exported;
-use self::privilege::PrivilegeArguments;
+pub(super) use self::privilege::PrivilegeArguments;
 use super::Remote;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
 use crate::connection::ConnectionArguments;
+use crate::receipts::{SIGNED_LIST, sha256_of_file};
 use crate::table::{print_json, progress_bar};
 
 #[derive(clap::Args)]
@@ -126,8 +128,9 @@ pub async fn run(
         };
         unless_stopped(check).await?;
     }
-    let receipts = draft.persist()?;
-    Summary { totals, cut, relatives, unnamed, output, receipts }.print(options.json)
+    let (receipts, signed_list) =
+        unless_stopped(draft.persist(&remote, exported.scope, exported.snapshot)).await?;
+    Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
 }
 
 /// An export's two files, under temporary names.
@@ -139,6 +142,8 @@ struct Draft<'a> {
     /// Whether the hits are sorted by an attribute that is left out.
     hides_sort: bool,
     has_page: bool,
+    has_text: bool,
+    ids: Vec<DocId>,
 }
 
 impl<'a> Draft<'a> {
@@ -146,8 +151,9 @@ impl<'a> Draft<'a> {
         let sorted_by = request.sort.as_ref().and_then(|sort| sort.by.as_ref());
         let hides_sort = sorted_by.is_some_and(|by| columns.attributes.iter().all(|(name, _)| name != by));
         let (file, receipts) = (draft_of(output)?, draft_of(output)?);
+        let has_text = columns.text;
         let writer = Writer::new(file.reopen()?, output, columns)?;
-        Ok(Self { output, file, writer, receipts, hides_sort, has_page: false })
+        Ok(Self { output, file, writer, receipts, hides_sort, has_page: false, has_text, ids: Vec::new() })
     }
 
     fn append(&mut self, page: &mut SearchResponse) -> Result<()> {
@@ -157,19 +163,42 @@ impl<'a> Draft<'a> {
             page.hits.iter_mut().for_each(|hit| hit.sort = None);
         }
         self.has_page = true;
+        self.ids.extend(page.hits.iter().map(|hit| hit.id.clone()));
         self.writer.append(&page.hits)?;
         Ok(writeln!(self.receipts, "{}", serde_json::to_string(&page.receipt)?)?)
     }
 
-    /// Gives both files their names, and returns that of the receipts.
-    fn persist(self) -> Result<PathBuf> {
+    /// Has the list of its documents signed, and gives all files their names. Returns those of the receipts and the list.
+    async fn persist(
+        self,
+        remote: &Remote,
+        scope: Option<Attribute>,
+        snapshot: Snapshot,
+    ) -> Result<(PathBuf, Option<PathBuf>)> {
         let receipts_path = self.output.with_added_extension("receipts.jsonl");
-        self.writer.finish()?;
+        let list_path = self.output.with_added_extension(SIGNED_LIST);
+        let (written, list) = (self.writer.close()?, draft_of(self.output)?);
+        let file = Some(sha256_of_file(self.file.path())?.to_string());
+        let whole = ProductionRequest {
+            snapshot,
+            scope,
+            ids: self.ids,
+            has_text: self.has_text,
+            previous: None,
+            file,
+        };
+        let is_signed = signed_list::write(remote, whole, &list)
+            .await
+            .context("nothing was exported, because its list was not signed")?;
+        written.persist()?;
+        if is_signed {
+            list.persist(&list_path)?.sync_all()?;
+        }
         self.receipts.as_file().sync_all()?;
         self.receipts.persist(&receipts_path)?;
         self.file.persist(self.output)?;
         tideline_launcher::sync_name(self.output)?;
-        Ok(receipts_path)
+        Ok((receipts_path, is_signed.then_some(list_path)))
     }
 }
 
@@ -180,17 +209,25 @@ struct Summary {
     unnamed: Vec<String>,
     output: PathBuf,
     receipts: PathBuf,
+    signed_list: Option<PathBuf>,
 }
 
 impl Summary {
     fn print(self, as_json: bool) -> Result<()> {
-        let Self { totals: Totals { snapshot, count, hits }, cut, relatives, unnamed, output, receipts } =
-            self;
+        let Self {
+            totals: Totals { snapshot, count, hits },
+            cut,
+            relatives,
+            unnamed,
+            output,
+            receipts,
+            signed_list,
+        } = self;
         let count = cut.as_ref().map_or(count, |cut| cut.matches);
         if as_json {
             return Ok(print_json(&json!({
                 "snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts,
-                "attributes_left_out": unnamed, "cut_by_window": cut.map(|cut| cut.window),
+                "signed_list": signed_list, "attributes_left_out": unnamed, "cut_by_window": cut.map(|cut| cut.window),
             }))?);
         }
         println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
@@ -205,6 +242,10 @@ impl Summary {
             println!("Matches that only --families brought in: {relatives}");
         }
         println!("The receipts are in {}", receipts.display());
+        match signed_list {
+            Some(path) => println!("The signed list is in {}", path.display()),
+            None => println!("There is no signed list, since the node is of an earlier release"),
+        }
         Ok(())
     }
 }

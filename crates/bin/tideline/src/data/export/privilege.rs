@@ -106,17 +106,25 @@ impl Role {
 impl Marks {
     /// The marks of a hit that has its attributes.
     pub fn on(&self, hit: &HitBody) -> Vec<Mark> {
-        let mut marks = Vec::new();
-        for (name, held) in hit.attributes.iter().flatten() {
-            let Some(&(kind, role)) = self.attributes.get(name) else { continue };
-            let values = if let Attribute::Keywords(words) = held { words } else { &vec![shown(held)] };
-            marks.extend(values.iter().filter(|value| role.is_marked_by(value)).map(|value| Mark {
-                name: name.clone(),
-                value: (!matches!(kind, AttributeKind::Text | AttributeKind::Date)).then(|| value.clone()),
-            }));
-        }
-        marks.retain(|mark| !self.harmless.contains(mark));
+        let marks = Vec::from_iter(
+            hit.attributes.iter().flatten().flat_map(|(name, held)| self.in_value(name, held)),
+        );
         if marks.iter().any(|mark| self.wanted.contains(mark)) { Vec::new() } else { marks }
+    }
+
+    pub fn can_be_in(&self, name: &str) -> bool {
+        self.attributes.contains_key(name)
+    }
+
+    /// The marks in one attribute's value.
+    pub fn in_value(&self, name: &str, held: &Attribute) -> Vec<Mark> {
+        let Some(&(kind, role)) = self.attributes.get(name) else { return Vec::new() };
+        let values = if let Attribute::Keywords(words) = held { words } else { &vec![shown(held)] };
+        let marks = values.iter().filter(|value| role.is_marked_by(value)).map(|value| Mark {
+            name: name.to_owned(),
+            value: (!matches!(kind, AttributeKind::Text | AttributeKind::Date)).then(|| value.clone()),
+        });
+        marks.filter(|mark| !self.harmless.contains(mark)).collect()
     }
 
     /// A filter that passes every marked document and few others, or `None` if no attribute can hold a mark.

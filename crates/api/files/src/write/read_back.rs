@@ -1,0 +1,97 @@
+//! Reads the ids and texts of an export exactly as they were written. An import would tidy them up.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Component, Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use parquet::file::reader::SerializedFileReader;
+use parquet::record::Field;
+use tideline_api::HitBody;
+
+use super::dat::as_written;
+use crate::Format;
+use crate::load_file::{QUOTE, SEPARATOR, TEXT_PATH};
+
+/// One document of an export.
+pub struct ExportedRow {
+    id: String,
+    /// Whether the format changes the line breaks and separators within an id.
+    is_in_load_file: bool,
+    pub text: Option<String>,
+}
+
+impl ExportedRow {
+    pub fn has_id(&self, id: &str) -> bool {
+        if self.is_in_load_file { self.id == as_written(id) } else { self.id == id }
+    }
+
+    fn new(id: Option<String>, text: Option<String>) -> Result<Self> {
+        Ok(Self { id: id.context("a row has no id")?, is_in_load_file: false, text })
+    }
+}
+
+type Rows<'a> = Box<dyn Iterator<Item = Result<ExportedRow>> + 'a>;
+
+pub fn read_export(path: &Path) -> Result<Rows<'_>> {
+    let file = File::open(path)?;
+    match Format::of(path)? {
+        Format::Csv => csv_rows(file),
+        Format::Dat => load_file_rows(file, path.parent().unwrap_or(Path::new("."))),
+        Format::Parquet => parquet_rows(file),
+        Format::Jsonl => Ok(Box::new(BufReader::new(file).lines().map(|line| {
+            let hit: HitBody = serde_json::from_str(&line?)?;
+            ExportedRow::new(Some(hit.id.to_string()), hit.text)
+        }))),
+        Format::Mail => bail!("mail is never exported"),
+    }
+}
+
+fn csv_rows(file: File) -> Result<Rows<'static>> {
+    let mut reader = csv::Reader::from_reader(file);
+    let heading = reader.headers()?;
+    let columns = ["id", "text"].map(|name| heading.iter().position(|column| column == name));
+    Ok(Box::new(reader.into_records().map(move |record| {
+        let record = record?;
+        let [id, text] = columns
+            .map(|column| record.get(column?).map(|it| it.strip_prefix('\'').unwrap_or(it).to_owned()));
+        ExportedRow::new(id, text)
+    })))
+}
+
+fn parquet_rows(file: File) -> Result<Rows<'static>> {
+    Ok(Box::new(SerializedFileReader::new(file)?.into_iter().map(|row| {
+        let row = row?;
+        let [id, text] =
+            ["id", "text"].map(|name| match row.get_column_iter().find(|column| column.0 == name) {
+                Some((_, Field::Str(text))) => Some(text.clone()),
+                _ => None,
+            });
+        ExportedRow::new(id, text)
+    })))
+}
+
+fn load_file_rows(file: File, folder: &Path) -> Result<Rows<'_>> {
+    let unquoted = |field: &str| Some(field.strip_prefix(QUOTE)?.strip_suffix(QUOTE)?.to_owned());
+    let mut lines = BufReader::new(file).lines();
+    let heading = lines.next().context("it is empty")??;
+    let heading = heading.trim_start_matches('\u{feff}').split(SEPARATOR).map(unquoted);
+    let columns =
+        ["id", TEXT_PATH].map(|name| heading.clone().position(|column| column.as_deref() == Some(name)));
+    Ok(Box::new(lines.map(move |line| {
+        let line = line?;
+        let [id, path] = columns.map(|column| line.split(SEPARATOR).nth(column?).and_then(unquoted));
+        let text =
+            path.map(|path| read_text(folder, &path.replace('\\', "/")).with_context(|| path)).transpose()?;
+        Ok(ExportedRow { is_in_load_file: true, ..ExportedRow::new(id, text)? })
+    })))
+}
+
+fn read_text(folder: &Path, path: &str) -> Result<String> {
+    ensure!(
+        Path::new(path).components().all(|it| matches!(it, Component::Normal(_))),
+        "it is outside the export"
+    );
+    let text = std::fs::read_to_string(folder.join(path))?;
+    Ok(text.strip_prefix('\u{feff}').context("it has lost its byte order mark")?.to_owned())
+}

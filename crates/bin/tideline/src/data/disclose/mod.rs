@@ -1,0 +1,249 @@
+//! `tideline disclose`, which writes a package with one scope's history and some of its receipts. The folder gets
+//! its name only once the package has been verified.
+
+mod answers;
+mod policy;
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tempfile::TempDir;
+use tideline_api::{FilterBody, Receipt, ScopeHistoryRequest, Seal, SearchRequest};
+use tideline_archive::{Identities, Recipients};
+use tideline_model::scope_chain::{ScopePage, sha256};
+use tideline_model::{Schema, Scope};
+use tideline_verify::Undecided;
+use tideline_verify::package::{self, MANIFEST, Manifest, Packed, Packer};
+use tokio::task::{block_in_place, spawn_blocking};
+
+use self::policy::PolicyArguments;
+use super::Remote;
+use crate::connection::ConnectionArguments;
+use crate::receipts::{ENCRYPTED, read_package_file, read_receipts};
+
+const SHARDS_AT_ONCE: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Files with receipts in JSON, or with the whole replies that held them. All must be of one scope
+    #[arg(required = true)]
+    receipts: Vec<PathBuf>,
+    /// The folder to write, which must not exist yet
+    #[arg(short, long, value_name = "FOLDER")]
+    output: PathBuf,
+    #[command(flatten)]
+    policy: PolicyArguments,
+    // Gains: a package whose receipts tell something of withheld documents; there is nothing to measure. Off because
+    // only a person can judge that. Turn it on once you have read the list. See journal/scope-chains.md.
+    /// Accept what the receipts themselves reveal, which is otherwise listed, and stops the command
+    #[arg(long)]
+    accept: bool,
+    /// Encrypt the package for this public key from age-keygen. May be repeated
+    #[arg(long = "recipient", value_name = "KEY")]
+    recipients: Vec<String>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { receipts, output, policy, accept, recipients, connection } = arguments;
+    let (receipts, scope) = read_scoped(&receipts)?;
+    let draft = Arc::new(Draft::new(&output, Recipients::parse(&recipients)?)?);
+    let remote = &Remote::open(&connection, &receipts[0].collection).await?;
+    let confirmation = confirm_if_retired(remote, &receipts, &scope).await?;
+    let seal = remote.nodes.with_retries(|node| async move { node.seal(&remote.name).await }).await?;
+    let schema = seal.settings.clone().into_schema();
+    let scope = schema.validate_scope(Some(scope))?.expect("it was given");
+    let chains = seal.decode_scope_chains()?.context(OTHER_HISTORY)?;
+    let policy = policy.policy(remote, &schema, &scope, &chains).await?;
+    let packer = Packer::new(
+        ((*chains.keys).clone(), schema.clone(), scope.clone()),
+        policy,
+        receipts.clone(),
+        confirmation,
+    );
+    let mut packed = read_history(remote, (&seal, &scope), packer, &draft).await?;
+    for (place, receipt) in receipts.iter().enumerate() {
+        if packed.needs_withheld_part(place) {
+            let part = answers::withheld_part(remote, &packed, receipt).await;
+            packed.manifest.receipts[place].withheld =
+                Some(part.with_context(|| format!("receipt {}", place + 1))?);
+        }
+    }
+    let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
+    let revealed = revealed_by(&packed);
+    let manifest = block_in_place(|| draft.finish(packed))?;
+    ensure!(
+        accept || revealed.is_empty(),
+        "nothing was written, because the receipts themselves reveal:{revealed}\n\
+         Leave those receipts out, or accept this with --accept"
+    );
+    Arc::into_inner(draft).expect("its tasks have ended").persist(&output)?;
+    print_summary(&manifest, &schema, &output, withheld);
+    if !revealed.is_empty() {
+        println!("As accepted, the receipts reveal:{revealed}");
+    }
+    Ok(())
+}
+
+const OTHER_HISTORY: &str = "the collection doesn't have the history that the receipts were issued for";
+
+/// Reads the receipts, and finds the one scope that they are all for.
+fn read_scoped(paths: &[PathBuf]) -> Result<(Vec<Receipt>, Scope)> {
+    let (mut receipts, mut first) = (Vec::new(), None);
+    for answer in
+        paths.iter().map(|path| read_receipts(path)).collect::<Result<Vec<_>>>()?.into_iter().flatten()
+    {
+        let (receipt, number) = (answer?.receipt, receipts.len() + 1);
+        let own =
+            (receipt.collection.clone(), scope_of(&receipt).with_context(|| format!("receipt {number}"))?);
+        ensure!(
+            *first.get_or_insert(own.clone()) == own,
+            "receipt {number} is for another collection or scope than the first"
+        );
+        receipts.push(receipt);
+    }
+    Ok((receipts, first.expect("each file has a receipt").1))
+}
+
+fn scope_of(receipt: &Receipt) -> Result<Scope> {
+    receipt.check()?;
+    receipt.require_chain()?;
+    let scope = if receipt.kind.is_none() { receipt.search()?.scope } else { receipt.report()?.1.scope };
+    let scope = scope.context("its request has no scope, so only a whole archive can verify it")?;
+    ensure!(
+        receipt.scope_root.is_some(),
+        "its scope had no hash chains for that snapshot when it was issued, so only a whole archive can verify it"
+    );
+    ensure!(receipt.hidden.is_none(), "it has a second snapshot, so only a whole archive can verify it");
+    Ok(scope)
+}
+
+/// A retired key may have been stolen. If one has signed a receipt, this has a key in use sign the scope's history too,
+/// in the receipt of a search that finds nothing.
+async fn confirm_if_retired(remote: &Remote, receipts: &[Receipt], scope: &Scope) -> Result<Option<Receipt>> {
+    let list = remote.nodes.with_retries(|node| async move { node.signers().await }).await?;
+    if receipts.iter().all(|receipt| list.is_in_use(&receipt.signer)) {
+        return Ok(None);
+    }
+    let (scope, filter) = (Some(scope.value.clone().into()), Some(FilterBody::Or(Vec::new())));
+    Ok(Some(remote.search(&SearchRequest { scope, filter, ..SearchRequest::default() }).await?.receipt))
+}
+
+async fn read_history(
+    remote: &Remote,
+    (seal, scope): (&Seal, &Scope),
+    packer: Packer,
+    draft: &Arc<Draft>,
+) -> Result<Packed> {
+    let (packer, shards) = (Arc::new(packer), seal.settings.shards.context("the seal has no shards")?);
+    let read_shard = async |shard| {
+        let scope = scope.value.clone().into();
+        let mut request =
+            ScopeHistoryRequest { scope, through: seal.last_write, shard, shards, after_id: None };
+        loop {
+            let (asked, packer, draft) = (&request, packer.clone(), draft.clone());
+            let page = remote
+                .nodes
+                .with_retries(|node| async move { node.scope_history(&remote.name, asked).await })
+                .await?;
+            let pack = move || {
+                let page = ScopePage::from_bytes(&page)?;
+                packer
+                    .add(&page.histories)?
+                    .into_iter()
+                    .try_for_each(|file| draft.add(file))
+                    .map(|()| page.through_id)
+            };
+            request.after_id = spawn_blocking(pack).await??;
+            if request.after_id.is_none() {
+                return anyhow::Ok(());
+            }
+        }
+    };
+    stream::iter(0..shards).map(Ok).try_for_each_concurrent(SHARDS_AT_ONCE, read_shard).await?;
+    block_in_place(|| Arc::into_inner(packer).expect("its tasks have ended").into_packed())
+}
+
+/// One line for each thing that a receipt reveals, each after a line break.
+fn revealed_by(packed: &Packed) -> String {
+    package::revelations(packed).iter().map(|line| format!("\n  {line}")).collect()
+}
+
+fn print_summary(manifest: &Manifest, schema: &Schema, output: &Path, withheld: u64) {
+    let disclosed = Vec::from_iter(manifest.disclosed_attributes());
+    let others =
+        Vec::from_iter(schema.attributes.keys().map(String::as_str).filter(|name| !disclosed.contains(name)));
+    println!("Wrote a package with {} receipts to {}", manifest.receipts.len(), output.display());
+    println!("Documents withheld: {withheld}");
+    println!("Attributes disclosed: {}", disclosed.join(", "));
+    if !others.is_empty() {
+        println!("Attributes withheld, with their names: {}", others.join(", "));
+    }
+}
+
+/// A package's folder, under a temporary name.
+struct Draft {
+    folder: TempDir,
+    recipients: Recipients,
+    /// With these the command can read back what it has encrypted.
+    identities: Identities,
+    files: Mutex<Vec<String>>,
+}
+
+impl Draft {
+    fn new(output: &Path, recipients: Recipients) -> Result<Self> {
+        ensure!(!output.exists(), "{} exists already", output.display());
+        let parent = std::path::absolute(output)?.parent().context("it is no folder's name")?.to_owned();
+        let folder = tempfile::Builder::new()
+            .suffix(".partial")
+            .permissions(PermissionsExt::from_mode(0o700))
+            .tempdir_in(parent);
+        let folder = folder.with_context(|| format!("can't write {}", output.display()))?;
+        let (recipients, identities) = recipients.with_ephemeral_key();
+        Ok(Self { folder, recipients, identities, files: Mutex::default() })
+    }
+
+    fn add(&self, file: Vec<u8>) -> Result<()> {
+        let digest = sha256([&file[..]]).to_string();
+        let mut files = self.files.lock().expect("a panic ends the process");
+        let name = Manifest::file_name(files.len());
+        files.push(digest);
+        drop(files);
+        self.store(&name, file)
+    }
+
+    fn store(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let suffix = if self.recipients.is_empty() { "" } else { ENCRYPTED };
+        let path = self.folder.path().join(format!("{name}{suffix}"));
+        std::fs::write(&path, self.recipients.encrypt(bytes)?)
+            .with_context(|| format!("can't write {}", path.display()))?;
+        Ok(std::fs::File::open(path)?.sync_all()?)
+    }
+
+    /// Writes the last files, and verifies the whole as the other side will.
+    fn finish(&self, packed: Packed) -> Result<Manifest> {
+        let files = self.files.lock().expect("a panic ends the process").clone();
+        let manifest = packed.finish(files, |name, file| self.store(name, file))?;
+        self.store(MANIFEST, serde_json::to_vec_pretty(&manifest)?)?;
+        let read = |name: &str| read_package_file(self.folder.path(), name, &self.identities);
+        for (verdict, number) in package::verify("", &read, None)?.into_iter().zip(1..) {
+            if let Some(error) = verdict.err().filter(|error| !error.is::<Undecided>()) {
+                bail!(
+                    "nothing was written, because receipt {number} would not verify: {error:#}. Perhaps {OTHER_HISTORY}"
+                );
+            }
+        }
+        Ok(manifest)
+    }
+
+    fn persist(self, output: &Path) -> Result<()> {
+        std::fs::rename(self.folder.path(), output)
+            .with_context(|| format!("can't write {}", output.display()))?;
+        _ = self.folder.keep();
+        Ok(tideline_launcher::sync_name(output)?)
+    }
+}
