@@ -1,4 +1,4 @@
-//! AVX2. The sums of 32 rows and four queries fill eight registers, and stay in 16 bits, since widening them would take
+//! AVX2. The sums of 32 rows and six queries fill twelve registers, and stay in 16 bits, since widening them would take
 //! a second multiplication.
 //!
 //! **No row is lost to that.** The integers are at most 64 in size, so each sum of two products is exact. Adding those up
@@ -27,6 +27,7 @@ type Words = [__m256i; 2];
 pub struct Avx2;
 
 impl Instructions for Avx2 {
+    const PACK: usize = 6;
     const CUT_NS: f32 = 0.18;
     const FETCHES_PER_CUT: usize = 16;
     const PLANE_WORDS: usize = PLANE_WORDS;

@@ -20,6 +20,7 @@ type Words = [__m512i; STRIPES];
 pub struct Vnni;
 
 impl Instructions for Vnni {
+    const PACK: usize = 4;
     const CUT_NS: f32 = 0.08;
     const FETCHES_PER_CUT: usize = 8;
     const PLANE_WORDS: usize = LANES;

@@ -18,6 +18,7 @@ type Words = [[int8x16_t; 4]; 4];
 pub struct Neon;
 
 impl Instructions for Neon {
+    const PACK: usize = 4;
     const CUT_NS: f32 = 0.25;
     const FETCHES_PER_CUT: usize = 0;
     const PLANE_WORDS: usize = 16;

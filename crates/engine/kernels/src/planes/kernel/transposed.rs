@@ -8,6 +8,8 @@ use crate::planes::{GROUP_ROWS, Plane};
 use crate::tiles::Line;
 
 pub trait Instructions {
+    /// So many queries are multiplied together, six at most.
+    const PACK: usize;
     const CUT_NS: f32;
     const FETCHES_PER_CUT: usize;
     /// How many `Words` a plane of a group becomes.
@@ -39,7 +41,12 @@ impl<I: Instructions> Transposed<I> {
 
 impl<I: Instructions> Kernel for Transposed<I> {
     fn shape(&self) -> Shape {
-        Shape { pack: 4, takes_whole_planes: false, cut_ns: I::CUT_NS, fetches_per_cut: I::FETCHES_PER_CUT }
+        Shape {
+            pack: I::PACK,
+            takes_whole_planes: false,
+            cut_ns: I::CUT_NS,
+            fetches_per_cut: I::FETCHES_PER_CUT,
+        }
     }
 
     fn load(&mut self, planes: &[Plane], group: usize, ahead: Ahead) {
@@ -55,6 +62,8 @@ impl<I: Instructions> Kernel for Transposed<I> {
         // SAFETY: as above.
         unsafe {
             match pack.slots.len() {
+                6 if I::PACK >= 6 => I::test::<6>(&self.0, pack, passing),
+                5 if I::PACK >= 5 => I::test::<5>(&self.0, pack, passing),
                 4 => I::test::<4>(&self.0, pack, passing),
                 3 => I::test::<3>(&self.0, pack, passing),
                 2 => I::test::<2>(&self.0, pack, passing),
