@@ -89,16 +89,21 @@ impl Upserts {
     /// them are prefetched first.
     #[inline]
     pub fn ids(&self, ordinals: impl Iterator<Item = u32> + Clone) -> impl Iterator<Item = &str> {
+        self.prefetch_ids(ordinals.clone());
+        ordinals.map(|ordinal| self.id(ordinal))
+    }
+
+    #[inline]
+    fn prefetch_ids(&self, ordinals: impl Iterator<Item = u32> + Clone) {
         if !self.id_ends.is_absent() {
             ordinals.clone().filter_map(|ordinal| self.id_ends.stored(ordinal).first()).for_each(prefetch);
         }
-        for span in ordinals.clone().map(|ordinal| self.id_span(ordinal)) {
+        for span in ordinals.map(|ordinal| self.id_span(ordinal)) {
             if let [first, .., last] = &self.ids.as_bytes()[span] {
                 prefetch(first);
                 prefetch(last);
             }
         }
-        ordinals.map(|ordinal| self.id(ordinal))
     }
 
     #[inline]
@@ -154,13 +159,39 @@ impl Upserts {
     #[inline]
     pub fn version_at(&self, id: HashedId, snapshot: Snapshot) -> Option<u32> {
         id.may_be_in(&self.id_filter[id.block(self.id_filter.len())]).then_some(())?;
-        let is_before = |place| {
-            let ordinal = self.ordinal_at(place);
-            let order = self.id(ordinal).cmp(id.id).then_with(|| self.number(ordinal).cmp(&snapshot));
-            Ok::<_, ()>(order.is_le())
-        };
+        let is_before = |place| Ok::<_, ()>(self.is_up_to(self.ordinal_at(place), id.id, snapshot));
         let ordinal = self.ordinal_at(bisect(self.count, is_before).ok()?.checked_sub(1)?);
         (self.id(ordinal) == id.id).then_some(ordinal)
+    }
+
+    /// Like [`Self::version_at`] for each id. Their binary searches go in step, so that the cache misses overlap.
+    pub fn versions_at(&self, ids: &[HashedId], snapshot: Snapshot) -> Vec<Option<u32>> {
+        let may_be_here =
+            |id: &HashedId| self.count > 0 && id.may_be_in(&self.id_filter[id.block(self.id_filter.len())]);
+        let sought = Vec::from_iter((0..ids.len()).filter(|&number| may_be_here(&ids[number])));
+        // If an id has a version, that is at one of the `span` places from its own on.
+        let (mut places, mut span, mut probed) = (vec![0; sought.len()], self.count, Vec::new());
+        while span > 1 && !sought.is_empty() {
+            let half = span / 2;
+            probed.clear();
+            probed.extend(places.iter().map(|place| self.ordinal_at(place + half)));
+            self.prefetch_ids(probed.iter().copied());
+            for ((place, &ordinal), &number) in places.iter_mut().zip(&probed).zip(&sought) {
+                *place += half * u32::from(self.is_up_to(ordinal, ids[number].id, snapshot));
+            }
+            span -= half;
+        }
+        let mut versions = vec![None; ids.len()];
+        for (place, number) in places.into_iter().zip(sought) {
+            let is_version = |&it: &u32| self.id(it) == ids[number].id && self.number(it) <= snapshot;
+            versions[number] = Some(self.ordinal_at(place)).filter(is_version);
+        }
+        versions
+    }
+
+    #[inline]
+    fn is_up_to(&self, ordinal: u32, id: &str, snapshot: Snapshot) -> bool {
+        self.id(ordinal).cmp(id).then_with(|| self.number(ordinal).cmp(&snapshot)).is_le()
     }
 
     pub fn heap_bytes(&self) -> usize {
