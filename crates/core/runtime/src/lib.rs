@@ -36,6 +36,7 @@ pub use pages::{aligned_bytes, prefer_huge_pages};
 pub use pools::Purpose;
 pub use reading::{
     DiskReads, FileRange, OpenFile, SimulatedCache, read_in_passing, read_many, read_many_here,
+    with_neighbours,
 };
 pub use real_disk::RealDisk;
 pub use recent_searches::{RecentSearches, SearchSummary};

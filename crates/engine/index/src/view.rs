@@ -11,7 +11,7 @@ use tideline_model::{
     Change, DocId, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists, run_steps};
-use tideline_runtime::read_many_here;
+use tideline_runtime::{read_many_here, with_neighbours};
 use tideline_vectors::Codes;
 
 use crate::Settings;
@@ -353,8 +353,8 @@ impl View {
                 (0..).zip(segments).map(|(place, segment)| (segment, &terms[place * each..][..each]));
             let counted = with_terms.clone().filter(|(segment, _)| segment.hides_any()).flat_map(|it| it.1);
             let uncached = Vec::from_iter(counted.filter_map(Term::uncached_list).take(LISTS_AT_ONCE));
-            if uncached.len() > 1 {
-                read_many_here(uncached);
+            if !uncached.is_empty() {
+                read_many_here(with_neighbours(uncached));
             }
             for (SegmentView { segment, visible, .. }, terms) in with_terms {
                 sum.documents += u64::from(visible.documents);

@@ -32,6 +32,7 @@ pub(crate) use simulated::SimulatedFile;
 /// A gap of up to this size is read too, since that costs less than a second read.
 const BRIDGED_BYTES: u64 = 16 << 10;
 const MOST_FETCHED_BYTES: u64 = 2 << 20;
+const MOST_WIDENED_READS: usize = 4;
 
 pub type FileRange = (OpenFile, Range<u64>);
 
@@ -153,6 +154,25 @@ impl OpenFile {
         let fits = range.start <= range.end && range.end <= self.length();
         if fits { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
     }
+}
+
+/// For reads that only fill the page cache, with bytes whose neighbours will be wanted too. A few of them are widened to
+/// 32 pages, so that a cold cache fills in that many times fewer reads. Each place is widened only once in ten minutes,
+/// which spares a cache that is too small to keep it.
+pub fn with_neighbours(mut reads: Vec<FileRange>) -> Vec<FileRange> {
+    let mut widened = 0;
+    for (file, range) in &mut reads {
+        if let Kind::Real(real) = &file.0
+            && widened < MOST_WIDENED_READS
+            && !range.is_empty()
+            && file.check_bounds(range).is_ok()
+        {
+            let wide = real.widen(range.clone());
+            widened += usize::from(wide != *range);
+            *range = wide;
+        }
+    }
+    reads
 }
 
 /// Reads ranges of any files as one batch, and returns a result for each, aligned to 64 bytes. The disk is shared

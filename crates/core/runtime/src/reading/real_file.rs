@@ -109,6 +109,11 @@ impl RealFile {
         Ok(())
     }
 
+    pub(super) fn widen(&self, range: Range<u64>) -> Range<u64> {
+        let wide = self.residency.widen(range.start as usize..range.end as usize);
+        wide.start as u64..wide.end.min(self.map.len()) as u64
+    }
+
     pub(super) fn note_read(&self, range: Range<usize>) {
         self.residency.note_read(range);
     }

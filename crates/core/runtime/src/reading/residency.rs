@@ -14,6 +14,7 @@ const PAGES_PER_WORD: usize = 32;
 const WORDS_PER_REGION: usize = 16;
 const PAGES_PER_REGION: usize = WORDS_PER_REGION * PAGES_PER_WORD;
 const CALLS_BEFORE_WHOLE_REGION: u32 = 4;
+const WIDEN_EVERY_SECONDS: u64 = 600;
 
 #[cfg(target_os = "linux")]
 const CLOCK: ClockId = ClockId::MonotonicCoarse;
@@ -26,6 +27,8 @@ pub struct Residency {
     words: Box<[AtomicU64]>,
     /// For each region, a second likewise, and the number of calls in it.
     calls: Box<[AtomicU64]>,
+    /// For each word, the second before which it is not [widened](Self::widen) to again.
+    widened: Box<[AtomicU64]>,
     page_shift: u32,
 }
 
@@ -33,7 +36,12 @@ impl Residency {
     pub fn new(file_bytes: usize) -> Self {
         let page_bytes = rustix::param::page_size();
         let zeros = |pages| (0..file_bytes.div_ceil(page_bytes * pages)).map(|_| AtomicU64::new(0)).collect();
-        Self { words: zeros(PAGES_PER_WORD), calls: zeros(PAGES_PER_REGION), page_shift: page_bytes.ilog2() }
+        Self {
+            words: zeros(PAGES_PER_WORD),
+            calls: zeros(PAGES_PER_REGION),
+            widened: zeros(PAGES_PER_WORD),
+            page_shift: page_bytes.ilog2(),
+        }
     }
 
     /// Whether all of a range of `map` is cached. The range must not be empty.
@@ -52,6 +60,17 @@ impl Residency {
     /// Records that a range, which must not be empty, has just been read.
     pub fn note_read(&self, range: Range<usize>) {
         self.masks(range).for_each(|(place, mask)| _ = self.words[place].fetch_or(mask, Relaxed));
+    }
+
+    /// Adds the other pages of the word in which the range begins, unless that was done lately. It may pass the file's end.
+    pub fn widen(&self, range: Range<usize>) -> Range<usize> {
+        let (word_bytes, now) = (PAGES_PER_WORD << self.page_shift, second());
+        let place = range.start / word_bytes;
+        let take = |until| (until <= now).then_some(now + WIDEN_EVERY_SECONDS);
+        match self.widened[place].fetch_update(Relaxed, Relaxed, take) {
+            Ok(_) => place * word_bytes..range.end.max((place + 1) * word_bytes),
+            Err(_) => range,
+        }
     }
 
     /// The words that cover a range, each with the bits of the range's pages.

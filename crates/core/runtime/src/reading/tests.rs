@@ -43,6 +43,22 @@ fn part<'a>(content: &'a [u8], range: &Range<u64>) -> &'a [u8] {
     &content[range.start as usize..range.end as usize]
 }
 
+#[test]
+fn a_few_reads_of_a_batch_are_widened_and_no_place_twice() {
+    let (_root, file, content) = cold_file(SIZES[2]);
+    let ranges = some_ranges(content.len(), 40);
+    let widened = || {
+        let reads = with_neighbours(ranges.iter().map(|range| (file.clone(), range.clone())).collect());
+        for ((_, wide), range) in reads.iter().zip(&ranges) {
+            assert!(wide.start <= range.start && range.end <= wide.end && wide.end <= file.length());
+        }
+        reads.iter().zip(&ranges).filter(|((_, wide), range)| wide != *range).count()
+    };
+    let counts = [(); 12].map(|()| widened());
+    assert_eq!([counts[0].min(1), counts[11]], [1, 0]);
+    assert!(counts.iter().all(|&count| count <= MOST_WIDENED_READS));
+}
+
 #[tokio::test]
 async fn a_batch_has_the_right_bytes_even_of_removed_files() {
     let files = SIZES.map(cold_file).map(|(_removed, file, content)| (file, content));

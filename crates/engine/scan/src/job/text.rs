@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tideline_model::score::{self, Bm25};
 use tideline_model::{Held, Result, Room, ShardQuery, TextQuery};
 use tideline_postings::{DocSet, QueryLists, Scorer, Term, least_units};
-use tideline_runtime::read_many;
+use tideline_runtime::{read_many, with_neighbours};
 
 use super::Job;
 use super::collector::Collector;
@@ -44,7 +44,7 @@ impl Job {
         let segments = self.shards.segments()?;
         let stored = (0..segments.len() as u32).filter(|&it| segments[it as usize].postings().is_stored());
         let terms = segments.terms(stored.take(MOST_FETCHED_LISTS / text.terms.len().max(1)), text);
-        let reads = Vec::from_iter(terms.iter().filter_map(Term::uncached_list));
+        let reads = with_neighbours(terms.iter().filter_map(Term::uncached_list).collect());
         if reads.is_empty() {
             return Ok(false);
         }
