@@ -150,6 +150,9 @@ def highest_passing_step(arguments: argparse.Namespace, streams: list[Stream], r
 def compare(arguments: argparse.Namespace, programs: dict[str, Path]) -> None:
     with contextlib.ExitStack() as stack:
         sides = {name: stack.enter_context(serving(arguments, name, path)) for name, path in programs.items()}
+        # A node hashes its files after it has begun to serve.
+        for streams in sides.values():
+            streams[0].node.wait_for_merges()
         rates = {}
         for name, streams in sides.items():
             warm_up = Stream(streams[0].node, KINDS, 50)
@@ -165,6 +168,8 @@ def compare(arguments: argparse.Namespace, programs: dict[str, Path]) -> None:
                 per_core = step.requests_a_second * SEARCHES_A_REQUEST / arguments.cores
                 cpu_ms = step.cpu_ms / SEARCHES_A_REQUEST
                 print(name, f"{per_core:.1f} searches a second per core, {cpu_ms:.2f} ms of CPU each", flush=True)
+        for name, streams in sides.items():
+            print(name, streams[0].node.counter("status", "RssAnon") >> 10, "MiB beside the page cache", flush=True)
         # Checking generates the whole corpus again, so it is done once.
         if arguments.checks and "new" in sides:
             report = offer(arguments, sides["new"], rates["new"], arguments.checks).report
