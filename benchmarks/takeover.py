@@ -53,7 +53,8 @@ def measure(arguments: argparse.Namespace, survivors: list[Member], victim: Memb
     rows = read_rows(record / "searches.csv")
     searches = [(int(it["due_unix_ms"]) / 1e3, float(it["ms"]), it["failure"]) for it in rows]
     seconds = arguments.seconds
-    print_table([Window(name, began + place * seconds, seconds) for place, name in enumerate(WINDOWS)], searches)
+    windows = [Window(name, began + place * seconds, seconds) for place, name in enumerate(WINDOWS)]
+    print_table(windows, searches)  # type: ignore[no-untyped-call]
     print(*re.findall(r"^tideline_disk_read.*", survivors[0].ask("/metrics").decode(), re.M), sep="\n", flush=True)
     print(bench(arguments, survivors, "--check", record), end="")
 
