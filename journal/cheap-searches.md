@@ -76,4 +76,54 @@ The target was half. In the overloads, "in time" is a percentage of that run's c
 | HTTP/1.1, twice | 61, 74, 116 | 2.1, 2.4, 5.6 | 79, 93, 79 | 1.8, 2.1, 3.4 |
 
 Over HTTP/2 late answers are nearly gone, but no more are in time than before. By medians, only the default mix over HTTP/2 reaches the target of 90%, as it did before.
-Over HTTP/1.1 some are still late, and the new program's first run of keywords collapsed, which no run of the old one did. We don't know why.
+Over HTTP/1.1 some are still late, and the new program's first run of keywords collapsed, which no run of the old one did. The next section says why.
+
+## The storm of connections
+
+Counting the node's descriptors showed it. Over HTTP/1.1 each search that waits needs a connection, and opening one costs about as much as a cheap search. A burst of 4,096 was let in, so clients opened
+6,000 to 8,000 connections, and for a second and a half nothing was served. Tokio made that last: new connections wait in its shared queue, which a busy thread seldom looks at.
+We reproduced 24% in time with all 8,192 places taken, though never the 4%.
+
+These are three runs in turn at 10,000 a second, on one core of a busy Zen 5 that could serve about 5,000.
+
+| | connections | in time, % of 5,000 | ms to a refusal, p99 |
+|---|---|---|---|
+| Before | 7,867, 8,210, 8,194 | 38, 24, 39 | 1,804, 1,596, 2,115 |
+| Every second task comes from the shared queue (c42e3f13) | 7,054, 7,784, 7,717 | 32, 21, 27 | 1,061, 1,112, 1,450 |
+| **And a new connection counts as seven searches of a burst** (e926aa9b) | 3,506, 5,409, 3,340 | 39, 31, 66 | 491, 871, 235 |
+
+The price is that a burst of over 500 new connections on busy threads is partly refused. Steering to a wait of 4 ms in place of 20 while shedding made cheap searches four times quicker,
+but three nodes then served 1.09 and 0.95 times their rate of the default mix, against 1.12 and 1.07. It was never committed. Nor was refusing before the router, since the audit log needs the key.
+
+Release builds then ran in turn on an AMD EPYC without AVX-512, with three other benchmarks on other cores. All checked answers were right.
+
+| | `c7f73982`: in time | late | `c42e3f13`: in time | late |
+|---|---|---|---|---|
+| **Keywords:** closed loop, a second | 4,480, 3,972, 4,362 | | 4,077, 4,084, 4,231 | |
+| HTTP/2, 1.25 times | 75, 55, 81 | 13.1, 40.4, 19.4 | 102, 99, 103 | 0, 0, 0 |
+| HTTP/2, twice | 66, 73, 28 | 5.0, 3.5, 24.5 | 89, 78, 77 | 0, 0.9, 0 |
+| HTTP/1.1, 1.25 times | 69, 85, 78 | 6.0, 8.8, 5.5 | 93, 81, 90 | 0, 0, 0 |
+| HTTP/1.1, twice | 47, 65, 63 | 2.1, 2.3, 2.6 | 71, 48, 52 | 0.1, 1.3, 0.8 |
+| **Default mix:** closed loop, a second | 1,634, 1,718, 1,469 | | 1,502, 1,358, 1,365 | |
+| HTTP/2, 1.25 times | 104, 89, 122 | 4.8, 7.5, 0 | 108, 108, 99 | 0, 0, 0.1 |
+| HTTP/2, twice | 102, 93, 106 | 3.4, 1.0, 2.9 | 99, 100, 102 | 0, 0.5, 0 |
+| HTTP/1.1, 1.25 times | 91, 90, 101 | 5.9, 6.8, 17.2 | 93, 97, 91 | 0, 0.8, 0 |
+| HTTP/1.1, twice | 99, 88, 114 | 4.1, 2.1, 3.4 | 108, 111, 129 | 0, 0, 0 |
+
+Late answers are nearly gone, and no run collapsed. Keywords at twice the rate stay at the roofline above: a refusal takes about 60 µs, a third each in the kernel, in hyper with the listener, and in the router.
+**The closed loop of the default mix is a sixth slower than in `c7f73982`,** which flatters its shares. We did not find the cause.
+
+## The fixed cost, again
+
+Single runs on the busy machine differed by half. So all programs ran side by side, without LTO, and took 21 short turns each. These are the medians of each turn's ratio to `a36bbf9d`.
+
+| | alone | among 64, HTTP/1.1 | HTTP/2 |
+|---|---|---|---|
+| **Smaller futures, and fewer timers** (bd4f3b21, ad1a5aa3, 5729ba26) | 0.97 | 0.97 | 0.95 |
+| And a cache of the last freed blocks in front of mimalloc, which hands out cold ones. It needs unsafe code of our own, and was never committed. | 0.88 | 0.94 | 0.93 |
+| Or one async thread in place of two, which halves the highest rate | 0.81 | 0.91 | 0.83 |
+| `a36bbf9d` with LTO, as it is released | 0.92 | 0.82 | 0.82 |
+
+In the release builds above, a lone search took 351, 369 and 352 µs against 366, 361 and 363. Among 64 it took 217, 209 and 232 against 211, 241 and 188 over HTTP/1.1, and 183, 221 and 190 against 175, 212 and 158 over HTTP/2.
+So the ratio is 0.97 to 1.09, with the new features, and the target of half is missed. Among 64, the socket is 21% and the signature 12%. Copying was 8%, allocation about as much, and the node's messages to itself 5%.
+The rest is hundreds of functions. That LTO gains more than any of our changes suggests that fetching code is the limit, so a profile-guided build is what we would try next.

@@ -113,3 +113,33 @@ A small write now names its account to the replicas, in the field that large wri
 
 Applying does not queue as a turn. Every later search needs a committed write, so if a greedy user's writes waited for that user's share, everyone's searches would wait with them. The same holds for storing, since one call serves a whole group.
 So the charge delays the writer's searches and large writes, and only admission bounds the rate of their small ones. The log doesn't say who wrote a part, so a replay is charged to no user.
+
+## Deep searches, again
+
+[Fuller passes](fuller-passes.md) brought the others' p99 back to about 500 ms. Their unfiltered vector searches took 260 ms longer than their keyword searches, which is the longest hold:
+the greedy user's passes used up the timetable's budget. A sweep of a hundred deep searches was also one long turn. These are single runs on a busy Zen 5, with three nodes of two cores, 30,000 documents each, and 1,300 searches a second.
+
+| | others' p99, ms | the one's searches a second |
+|---|---|---|
+| Without the greedy user | 82; later 143 to 199 | |
+| Before | 492, 398, 468 | 305, 251, 274 |
+| A ninth of the concurrency for a heavy user | 523 | 86 |
+| A niceness of 5 for turns | 411 | 254 |
+| The budget charged by the cheapest recent sweep | 342 | 265 |
+| No hold for a user who is outnumbered | 316, 244 | 154, 192 |
+| **And at most 16 deep searches in a sweep** (a0804902) | 213; later 488, 153, 842 | 160 to 184 |
+| And yielding the core before the turn of a user who is over their share | 152, 145; later 195, 207, 276 | 116 to 151 |
+
+Release builds then ran in turn on an AMD EPYC without AVX-512, with 66,000 documents a node, for 8 s each. No answers were checked.
+
+| others' searches | `c7f73982` | `c42e3f13` | that with yielding, after a restart |
+|---|---|---|---|
+| p99 alone, ms | 114, 131, 94 | 276, 293, 293 | |
+| p99 beside the greedy user | 1,087, 702, 543 | 1,055, 345, 302 | 185, 154, 352 |
+| Median beside the greedy user | 96, 75, 69 | 43, 40, 44 | 32, 32, 40 |
+
+So the target of 256 ms is missed. **Their p99 alone has also more than doubled.** Those runs began seconds after a start, and the longer hold is the likeliest cause, but we did not check that.
+The worst runs on the busy machine had one or two bad seconds, whose cause we don't know either.
+
+In exchange for the new rule, the factor that lowered a heavy user's concurrency limit has gone (8c7d0ef0). In the simulation nobody else misses a search without it, but 11% of a flooding user's own answers are late, against 5%.
+Yielding is the best next step. We left it out because it costs the greedy user up to a third, and we had no second mechanism to remove for it.

@@ -64,4 +64,23 @@ with the same node paused. Three to five times as many shards moved to other rep
 
 - gRPC and HTTP/2 are still a tenth, and a plain TLS stream would need none of it. Encoding with field names is 6%.
 - A hub took about three times the CPU of another node on tiny shards. With full shards that should be a small share, but nobody has measured it, and hubs get no less scanning.
-- The grid and its hubs ignore zones.
+- The grid and its hubs ignored zones, [until later](zones-on-the-grid.md).
+
+## Two more attempts
+
+The first went for wake-ups and copies, and was kept (bd4f3b21): each request had woken the timer of leases, and so a second thread. The second tried switches that were never committed,
+on 64 processes at 250 searches a second, on 8 cores of a busy Zen 5.
+
+| | CPU of a search, ms | context switches | median, ms |
+|---|---|---|---|
+| As it is | 21.2, 18.5 | 166, 153 | 28, 29 |
+| A cache of freed blocks before the allocator | 20.0, 18.1 | 151, 158 | 31, 30 |
+| No yield before a batch is sent | 19.0, 18.8 | 142, 144 | 32, 31 |
+| Epochs of up to 40 ms | 17.7, 16.8 | 132, 126 | 47, 46 |
+| One async thread, which halves a node's highest rate of short searches | 17.3, 15.8 | 79, 82 | 32, 30 |
+
+On 400 processes, release builds of `c7f73982` and `c42e3f13` in turn took 125, 123 and 124 ms against 96, 99 and 94 at 250 a second. With 150 in flight they took 116, 114 and 109 against 79, 78 and 81.
+That is 0.78 and 0.69, so nothing was gained that shows there.
+
+The profile has no large part: the kernel 22%, turns 12%, gRPC and HTTP/2 10%, tokio 10%, allocation 8%, encoding 5%, TLS 4%, and hundreds of other functions. Removing gRPC and all encoding would give about 0.6.
+What is missing is requests that meet in one wake-up, and 400 processes on 32 cores can't reach that rate.

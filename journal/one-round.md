@@ -79,4 +79,17 @@ old one lacks, but we did not find out whether they are the cause.
   because a late leader was challenged later. That was never committed.
 - **The read of the log is now half of the wait.** It goes through a voter to the leader, and then to a majority. A node could ask the leader for its position and a majority for their
   terms at the same time, which is one round trip in place of three. That needs its own argument about voters that have lost their disks.
-- A key with a filter still takes two rounds, since its receipt needs to know which terms it can see.
+- `after` keeps its two rounds: a shard must know which documents are behind it, and can't bound its own guess's error.
+
+## Keys with a filter
+
+A key with scopes always took one round. One with a filter took two, since [its receipt](receipts-behind-a-filter.md) needs to know which terms it can see. Each shard's guess now says so (bd4f3b21).
+Reading that off the hits would have needed no new field, but a rare word in a small matter would often have stayed undecided.
+
+A hidden term must not widen a floor, or `rescans` would tell the key that it exists. So the bound leaves it out. That is sound only if every candidate passes the key's filter, so the request carries no second filter,
+and names one conjunct of the query's own. A test on real nodes compares one round, two rounds and the reference. The model check has no filters, and the gain was not timed.
+
+## Writes on 400 processes
+
+We measured them again with release builds, at 50 writes and 20 searches a second and without slow links. Their medians were 16, 164 and 202 ms with `c7f73982`, and 58, 57 and 56 with `c42e3f13`. Their p99 was 321 to 543 ms, and is 606 to 802.
+All nodes together use a sixth more CPU. On 64 processes the CPU was the same, with a third more context switches. That fits the commit notes' further round and sync, which an overloaded machine would make long, but we did not measure without them.
