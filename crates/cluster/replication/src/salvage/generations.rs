@@ -42,17 +42,6 @@ pub(super) struct Ancestor {
     pub continued: BTreeSet<ChainLink>,
 }
 
-impl Ancestor {
-    /// Whether some noted write follows one that neither a checkpoint nor a note has. The notes of a lost history are
-    /// kept, but the checkpoint that they followed is deleted when its shard is split.
-    pub fn has_gap(&self) -> bool {
-        let is_known = |link| {
-            link == ChainLink::default() || self.noted.contains_key(&link) || self.evidence.has_saved(link)
-        };
-        self.noted.values().any(|write| !is_known(write.after))
-    }
-}
-
 /// Computes the links of a shard's hash chain from checkpoints of its descendants, which are `count` in all. If one of
 /// those is missing, the result merely has links that nothing names.
 pub(super) fn links_from<'a>(
@@ -84,6 +73,14 @@ pub(super) fn links_from<'a>(
 }
 
 impl Evidence {
+    /// Whether some noted write lacks its part, or follows one that neither a checkpoint nor a note has. The notes of a
+    /// lost history are kept, but the checkpoint that they rely on is deleted when its shard is split.
+    pub(super) fn has_gap(&self, noted: &NotedWrites) -> bool {
+        let is_known =
+            |link| link == ChainLink::default() || noted.contains_key(&link) || self.has_saved(link);
+        noted.values().any(|write| write.changes.is_empty() || !is_known(write.after))
+    }
+
     /// Adds what an earlier generation says about the documents of `shard`.
     pub(super) fn add_share(
         &mut self,

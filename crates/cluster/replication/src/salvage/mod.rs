@@ -194,18 +194,19 @@ impl Salvage {
             let finds = finds.iter().filter(|find| self.owner_of(collection.id, find) == collection);
             let mut own = Evidence::read(finds, damage);
             strangers.extend(own.take_strangers());
-            let own_noted = own.noted_writes(&self.noted_in_place, damage);
+            let mut continued = BTreeSet::new();
             if source.shard == shard {
-                (evidence, noted) = (own, own_noted);
+                noted = own.noted_writes(&self.noted_in_place, &continued, damage);
+                evidence = own;
                 continue;
             }
-            let mut ancestor =
-                generations::Ancestor { evidence: own, noted: own_noted, continued: BTreeSet::new() };
-            if let Some(count) = shard.split_into().filter(|_| ancestor.has_gap()) {
+            let has_gap = own.has_gap(&own.noted_writes(&self.noted_in_place, &continued, &mut Vec::new()));
+            if let Some(count) = shard.split_into().filter(|_| has_gap) {
                 let descendants = self.latest_descendants(collection, *source);
-                ancestor.continued =
-                    generations::links_from(descendants, source.shard, count).unwrap_or_default();
+                continued = generations::links_from(descendants, source.shard, count).unwrap_or_default();
             }
+            let own_noted = own.noted_writes(&self.noted_in_place, &continued, damage);
+            let ancestor = generations::Ancestor { evidence: own, noted: own_noted, continued };
             evidence.add_share(&mut noted, shard, ancestor, damage);
         }
         (evidence, noted, strangers)
@@ -307,7 +308,12 @@ impl Evidence {
     }
 
     /// The writes that notes confirm and no checkpoint holds. A part of a restore has several.
-    fn noted_writes(&self, noted_in_place: &BTreeSet<Digest>, damage: &mut Vec<String>) -> NotedWrites {
+    fn noted_writes(
+        &self,
+        noted_in_place: &BTreeSet<Digest>,
+        in_descendants: &BTreeSet<tideline_state::ChainLink>,
+        damage: &mut Vec<String>,
+    ) -> NotedWrites {
         // Of two copies of a part, the fuller comes last, and so is read. A node that lacks a part's note can't tell
         // that it came after a purge, and erases more than it need. The histories know which purges count.
         let mut parts = Vec::from_iter(&self.parts);
@@ -316,6 +322,7 @@ impl Evidence {
         });
         let parts = BTreeMap::from_iter(parts.into_iter().map(|part| (part.first_name, part)));
         let mut notes = Vec::from_iter(self.notes.iter().filter(|(note, _)| !self.has_saved(note.write)));
+        notes.retain(|(note, _)| !in_descendants.contains(&note.write));
         notes.sort_by_key(|(note, rank)| std::cmp::Reverse((parts.contains_key(&note.part), *rank)));
         let mut writes = NotedWrites::new();
         for &(note, rank) in notes {
