@@ -77,6 +77,18 @@ def test_what_is_uploaded_comes_back_bit_for_bit(cluster, tmp_path, shape):
     assert listing.to_arrow()["date"].to_pylist()[:2] == [None, 2**53 + 1]
 
 
+def test_a_split_keeps_every_document(empty):
+    empty.write([{"id": str(number), "text": "kept"} for number in range(50)])
+    shards = 3 * empty.describe()["shards"]
+    empty.split(shards)
+    while empty.describe()["splitting"]:
+        assert empty.search(text="kept", count=True).count == 50
+    empty.cancel_split()
+    assert (empty.describe()["shards"], empty.search(text="kept", count=True).count) == (shards, 50)
+    with pytest.raises(tideline.Conflict, match="multiple"):
+        empty.split(shards + 1)
+
+
 def test_gaps_in_a_frame_are_absent_attributes(empty):
     flags = pd.array([True, None], "boolean")
     empty.upload(pd.DataFrame({"id": [1, 2], "date": [7, None], "privileged": flags, "text": ["a", None]}))

@@ -48,6 +48,8 @@ class Collection:
     describe = blocking(AsyncCollection.describe)
     add_attributes = blocking(AsyncCollection.add_attributes)
     raise_replicas = blocking(AsyncCollection.raise_replicas)
+    split = blocking(AsyncCollection.split)
+    cancel_split = blocking(AsyncCollection.cancel_split)
     write = blocking(AsyncCollection.write)
     patch = blocking(AsyncCollection.patch)
     upload = blocking(AsyncCollection.upload)

@@ -91,6 +91,14 @@ class AsyncCollection:
         """Gives each shard this many, which are copied in the background. Fewer than now is a `Conflict`."""
         await self._transport.change("PUT", self._path("replicas"), {"replicas": replicas}, repeatable=True)
 
+    async def split(self, shards: int) -> None:
+        """Begins to split it into this multiple of its shards. Meanwhile `describe` has `splitting`."""
+        await self._transport.change("PUT", self._path("shards"), {"shards": shards}, repeatable=True)
+
+    async def cancel_split(self) -> None:
+        """Gives up the split that is under way, if there is one."""
+        await self._transport.change("DELETE", self._path("split"), None, repeatable=True)
+
     async def write(
         self,
         upsert: Iterable[Mapping[str, Any]] = (),
