@@ -29,6 +29,8 @@ class Node:
         self.home = options.data / self.name
         if not self.home.exists():
             shutil.copytree(options.folder / self.name, self.home)
+            # Otherwise a power cut can leave the configuration empty.
+            os.sync()
 
     def start(self, program, flags):
         with open(self.home / "log", "a") as log:
