@@ -172,6 +172,11 @@ impl Corpus {
         self.text(topic, &mut rng)
     }
 
+    /// The number of the document's matter, at far less cost than the document.
+    pub fn matter_of(&self, number: u64) -> u64 {
+        self.matters.draw(&mut self.rng(Purpose::Document, number))
+    }
+
     pub fn write(&self, numbers: Range<u64>) -> Write {
         Write::new(numbers.map(|number| Change::Upsert(self.document(number))).collect())
     }

@@ -19,6 +19,8 @@ const MAX_BATCH_DOCUMENTS: u64 = 2_000;
 const MAX_BATCH_BYTES: usize = 16 << 20;
 const SIZE_SAMPLES: usize = 64;
 const BATCHES_AT_ONCE: usize = 8;
+/// This is far less than a merged segment holds, so each of those still has every matter.
+const SORTED_RUN: usize = 20_000;
 
 /// Writes the documents with these numbers, shows a progress bar, and returns how long it took.
 /// Batches have idempotency keys, so an interrupted load can simply be run again.
@@ -55,9 +57,16 @@ pub async fn load(
     Ok(started.elapsed())
 }
 
-/// The numbers of the documents whose ids belong to one of `shards` shards, ascending.
-pub fn numbers_in_shard(documents: u64, shard: u32, shards: u32) -> Vec<u64> {
-    (0..documents).into_par_iter().filter(|&number| Corpus::id(number).shard(shards).0 == shard).collect()
+/// The numbers of the documents whose ids belong to one of `shards` shards. Short runs of them
+/// are sorted by matter, since a commit grows with the matters in its write, and every node gets it.
+pub fn numbers_in_shard(corpus: &Corpus, shard: u32, shards: u32) -> Vec<u64> {
+    let is_in_shard = |&number: &u64| Corpus::id(number).shard(shards).0 == shard;
+    let mut numbers: Vec<u64> =
+        (0..corpus.settings().documents).into_par_iter().filter(is_in_shard).collect();
+    for run in numbers.chunks_mut(SORTED_RUN) {
+        run.sort_by_cached_key(|&number| corpus.matter_of(number));
+    }
+    numbers
 }
 
 fn batch_size(numbers: Range<u64>, document: impl Fn(u64) -> Document) -> u64 {

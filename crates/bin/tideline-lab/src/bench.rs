@@ -205,7 +205,7 @@ impl CorpusArguments {
         let documents = self.documents.get();
         let (index, slices) = self.load_only.unwrap_or((0, 1));
         let (count, took) = if self.by_shard {
-            let numbers = numbers_in_shard(documents, index as u32, slices as u32);
+            let numbers = numbers_in_shard(&corpus, index as u32, slices as u32);
             let count = numbers.len() as u64;
             (count, load(target, 0..count, move |place| corpus.document(numbers[place as usize])).await?)
         } else {
