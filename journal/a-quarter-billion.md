@@ -33,3 +33,8 @@ A straight line through the first two gives 2.6 ms for five million documents, a
 | 200, with 400 shards, files larger than memory | 625,000 | 1.41 ms | 1,680 |
 
 The first two use the costs that were measured for 54 shards. So we expect 1,500 searches a second to hold on 250 million documents, barely, and neither 3,000 nor the loss of a zone at 1,500.
+
+## A second prediction
+
+The 27 machines served 4,444 searches a second with shards of 100,000 documents, and only 1,027 with 625,000. Fitted to those, a search costs one shard of 54 0.09 ms and 1.27 for each million documents, and 0.026 ms for each read.
+That gives 1.11 ms and **2,120** a second for shards of 300,000, which is the test of the new fit. One shard of 400 costs 0.81 of that, so we now expect 1,400 a second on 250 million documents, and 2,100 on 150 million.
