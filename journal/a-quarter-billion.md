@@ -38,3 +38,5 @@ The first two use the costs that were measured for 54 shards. So we expect 1,500
 
 The 27 machines served 4,444 searches a second with shards of 100,000 documents, and only 1,027 with 625,000. Fitted to those, a search costs one shard of 54 0.09 ms and 1.27 for each million documents, and 0.026 ms for each read.
 That gives 1.11 ms and **2,120** a second for shards of 300,000, which is the test of the new fit. One shard of 400 costs 0.81 of that, so we now expect 1,400 a second on 250 million documents, and 2,100 on 150 million.
+
+That size served 2,410 a second at 1.01 ms, so the prediction is met. 250 million documents are 18.5 GB on each of 200 machines, and their merges need most of the rest of a disk of 32 GB. So the second question gets 200.
