@@ -71,7 +71,7 @@ class Firm:
     def call(self, method, path="", body=None, node=0):
         url = f"{self.cluster.urls[node]}/v1/collections/{self.name}{path}"
         response = self.cluster.http.request(method, url, json=body)
-        assert response.status_code == 200, response.text
+        assert response.is_success, response.text
         return response.json()
 
     def write(self, **changes):
@@ -231,6 +231,9 @@ def forgeries(honest):
     package.records.append(record | {"id": (bytes(16), b"invented")})
     yield "a document is added", package
     package, record = forged()
+    package.records.append({"id": (bytes(16), b"later"), "events": [record["events"][0] | {"number": 10**9}]})
+    yield "a document is added after all that the root covers", package
+    package, record = forged()
     package.records.append({"id": digest_of(record["id"]), "events": [record["events"].pop()]})
     yield "a patch is put into a record of its own", package
     package, record = forged()
@@ -310,13 +313,15 @@ def test_the_chains_stay_true_while_many_clients_move_the_same_documents(firm):
         assert_verdict(firm.disclose(list(pool.map(work, range(8)))), 0)
 
 
-def test_the_chains_survive_a_purge_a_rotation_and_a_restore(own_cluster, cluster):
+def test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore(own_cluster, cluster):
     firm = Firm(own_cluster).fill()
     requests = [("search", {"text": "acmeword price", "k": 5})]
     receipts = firm.receipts(requests)
     firm.call("POST", "/purge", {"ids": ["advice1", "deleted", "moved-out"]})
     eventually("the erasure", lambda: not firm.call("GET").get("erasing"))
+    firm.call("PUT", "/shards", {"shards": 6})
     firm.write(upsert=[document("A007", "globex")])
+    eventually("the split", lambda: firm.call("GET")["shards"] == 6)
     firm.write(delete=["A008", "advice1"])
     receipts += firm.receipts(requests)
     own_cluster.run("signers", "--rotate")
@@ -327,6 +332,23 @@ def test_the_chains_survive_a_purge_a_rotation_and_a_restore(own_cluster, cluste
     restored.write(delete=["A009"], patch=[{"id": "A010", "add": {"tags": ["late"]}}])
     code, said = verify(restored.disclose(receipts + restored.receipts(requests)))
     assert (code, said.count("with 1 withheld"), said.count("VERIFIED: this search")) == (4, 2, 2), said
+
+
+def test_the_list_of_signers_confirms_an_old_backup_without_listing_every_write(own_cluster):
+    firm = Firm(own_cluster).fill()
+    Path("receipt.json").write_text(json.dumps(firm.receipts(REQUESTS[:1])[0]))
+    firm.mark_advice()
+    own_cluster.run("backup", firm.name, "--archive", "archive")
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda n: firm.write(delete=[f"none{n}"]), range(1300)))
+    Path("signers.json").write_text(own_cluster.run("signers", "--rotate"))
+    signers = json.loads(Path("signers.json").read_text())
+    [history] = signers["histories"]
+    assert len(history["writes"]) <= 1025
+    assert_verdict("receipt.json", 0, "The list confirms", ["--archive", "archive"])
+    del history["writes"][0]
+    Path("signers.json").write_text(json.dumps(signers))
+    assert_verdict("receipt.json", 1, "no record of a backup", ["--archive", "archive"])
 
 
 @pytest.mark.parametrize("name", ["hits.dat", "hits.csv", "hits.jsonl", "hits.parquet"])

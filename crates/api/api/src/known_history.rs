@@ -25,6 +25,10 @@ pub struct KnownHistory {
     /// Each write's number and a digest of the chain after it, in ascending order.
     #[schema(value_type = Vec<(u64, String)>)]
     pub writes: Vec<(Snapshot, String)>,
+    /// The first and last of the snapshots for which `writes` has only those at which a backup was sealed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u64>>)]
+    pub gap: Option<(Snapshot, Snapshot)>,
 }
 
 impl KnownHistory {
@@ -36,7 +40,7 @@ impl KnownHistory {
         lost: Vec<(Snapshot, Snapshot)>,
     ) -> Self {
         let (settings, collection) = (settings_digests(collection, schema), name_digest(collection));
-        Self { collection, settings, since: Snapshot(0), through, lost, writes: Vec::new() }
+        Self { collection, settings, since: Snapshot(0), through, lost, writes: Vec::new(), gap: None }
     }
 
     pub fn add_write(&mut self, number: Snapshot, chain: Digest) {
@@ -60,12 +64,25 @@ impl KnownHistory {
     }
 
     /// Fails unless the receipt has the chain that its snapshot had.
-    pub(crate) fn confirm_receipt(&self, receipt: &Receipt) -> Result<(), Doubt> {
+    pub(crate) fn confirm_receipt(&self, receipt: &Receipt, seal: &Seal) -> Result<(), Doubt> {
         self.require_kept(receipt.snapshot)?;
+        // The archive leads from the receipt's chain to the seal's, so it is enough that the seal is confirmed.
+        if self.leaves_out(receipt.snapshot) && receipt.snapshot <= seal.last_write {
+            return Ok(());
+        }
         self.confirm(receipt.snapshot, &receipt.chain)
     }
 
+    fn leaves_out(&self, at: Snapshot) -> bool {
+        is_among(at, self.gap.as_slice()) && self.writes.iter().all(|(number, _)| *number != at)
+    }
+
     fn confirm(&self, at: Snapshot, chain: &str) -> Result<(), Doubt> {
+        if self.leaves_out(at) {
+            return Err(Doubt::Unknown(
+                "the cluster has no record of a backup at that snapshot. Ask for a new backup",
+            ));
+        }
         if at < self.since {
             return Err(Doubt::Unknown(
                 "the list doesn't reach back that far. Ask for a newer list, or for a new backup",

@@ -171,8 +171,9 @@ impl SignerList {
             histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(Doubt::Unknown(GONE));
         let checks = [
             doubts_seal.then(|| ("archive", &seal.signer, history.and_then(|it| it.confirm_seal(seal)))),
-            doubts_receipt
-                .then(|| ("receipt", &receipt.signer, history.and_then(|it| it.confirm_receipt(receipt)))),
+            doubts_receipt.then(|| {
+                ("receipt", &receipt.signer, history.and_then(|it| it.confirm_receipt(receipt, seal)))
+            }),
         ];
         let mut confirmation = inherited;
         for (what, key, outcome) in checks.into_iter().flatten() {

@@ -10,7 +10,7 @@ use tideline_model::scope_chain::{ScopeChains, ScopeRoot};
 use tideline_model::{Author, Change, CollectionId, DocId, Error, Result, Snapshot, Value, Version, Write};
 use tideline_signature::SecretKey;
 use tideline_state::{
-    ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
+    ChainLink, ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
     ScopeCommand,
 };
 use tokio::time::timeout;
@@ -19,6 +19,7 @@ use crate::Node;
 use crate::preconditions::require_few_ids;
 use crate::writes::as_write_error;
 
+const NOTE_SEAL_WITHIN: Duration = Duration::from_secs(3);
 const NEW_KEYS_WITHIN: Duration = Duration::from_secs(5);
 
 impl Node {
@@ -82,6 +83,18 @@ impl Node {
             return Ok(());
         }
         self.commit(Command::RestoreKeys { collection: collection.id, salts, keys }).await.map(drop)
+    }
+
+    /// Records that the collection is being sealed as it is. A cluster that can't commit must still be backed up, so a
+    /// failure only leaves that backup undecided once its key has been retired.
+    pub async fn note_seal(&self, collection: &Collection) {
+        let link = ChainLink { number: collection.last_write, chain: collection.chain };
+        if collection.uid.is_some() && collection.sealed.last() != Some(&link) {
+            let noted = timeout(NOTE_SEAL_WITHIN, self.commit(Command::NoteSeal(collection.id, link))).await;
+            if !matches!(noted, Ok(Ok(_))) {
+                tracing::warn!(collection = %collection.name, "a seal could not be recorded for the list of signers");
+            }
+        }
     }
 
     /// The root for the receipt of a request that this node has just answered.

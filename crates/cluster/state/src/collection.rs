@@ -8,7 +8,7 @@ use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
 use tideline_signature::PublicKey;
 
-use crate::{ShardRef, ShardState, Splits};
+use crate::{ChainLink, ShardRef, ShardState, Splits};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +76,12 @@ pub struct Collection {
     /// A collection that has scopes gets these once the cluster's version is 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope_chains: Option<Arc<ScopeChains>>,
+    /// The writes at which it has been sealed from version 5 on, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sealed: Arc<Vec<ChainLink>>,
+    /// Its last write before the cluster's version rose to 5, if it is older than that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgraded_after: Option<Snapshot>,
 }
 
 impl Collection {

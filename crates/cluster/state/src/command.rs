@@ -211,6 +211,8 @@ pub enum Command {
         replaces: Option<Snapshot>,
     },
     ScopeChains(CollectionId, ScopeCommand),
+    /// Records that a node has sealed the collection at this write.
+    NoteSeal(CollectionId, ChainLink),
 }
 
 impl Command {

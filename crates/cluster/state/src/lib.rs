@@ -36,6 +36,7 @@ mod rivals;
 mod roll;
 mod rules;
 mod scope_chains;
+mod seals;
 mod shard;
 mod split;
 mod split_records;

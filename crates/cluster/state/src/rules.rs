@@ -82,6 +82,7 @@ impl ClusterState {
                 self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
             }
             Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
+            Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
             Command::Restore(restore) => self.restore(at, restore),
             Command::RestoreKeys { collection, salts, .. } => self.restore_salts(at, *collection, salts),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label, None),
@@ -253,6 +254,8 @@ impl ClusterState {
             restored_salts: Vec::new(),
             key_ends: Arc::default(),
             scope_chains: None,
+            sealed: Arc::default(),
+            upgraded_after: None,
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));

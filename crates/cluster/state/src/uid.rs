@@ -26,7 +26,10 @@ impl ClusterState {
     pub(crate) fn give_missing_uids(&mut self) {
         for (name, &id) in self.names.clone().iter() {
             let uid = self.collections[&id].uid.or_else(|| self.uid_for(id, name));
-            self.collection_mut(id).uid = uid;
+            let collection = self.collection_mut(id);
+            if collection.uid != uid {
+                (collection.uid, collection.upgraded_after) = (uid, Some(collection.last_write));
+            }
         }
     }
 }

@@ -31,7 +31,7 @@ impl Command {
             Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
             Command::PauseRepairs { .. } => Version::V5,
             Command::Split(_) => Version::V5,
-            Command::ScopeChains(..) => Version::V5,
+            Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

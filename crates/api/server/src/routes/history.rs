@@ -56,6 +56,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         ends: Some(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect()),
         ..Seal::default()
     };
+    app.node.note_seal(collection).await;
     Ok(json(&seal.with_scope_chains(collection.scope_chains.as_deref()).signed(&key)))
 }
 

@@ -1,5 +1,6 @@
 //! Gathers what the list of signers says of each collection's past.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tideline_api::KnownHistory;
@@ -14,6 +15,9 @@ use crate::auth::Caller;
 /// After a theft the list is needed at once, so it goes out even if some shards don't answer.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+/// The list has every write of this many snapshots before the last rotation, since that is when a theft is likeliest.
+const LISTED_SNAPSHOTS: u64 = 1024;
+
 /// The history of each of the caller's collections, as far as a retired key may have signed for it, and
 /// the memory that these take.
 pub async fn known_histories(
@@ -27,8 +31,12 @@ pub async fn known_histories(
         let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
         let lost = cluster_state.lost_snapshots(collection);
         let mut history = KnownHistory::new(&collection.name, &collection.schema, through, lost);
-        let listed = timeout_at(deadline, chains_for(app, caller, collection, through)).await;
+        let early = collection.unrecorded_seals_through().min(through);
+        let late = Snapshot(through.min(collection.last_write).0.saturating_sub(LISTED_SNAPSHOTS)).max(early);
+        let listed = timeout_at(deadline, chains_for(app, caller, collection, [early, late, through])).await;
         if let Ok(Some((chains, charges))) = listed {
+            let first_late = chains.keys().find(|&&number| number > late);
+            history.gap = (early < late).then(|| (Snapshot(early.0 + 1), *first_late.unwrap_or(&through)));
             chains.into_iter().for_each(|(number, chain)| history.add_write(number, chain));
             memory.extend(charges);
         } else {
@@ -49,16 +57,27 @@ fn reach_of_retired_keys(cluster_state: &ClusterState, collection: &Collection) 
     rotated_at.max(restored_through).filter(|_| !collection.is_restoring)
 }
 
+/// The chain after each write up to `through`. Between `early` and `late` those are only the writes that were sealed.
 async fn chains_for(
     app: &App,
     caller: &Caller,
     collection: &Collection,
-    through: Snapshot,
-) -> Option<(Vec<(Snapshot, Digest)>, Vec<Charge>)> {
+    [early, late, through]: [Snapshot; 3],
+) -> Option<(BTreeMap<Snapshot, Digest>, Vec<Charge>)> {
     // The chains would confirm a guess at what a write held, so they are for those who may read it.
     if caller.grant().role < AccessRole::Read || caller.grant().is_confined() {
         return None;
     }
-    let chains = app.node.replication.chains(collection, through).await;
-    chains.inspect_err(|error| tracing::warn!(%error, "the list of signers lacks some old writes")).ok()
+    let sealed = collection.sealed.iter().filter(|link| link.number <= through);
+    let (mut all, mut memory) =
+        (BTreeMap::from_iter(sealed.map(|link| (link.number, link.chain))), Vec::new());
+    for range in [[Snapshot(0), early], [late, through]] {
+        let chains = app.node.replication.chains(collection, range).await;
+        let (chains, charges) = chains
+            .inspect_err(|error| tracing::warn!(%error, "the list of signers lacks some old writes"))
+            .ok()?;
+        all.extend(chains);
+        memory.extend(charges);
+    }
+    Some((all, memory))
 }

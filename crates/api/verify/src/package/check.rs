@@ -42,6 +42,11 @@ pub fn verify(location: &str, read: ReadFile, trusted: Option<&SignerList>) -> R
     let mut outcomes = rerun_all(&corpus, jobs, judge)?.into_iter();
     manifest.seal.iter().try_for_each(|seal| files.check_root(seal)).context("the package's seal")?;
     let seal = manifest.seal.as_ref().map(|seal| &seal.receipt);
+    trusted
+        .zip(seal)
+        .map(|(list, seal)| list.check_receipt(seal))
+        .transpose()
+        .context("the package's seal")?;
     let verdict = |(entry, admitted): (&Entry, Result<()>)| {
         let outcome = admitted.map(|()| outcomes.next().expect("each job has an outcome"));
         // A package that doesn't hash to the root is false, even if its answer would only be undecided.
@@ -90,26 +95,33 @@ impl Source for Files<'_> {
         // If one id's events could be spread over two records, a deleted document would seem to live on.
         tags.par_sort_unstable();
         ensure!(tags.is_sorted_by(|a, b| a < b), "the package has two records for one document");
-        let roots =
-            self.manifest.receipts.iter().chain(&self.manifest.seal).flat_map(|it| &it.receipt.scope_root);
-        *self.chains.lock() = Some(ledger.chains_as_of(roots.map(|root| root.as_of).collect()));
+        *self.chains.lock() = Some(ledger.chains_as_of(self.as_ofs().collect()));
         Ok(())
     }
 }
 
 impl Files<'_> {
+    fn as_ofs(&self) -> impl Iterator<Item = Snapshot> {
+        let entries = self.manifest.receipts.iter().chain(&self.manifest.seal);
+        entries.flat_map(|entry| &entry.receipt.scope_root).map(|root| root.as_of)
+    }
+
     fn read_file(&self, index: usize, mut hashed: Option<&mut Hashed>) -> Result<Vec<Version>> {
         let file = (self.read)(&Manifest::file_name(index))?;
         ensure!(
             sha256([&file[..]]).to_string() == self.manifest.files[index],
             "its checksum is not the one in {MANIFEST}"
         );
-        let mut versions = Vec::new();
+        let (mut versions, through) = (Vec::new(), self.as_ofs().max());
         for record in Record::decode_all(&file)? {
             let order = record.events.iter().map(|event| (event.number, event.content.chain()));
             ensure!(
                 order.is_sorted_by(|a, b| a < b) && !record.events.is_empty(),
                 "a record is empty or out of order"
+            );
+            ensure!(
+                record.events.last().map(|it| it.number) <= through,
+                "a record has a write that no root covers"
             );
             if let Some((ledger, tags)) = &mut hashed {
                 let tag = record.id.digest();

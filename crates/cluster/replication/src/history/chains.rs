@@ -16,14 +16,18 @@ const BYTES_PER_WRITE: u64 = 256;
 type Chains = Vec<(Snapshot, Digest)>;
 
 impl Replication {
-    /// Returns each write up to `through` with the chain after it, oldest first, and the memory that
+    /// Returns each write after `since` and up to `through` with the chain after it, oldest first, and the memory that
     /// they take. `collection` must come from a read of the log that was made after `through`.
-    pub async fn chains(&self, collection: &Collection, through: Snapshot) -> Result<(Chains, Vec<Charge>)> {
+    pub async fn chains(
+        &self,
+        collection: &Collection,
+        [since, through]: [Snapshot; 2],
+    ) -> Result<(Chains, Vec<Charge>)> {
         let _turn = self.work_limits.history_pages.acquire().await.expect("the semaphore is never closed");
         let count = self.settings.chunk_bytes.div_ceil(size_of::<(Snapshot, Digest)>() as u64) as usize;
         let (mut all, mut memory) = (BTreeMap::new(), Vec::new());
         for (shard_ref, shard) in collection.shards_with_refs() {
-            let (needs, mut after) = (shard.needed_for(through), Snapshot(0));
+            let (needs, mut after) = (shard.needed_for(through), since);
             while after < shard.last_write().min(through) {
                 let range = ChainRange { shard: shard_ref, needs, after, through, count };
                 let read_here = || self.read_chains(range, self.me());

@@ -377,7 +377,7 @@ async fn backups_and_lists_of_chains_reserve_the_memory_for_saved_patches() {
         let _full = memories.map(|memory| memory.charge((100 << 20) - free_bytes - memory.used_bytes()));
         let page = coordinator.history("wide", Snapshot(0), through).await;
         assert_eq!(page.err().map(|error| error.code), refusal);
-        let chains = coordinator.chains(&collection, through).await;
+        let chains = coordinator.chains(&collection, [Snapshot(0), through]).await;
         assert_eq!(chains.err().map(|error| error.code), refusal);
         assert_eq!(phases(&cluster, 1), vec![ReplicaPhase::Serving; 3], "a refusal is no sign of damage");
     }
