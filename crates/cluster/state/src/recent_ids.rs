@@ -4,7 +4,7 @@
 //! sent back for another check if a write in between may have named one of its documents. That is decided by
 //! hashes, so it can cost a needless check, but never refuses a write by itself.
 //!
-//! One window of a fixed size serves the whole cluster. It doesn't depend on the shards' queues, which are trimmed
+//! One window of a bounded size serves the whole cluster. It doesn't depend on the shards' queues, which are trimmed
 //! within moments of a purge. `journal/conditional-writes.md` has the other designs.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -15,8 +15,11 @@ use tideline_model::{CollectionId, Snapshot};
 
 use crate::{AttributeBits, Commit, IdHashes};
 
-/// The window holds this many ids, and so takes about 5 MiB.
+/// The window of a small cluster holds this many ids, and so takes about 5 MiB.
 const WINDOW_IDS: usize = IdHashes::MAX_IDS;
+/// A large cluster has more writes under way, so it gets that much for each so many nodes, up to a limit.
+const NODES_PER_WINDOW: usize = 50;
+const MOST_WINDOWS: usize = 4;
 /// What one unit of a write's weight takes in memory.
 const BYTES_PER_ID: usize = 5;
 /// Each write counts as this many more ids, which leaves room for about 16,000 small ones.
@@ -94,22 +97,27 @@ impl RecentIds {
     }
 
     /// Whether a write in the window, of this concern and after the snapshot `since`, may have named one of `ids`.
+    /// `counts` chooses among those writes by their numbers.
     pub fn may_name(
         &self,
         collection: CollectionId,
         ids: &IdHashes,
-        concern: Concern<'_>,
+        (concern, counts): (Concern<'_>, &dyn Fn(Snapshot) -> bool),
         since: Snapshot,
     ) -> bool {
         let later = self.newest_first().take_while(|write| write.number > since);
-        let mut rivals = later.filter(|write| write.collection == collection && write.is_of(concern));
+        let mut rivals = later
+            .filter(|write| write.collection == collection && write.is_of(concern) && counts(write.number));
         rivals.any(|rival| rival.ids_of(concern).is_none_or(|theirs| theirs.overlaps(ids)))
     }
 
-    pub fn remember(&mut self, number: Snapshot, commit: &Commit) {
+    pub fn remember(&mut self, number: Snapshot, commit: &Commit, nodes: usize) {
         let &Commit { collection, patched, purges, .. } = commit;
         let rehomed = commit.scopes.as_ref().and_then(|scopes| scopes.rehomed.clone());
-        self.push(RecentWrite { number, collection, ids: commit.ids.clone(), patched, purges, rehomed });
+        self.push(
+            RecentWrite { number, collection, ids: commit.ids.clone(), patched, purges, rehomed },
+            nodes,
+        );
     }
 
     /// Forgets the writes from before the previous tick, so that the state of a quiet cluster stays small.
@@ -118,9 +126,10 @@ impl RecentIds {
         self.ticked_at = tick_at;
     }
 
-    fn push(&mut self, write: RecentWrite) {
+    fn push(&mut self, write: RecentWrite, nodes: usize) {
+        let most = WINDOW_IDS * (nodes / NODES_PER_WINDOW).clamp(1, MOST_WINDOWS);
         // A write that fills the window by itself stays until the next one comes.
-        self.forget_while(|window, _| window.weight + write.weight() > WINDOW_IDS);
+        self.forget_while(|window, _| window.weight + write.weight() > most);
         self.weight += write.weight();
         match self.blocks.back_mut().filter(|block| block.len() < WRITES_PER_BLOCK) {
             Some(block) => Arc::make_mut(block).push_back(write),

@@ -32,13 +32,13 @@ impl ClusterState {
             && self
                 .recent_ids
                 .as_ref()
-                .is_some_and(|window| !window.may_name(collection.id, ids, concern, since))
+                .is_some_and(|window| !window.may_name(collection.id, ids, (concern, &|_| true), since))
     }
 
     /// Adds the write that has just got the number `at` to the window, which begins with the first of version 5.
     pub(crate) fn remember_ids(&mut self, at: Snapshot, commit: &Commit) {
         let empty = || Arc::new(RecentIds::new(Snapshot(at.0 - 1)));
-        Arc::make_mut(self.recent_ids.get_or_insert_with(empty)).remember(at, commit);
+        Arc::make_mut(self.recent_ids.get_or_insert_with(empty)).remember(at, commit, self.nodes.len());
     }
 
     pub(crate) fn age_ids(&mut self, tick_at: Snapshot) {

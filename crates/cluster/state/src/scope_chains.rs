@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use tideline_model::scope_chain::ScopeChains;
-use tideline_model::{CollectionId, Digest, Snapshot, Version};
+use tideline_model::{CollectionId, Digest, ShardId, Snapshot, Version};
 
+use crate::recent_ids::RecentIds;
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes, Outcome, Refusal, ScopeCommand};
 
 impl ClusterState {
@@ -55,10 +56,40 @@ impl ClusterState {
         Ok(at)
     }
 
-    /// Whether it is certain that no write after `since` has given one of `ids` another home. `None` stands for all ids.
-    pub fn keeps_homes(&self, collection: &Collection, ids: Option<&IdHashes>, since: Snapshot) -> bool {
-        since >= collection.last_write
-            || ids.is_some_and(|ids| self.has_spared(collection, ids, Concern::Homes, since))
+    /// Whether it is certain that no write after `since` has given one of `ids` another home. They are all in `shards`,
+    /// and `None` stands for any ids. Writes to other shards cost nothing here, even if the window has forgotten them.
+    pub fn keeps_homes(
+        &self,
+        collection: &Collection,
+        shards: impl Iterator<Item = ShardId>,
+        ids: Option<&IdHashes>,
+        since: Snapshot,
+    ) -> bool {
+        let (mut rivals, mut trimmed) = (Vec::new(), since);
+        for shard in shards.map(|id| collection.shard(id)) {
+            let Some(shard) = shard else { return false };
+            rivals.extend(
+                shard
+                    .pending
+                    .iter()
+                    .rev()
+                    .map(|write| write.link.number)
+                    .take_while(|&number| number > since),
+            );
+            trimmed = trimmed.max(shard.trimmed.number);
+        }
+        rivals.sort_unstable();
+        // Any write up to `trimmed` may have gone to one of the shards.
+        let from = match rivals.first() {
+            _ if trimmed > since => since,
+            Some(first) => Snapshot(first.0 - 1),
+            None => return true,
+        };
+        let is_rival = |number| number <= trimmed || rivals.binary_search(&number).is_ok();
+        let is_spared = |(window, ids): (&Arc<RecentIds>, _)| {
+            !window.may_name(collection.id, ids, (Concern::Homes, &is_rival), from)
+        };
+        self.knows_writes_after(collection, from) && self.recent_ids.as_ref().zip(ids).is_some_and(is_spared)
     }
 
     /// Refuses a commit whose links may be out of date.
@@ -72,7 +103,12 @@ impl ClusterState {
         };
         let stands = commit.scopes.as_ref().is_some_and(|scopes| {
             scopes.attributes == chains.keys.attribute_count()
-                && self.keeps_homes(collection, commit.ids.as_ref(), scopes.homes_at)
+                && self.keeps_homes(
+                    collection,
+                    commit.parts.iter().map(|it| it.shard),
+                    commit.ids.as_ref(),
+                    scopes.homes_at,
+                )
         });
         if stands { Ok(()) } else { self.check_commit(commit).and(Err(Refusal::Rehomed(part.shard))) }
     }

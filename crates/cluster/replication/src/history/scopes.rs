@@ -68,7 +68,12 @@ impl Replication {
         // This node can rule out the rivals that it knows of, which spares the log both work and refusals.
         let cluster_state = self.log.cluster_state();
         let newest = cluster_state.collection_by_id(id)?;
-        if cluster_state.keeps_homes(newest, split.ids.as_ref(), links.homes_at) {
+        if cluster_state.keeps_homes(
+            newest,
+            split.parts.iter().map(|(part, _)| part.shard.shard),
+            split.ids.as_ref(),
+            links.homes_at,
+        ) {
             links.homes_at = links.homes_at.max(newest.last_write);
         } else if !must_be_fresh {
             return Box::pin(self.scope_links(id, split, true)).await;

@@ -249,11 +249,13 @@ impl Replication {
             }
             let split = &*fitting;
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
-            let (commit, scopes) = futures::try_join!(
-                self.store(&cluster_state, id, split, key, expires, group),
+            let store = self.store(&cluster_state, id, split, key, expires, group);
+            let (commit, scopes) = match split.bytes() < self.settings.small_write_bytes {
                 // The replicas' reasons for refusing a part say more than a failed look-up does.
-                self.scope_links(id, split, false).map(Ok),
-            )?;
+                true => futures::try_join!(store, self.scope_links(id, split, false).map(Ok))?,
+                // Storing may take seconds, and every write in that time would be a rival of an earlier look-up.
+                false => (store.await?, self.scope_links(id, split, false).await),
+            };
             let commit = Commit { scopes: scopes?, ..commit };
             match self
                 .commit_linked(split, commit, &command, checker.as_mut(), round == MAX_ROUNDS, group)

@@ -42,6 +42,26 @@ fn commit_checked(story: &mut Story, ids: Range<usize>, since: Snapshot) -> Outc
 }
 
 #[test]
+fn loads_of_other_shards_outdate_no_homes_even_if_they_overflow_the_window() {
+    let (mut story, _) = story_at_version_5();
+    let spec =
+        CollectionSpec { name: "wide".to_owned(), shards: Some(2), replicas: Some(4), ..Default::default() };
+    let since = story.log(&Command::CreateCollection { spec, seen: story.state.position() }).unwrap();
+    let load = |story: &mut Story, ids| {
+        let (collection, ids) = (CollectionId(since.0), commit_of(story, ids).ids);
+        story.log(&Command::Commit(Commit { collection, ids, ..story.commit_on(&[1, 2, 3]) })).unwrap()
+    };
+    let keeps = |story: &Story, shard, ids| {
+        let (wide, ids) = (story.state.collection("wide").unwrap(), commit_of(story, ids).ids);
+        story.state.keeps_homes(wide, [ShardId(shard)].into_iter(), ids.as_ref(), since)
+    };
+    load(&mut story, 0..10);
+    assert!(keeps(&story, 0, 10..20) && !keeps(&story, 0, 9..20));
+    load(&mut story, 100..IdHashes::MAX_IDS);
+    assert!(keeps(&story, 1, 10..20) && !keeps(&story, 0, 10..20));
+}
+
+#[test]
 fn only_a_write_to_one_of_its_ids_overtakes_a_check_even_after_trimming() {
     let (mut story, since) = story_at_version_5();
     write_and_trim(&mut story, 10_000..20_000, false);
