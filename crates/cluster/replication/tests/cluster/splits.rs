@@ -59,6 +59,8 @@ async fn the_children_alone_have_the_evidence_of_the_writes_during_a_split() {
     begin_split(&cluster).await;
     sleep(Duration::from_secs(5)).await;
     write(&mut cluster, (0..20).map(|it| upsert(&format!("during {it}"), "text"))).await;
+    // The second of these follows the same write in the parent as in the child, and so has the same content there.
+    write(&mut cluster, ["first", "second"].map(|text| upsert("twice", text))).await;
     assert_eq!(cluster.collection("cases").splitting_into(), Some(4));
     cluster.release(3, [1, 2, 3], Service::Copy);
     await_end(&cluster).await;

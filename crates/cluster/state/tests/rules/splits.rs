@@ -69,7 +69,8 @@ fn a_child_gets_the_hash_chain_that_it_would_always_have_had() {
     let (mut story, chaining) = Story::splitting();
     story.commit(&story.commit_to_both(&ALL)).unwrap();
     story.commit(&story.commit_to_both(&ALL)).unwrap();
-    story.log(&chaining).unwrap();
+    let chained_at = story.log(&chaining).unwrap();
+    assert!(story.child(0).replicas.iter().all(|it| it.since == chained_at), "a report must imply this step");
     assert_eq!(story.log(&chaining), Err(Refusal::Outdated));
     story.commit(&story.commit_to_both(&ALL)).unwrap();
     assert_eq!(story.child(0).head(), story.shard().head());
@@ -107,6 +108,7 @@ fn a_purge_is_not_erased_while_any_node_has_the_parent() {
     assert_eq!(story.cases().erasing().len(), 3);
     let collection = story.cases().id;
     let seen = story.log(&Command::Split(SplitStep::Retire { collection, seen: purge })).unwrap();
+    assert_eq!(story.state.discarded_at(), seen, "the nodes must sweep the parent's parts");
     for node in ALL.map(NodeId) {
         assert!(story.cases().erasing().contains(&node));
         story
@@ -144,6 +146,13 @@ fn a_late_copy_of_the_beginning_does_not_undo_a_cancellation() {
 #[test]
 fn a_node_that_gets_a_cancelled_child_again_owes_no_deletion() {
     let mut story = Story::new();
+    let supports = tideline_model::Version::V5;
+    for node in (1..=4).map(NodeId) {
+        story
+            .log(&Command::Register { node, replaces: story.state.incarnation(node), nonce: 0, supports })
+            .unwrap();
+    }
+    story.log(&Command::RaiseVersion(supports)).unwrap();
     let (collection, seen) = (story.cases().id, story.log(&story.beginning()).unwrap());
     let seen = story.log(&Command::Split(SplitStep::Cancel { collection, seen })).unwrap();
     let placements = vec![[2, 3, 4].map(NodeId).to_vec(); 2];

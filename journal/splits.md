@@ -1,0 +1,68 @@
+# Splitting shards
+
+A split builds the new shards beside the old ones, as a move builds its target beside its source, and every write goes to both until the new ones have caught up.
+A new shard is an ordinary shard with the history that it would always have had, and gets its first files from the code that merges segments.
+The whole collection then switches in one entry of the log, and the old shards stay readable until no request needs them.
+
+## The problem
+
+A collection that was made on three nodes got four shards, and so could never use more than twelve nodes. To get more, an operator had to release its legal
+holds, drop it and restore it. It was closed meanwhile, and a write after the backup was lost without a warning.
+
+Three things resist a split. The log can't derive a child's hash chain, since it has only one digest for each of a parent's writes. Parts, notes and folders name a
+shard by its index, which would come to mean other documents. And a request that began before the switch still asks the old shards.
+
+## The options
+
+Only the last was built. The others were rejected by reasoning, so they have no figures.
+
+| option | why not |
+|---|---|
+| Children follow their parent locally, and writes pause for the switch | The pause must cover a checkpoint and a report of every replica, and any fault stretches it. |
+| Cut parts by child, and let the parent apply several parts for one write | Queues, notes, leases and the salvage all assume one part for each write and shard. |
+| Switch one parent at a time | It needs less room. But shards then have unequal shares, which quotas, guessed statistics and cutoffs would all have to weigh. |
+| Keep children on their parent's nodes, and move them afterwards | The nodes that need a split are the full ones. Each would also do the same work, and no parent could move meanwhile. |
+| **Children are ordinary shards anywhere, and writes go to both** | It needs room for a second copy in the cluster, and stores each write twice for a while. |
+
+The last one reuses the most. Rejoining, copying, repairs, trimming, erasure and the roll call treat a child like any shard, and `consensus` has no line about splits.
+[The safety page](../docs/explanation/safety/splits.md) has the steps.
+
+## Smaller decisions
+
+- **A new id, and no new field.** The first plan added a generation to `ShardRef`, requests, commits and the headers of parts. Putting the number of shards into the upper half of
+  `ShardId` changes none of those formats. The price is that an id is no longer an index.
+- **The chain comes first, and the files later.** One pass over a parent's rows gives all its children's chains, and checks the parent's own. From then on the log knows each child's chain
+  at every write, so any later checkpoint of the parent can be divided. Nothing has to be cut at a write's number, and a slow child's queue can be trimmed.
+- **Parents linger, and no request is retried.** A retry was needed at more than a dozen entry points, would have copied every search, and would have missed the next one to be written.
+- **The switch waits for all replicas.** A majority is safe, but would leave the others' nodes unready, and the shard with fewer copies than before.
+- **A child fits its own basis.** Copying the parent's codes would be quicker, but a purge in a sibling would never reach that basis.
+
+## What the simulation found
+
+| seed | fault | cure |
+|---|---|---|
+| `splits-and-lost-log` 130000022 | A lost write's note was kept. A later split deleted the checkpoint that it followed, and the salvage withheld the document. | The salvage computes the parent's chain from its children. |
+| `splits-and-lost-log` 130001260 | A kept note had outlasted its part, and hid the link that was computed so. | Notes of writes that the children have saved are skipped. |
+| `splits` 130000830 | A node lost a child by a cancellation, and got it again by a move in the next split. It stayed in `erasing` for good. | The new child takes over the former holders. |
+| `splits` 130001094 | A report of about fifty replicas was larger than the 4 KiB that a reply of the log may have amid shortages. | The small settings limit a report to 20. |
+
+These seeds replayed only at the commits of that time.
+
+## Planted errors
+
+| error | runs of the simulation that failed | test that tells its story |
+|---|---|---|
+| A commit without the children's parts is accepted | 4 of 12 | |
+| A child's files lack the patches | 4 of 6 | |
+| The switch waits for nothing | 26 of 30 | |
+| The salvage reads each generation by itself | 15 of 20 | |
+| The switch waits for one replica of each child | 0 of 40 | failed |
+| It doesn't wait for the writes that have no notes | 0 of 40 | failed |
+| A child doesn't learn of earlier purges | 0 of 30 | added, and failed |
+| Purges miss a parent's quarantined data | 0 of 30 | added, and failed |
+| Children get no commit notes before the switch | 0 of 40 | added, and not tried with the error |
+| Retiring doesn't start a sweep of the parts | 0 of 30 | an assertion was added afterwards |
+
+I expected the simulation to find nearly all of them. It found only the gross ones, probably because its checkpoints come every two seconds, which closes the windows that the subtle ones open.
+Two more errors were tried only on the stories, which missed them and have since gained a check: the same salt for a parent's and a child's part, and
+reports that don't imply the step that gave the chain.
