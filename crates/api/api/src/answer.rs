@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     Answer, Details, DocId, Document, Hit, HitForm, Include, Profile, RankKey, Snapshot, Value, excerpt,
@@ -122,10 +124,7 @@ impl SearchResponse {
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
         // A buffer that has to grow is in memory twice.
-        let content_bytes = |hit: &Hit| {
-            let bytes = |it: &Document| it.total_bytes() - if include.text { 0 } else { it.text.len() };
-            hit.document.as_deref().map_or(0, bytes)
-        };
+        let content_bytes = |hit: &Hit| hit.document.as_deref().map_or(0, |it| content_bytes(it, include));
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
@@ -149,8 +148,8 @@ fn append(json: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(json, value).expect("responses have only strings for keys");
 }
 
-/// Writes a [`HitBody`] and a comma. The text and the attributes are most of a large answer, so they are
-/// written last, straight from the document.
+/// Writes a [`HitBody`] and a comma. The text, the attributes and a packed vector are most of a large answer, so
+/// they are written last, straight from the document.
 fn append_hit(
     json: &mut Vec<u8>,
     mut hit: Hit,
@@ -161,8 +160,13 @@ fn append_hit(
     let attributes = hit.document.as_mut().map(|it| std::mem::take(&mut it.attributes)).unwrap_or_default();
     let mut body = HitBody { sort, attributes: None, ..HitBody::new(hit, include, form) };
     let text = body.text.take();
+    let packed = body.vector.take_if(|_| form.packs_vectors);
     append(json, &body);
     assert_eq!(json.pop(), Some(b'}'), "a hit is an object");
+    if let Some(vector) = packed {
+        json.extend_from_slice(br#","vector":"#);
+        append_packed(json, vector.into());
+    }
     if let Some(text) = text {
         json.extend_from_slice(br#","text":"#);
         append_text(json, &text);
@@ -173,6 +177,20 @@ fn append_hit(
         serde_json::Serializer::new(&mut *json).collect_map(entries).expect("attributes have names for keys");
     }
     json.extend_from_slice(b"},");
+}
+
+/// Writes the same bytes as serde would for a [`Vector::Packed`], without searching them for what to escape.
+fn append_packed(json: &mut Vec<u8>, vector: Vec<f32>) {
+    let bytes = Vec::from_iter(vector.into_iter().map(f32::to_le_bytes));
+    json.push(b'"');
+    json.extend_from_slice(STANDARD.encode(bytes.as_flattened()).as_bytes());
+    json.push(b'"');
+}
+
+/// About how long the included parts of a document are in JSON. A vector grows by at least a third.
+fn content_bytes(document: &Document, include: Include) -> usize {
+    let growth = document.vectors().map(size_of_val).sum::<usize>() / 2;
+    document.total_bytes() + growth - if include.text { 0 } else { document.text.len() }
 }
 
 fn chosen(attributes: BTreeMap<String, Value>, form: &HitForm) -> impl Iterator<Item = (String, Attribute)> {
