@@ -1,6 +1,6 @@
 # What an export may hand over unasked
 
-An export stops at any document that is marked as privileged, whatever the type or spelling of the mark. A load file has only
+An export stops at any document that is marked as privileged, whatever the type or spelling of the mark. Its file has only
 the attributes that are known to describe the document, unless others are named. The command line and the console read the words
 for both from one file.
 
@@ -38,7 +38,8 @@ only after all pages, and names every mark. The look for later marks fetches a s
 
 The console's rule left out lists and booleans. Extending it by names that look like coding fails in the wrong direction, since the next firm calls
 its column `assessment`. So the list is of what may go: names made only of words such as `date`, `sent` and `bates`. A column that is wrongly left out is named in
-the summary, and can be sent later. JSONL and Parquet keep everything, because they move data between collections.
+the summary, and can be sent later. JSONL and Parquet kept everything at first, because they move data between collections. But the guide also
+recommends them for evidence, so they now have the same default. Likewise the console only warned of marked documents at first. It now stops, unless the user has ticked a box beside that warning.
 
 The words can be joined in two ways (`begin`, `beg` `in`), which makes a browser's matching exponential. Names come from the other side's load files, so only those of up to 64 bytes are tested.
 
