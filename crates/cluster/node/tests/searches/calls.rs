@@ -113,7 +113,8 @@ async fn a_search_does_not_wait_long_for_a_replica_that_can_not_get_a_part() {
     for nodes in [3, NODES] {
         let mut cluster = Cluster::of(nodes, 1, 3).await;
         let mut failovers = 0;
-        for starved in [2, 3].map(NodeId) {
+        // In a large cluster, a node need not be asked for any shard that the write has touched.
+        for starved in (2..=nodes).map(NodeId) {
             cluster.decide_calls(move |call| {
                 let is_for_parts = is_forwarded(call) || call.service != Service::Log;
                 if is_for_parts && [call.from, call.to].contains(&starved) {
