@@ -10,7 +10,6 @@ import argparse
 import http.client
 import json
 import random
-import statistics
 import subprocess
 import tempfile
 import time
@@ -22,6 +21,8 @@ from providers import StandIn  # type: ignore[import-not-found]
 
 MATTERS = 100
 CONNECTIONS = 8
+#: The three ways take turns this often, so that all meet the same load from other programs.
+PEOPLE_PER_STEP = 400
 SEARCH = "POST /v1/collections/mail/search"
 
 
@@ -47,40 +48,45 @@ def set_up(host: str, root: str, people: int) -> list[str]:
     grants = [{"role": "read", "scopes": [matter]} for matter in range(MATTERS)]
     for matter, grant in enumerate(grants):
         call(node, root, f"PUT /v1/grants/matter-{matter}", grant)
-    return [call(node, root, f"PUT /v1/keys/k{n}", grants[n % MATTERS])["secret"] for n in range(people)]
+
+    def make_key(number: int) -> Any:
+        return call(http.client.HTTPConnection(host), root, f"PUT /v1/keys/k{number}", grants[number % MATTERS])
+
+    with ThreadPoolExecutor(8 * CONNECTIONS) as pool:
+        return [key["secret"] for key in pool.map(make_key, range(people))]
 
 
-def measure(host: str, pid: int, secrets: list[str]) -> tuple[float, list[Any]]:
-    """The node's CPU time for each search in microseconds, and the hits."""
+def measure(host: str, pid: int, secrets: list[str], people: range) -> tuple[float, list[Any]]:
+    """The node's CPU time in microseconds for one search by each of these people, and the hits."""
 
     def cpu_ns() -> int:
         return sum(int(file.read_text().split()[0]) for file in Path(f"/proc/{pid}/task").glob("*/schedstat"))
 
     def search(first: int) -> list[Any]:
-        node, numbers = http.client.HTTPConnection(host), range(first, len(secrets), CONNECTIONS)
+        node, numbers = http.client.HTTPConnection(host), people[first::CONNECTIONS]
         bodies = ({"text": f"w{n % 97} w{n % 89}", "scope": n % MATTERS} for n in numbers)
         return [call(node, secrets[n], SEARCH, body)["hits"] for n, body in zip(numbers, bodies, strict=True)]
 
     before = cpu_ns()
     with ThreadPoolExecutor(CONNECTIONS) as pool:
         hits = list(pool.map(search, range(CONNECTIONS)))
-    return (cpu_ns() - before) / 1e3 / len(secrets), hits
+    return (cpu_ns() - before) / 1e3, hits
 
 
 def compare(options: argparse.Namespace, provider: StandIn, host: str, pid: int, keys: list[str]) -> None:
-    expected = measure(host, pid, keys)[1]
-    costs: dict[str, list[float]] = {"keys": [], "new tokens": [], "known tokens": []}
+    everyone = range(options.people)
+    measure(host, pid, keys, everyone[: 2 * PEOPLE_PER_STEP])
     for turn in range(options.turns):
-        groups = ([f"matter-{(n + it) % MATTERS}" for it in range(options.groups)] for n in range(options.people))
+        groups = ([f"matter-{(n + it) % MATTERS}" for it in range(options.groups)] for n in everyone)
         tokens = [provider.token(*own, sub=f"u-{n}", jti=turn) for n, own in enumerate(groups)]
-        for name in ["new tokens", *["keys", "known tokens"] * 3]:
-            cost, hits = measure(host, pid, keys if name == "keys" else tokens)
-            assert hits == expected
-            costs[name].append(cost)
-    for name, runs in costs.items():
-        median = statistics.median(runs)
-        share = median / statistics.median(costs["keys"]) - 1
-        print(f"{name}: {median:.1f} us ({min(runs):.1f} to {max(runs):.1f}), {share:+.1%}")
+        costs = {"new tokens": 0.0, "keys": 0.0, "known tokens": 0.0}
+        for first in everyone[::PEOPLE_PER_STEP]:
+            people = everyone[first : first + PEOPLE_PER_STEP]
+            runs = {name: measure(host, pid, keys if name == "keys" else tokens, people) for name in costs}
+            for name, (cost, hits) in runs.items():
+                assert hits == runs["keys"][1]
+                costs[name] += cost / options.people
+        print(*(f"{name}: {it:.0f} us ({it / costs['keys'] - 1:+.1%})" for name, it in costs.items()), flush=True)
 
 
 def main() -> None:

@@ -25,6 +25,7 @@ With the ids as an ordinary filter, the proof, the scans and the reference need 
 - **The receipt's filter** named all the key's scopes, and a receipt goes to the other side. It now names only the search's. The price is that a document which has moved between two of the key's own scopes is left out too.
 - **A race.** If nothing had been written since the first page, I skipped the second snapshot and let the old check run. That reads the log again, so a mark in between still refused the page. Now the empty list counts as the answer.
 - **Exports relied on the refusal.** Their check for later marks can't see a mark that hides its document, and counted on the snapshot being closed. They now ask at the end whether all that they wrote is still shown, and write nothing if not.
+  Their first page must not skip either. An export of an old snapshot said "1 of 1 matches" where there had been two, which the older tests caught.
 
 ## Why it is off by default
 

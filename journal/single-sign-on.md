@@ -42,4 +42,16 @@ and could otherwise push documents into another matter.
 
 ## What a token costs
 
-FIGURES
+`benchmarks/tokens.py` has 6,000 people, each in ten groups, search one node for two words in a matter of 200 documents. It compares them with 6,000 API keys, in turns of 400 searches, and checks the hits.
+The tokens are RS256. The machine was an AMD EPYC (Zen 5) that was heavily overloaded by other work, and the build was optimised but had no LTO. A search with a key took 455 to 914 µs of CPU, depending on that load.
+
+| beside a key | each of nine runs, in % | median |
+|---|---|---|
+| A token that the node has seen | -1.7, -0.2, 0.6, 4.1, 4.7, 5.0, 5.2, 8.1, 9.8 | 4.7% |
+| A token's first request on a node | 8.6, 8.8, 9.1, 10.1, 13.5, 14.2, 14.9, 16.7, 18.5 | 13.5% |
+
+The target was 5%. The median meets it, but the noise is as large as the figure, so this should be run again on a quiet machine. In a profile, the functions that hash the token, look it up and choose a grant add up to about 2% of such a search.
+The signature takes about 3% more on a first request, so without the memory of tokens the target would be missed. Whole passes of 6,000 in turn were useless here: the same pass took from 349 to 655 µs.
+
+What is left grows with a person's groups. Their grants are looked up twice for each search, and the list is copied each time it is narrowed. I have not tried to share it.
+Behind a load balancer with hundreds of nodes, most requests are a token's first on their node. But a search of such a cluster costs a thousand times more than this one.

@@ -595,7 +595,7 @@ def test_nothing_is_exported_if_a_document_is_replaced_out_of_the_keys_sight_at_
     page.route("**/versions", replace, times=1)
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
-    expect(page.locator("#search-error")).to_contain_text("hidden from this key")
+    expect(page.locator("#search-error")).to_contain_text("have been hidden from you")
 
 
 def test_nothing_is_exported_if_a_document_is_hidden_just_while_its_versions_are_listed(visit, cluster, mail):

@@ -21,7 +21,7 @@ def test_every_operation_that_takes_a_key_takes_a_user(cluster):
     for route, path in paths.items():
         for operation in path.values():
             headers = [it["name"] for it in operation.get("parameters", []) if it["in"] == "header"]
-            assert ("Tideline-User" in headers) == (route not in ("/livez", "/readyz")), route
+            assert ("Tideline-User" in headers) == (route not in ("/livez", "/readyz", "/v1/sign-in")), route
 
 
 def test_the_api_does_what_its_description_says(own_cluster):

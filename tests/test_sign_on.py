@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 import tideline
 from browsing import downloaded, settled, shown
 from providers import SigningKey, StandIn, real_provider
-from support import Cluster, eventually
+from support import Cluster, Proxy, eventually
 
 UNMARKED = {"not": {"eq": {"privileged": True}}}
 FIRST_LEVEL = {"role": "review", "may_patch": ["tags", "privileged"], "filter": UNMARKED}
@@ -219,6 +219,40 @@ def test_pages_survive_marks_and_a_backup_keeps_their_proof_the_authors_and_the_
     cluster.run("restore", "paged", "--archive", "archive")
     assert everything.history("m1-003") == history
     assert everything.describe()["hold_scopes"] == {"27-cv-1": "m2"}
+
+
+@pytest.mark.parametrize("hidden", ["m1-000", "m1-005", "m2-000"])
+def test_an_export_stops_only_if_one_of_its_own_matches_is_hidden_meanwhile(firm, hidden, monkeypatch):
+    cluster, provider = firm
+    everything = make_mail(cluster, 6, hidden)
+    cluster.client().set_grant("exporting", **FIRST_LEVEL)
+    cluster.client().set_grant("unconfined", role="read", collections=["other"])
+    token = provider.token("exporting", "unconfined")
+    monkeypatch.setitem(cluster.http.headers, "Authorization", f"Bearer {token}")
+
+    def hide_after_the_second_page(_path, request, answer):
+        if request.get("after", {}).get("id") == "m1-001":
+            mark(everything, hidden)
+        return answer
+
+    with Proxy(cluster, hide_after_the_second_page) as proxy:
+        export = [
+            "export",
+            hidden,
+            "--where",
+            "matter=m1",
+            "--page-size",
+            2,
+            "--url",
+            proxy.url,
+            "-o",
+            "out.csv",
+        ]
+        if hidden.startswith("m2"):
+            assert "Exported 6 of 6" in cluster.run(*export)
+        else:
+            assert "hidden from this key meanwhile" in cluster.refuse(*export, "--ignore-later-marks")
+            assert not list(Path().glob("out*"))
 
 
 def test_a_reviewer_signs_in_to_the_console_and_reviews_beside_a_colleague(browser, tmp_path, monkeypatch):

@@ -40,9 +40,8 @@ pub async fn sign(
     let ProductionRequest { snapshot, scope, ids, has_text, previous, file } = request;
     // A document that has been hidden since counts as absent, and other marks don't matter.
     let deadline = KeyWait::default().deadline(None);
-    let (_, left_out) = SecondSnapshot { app: &app, caller: &caller, collection: &collection, deadline }
-        .for_search(&search, true)
-        .await?;
+    let second = SecondSnapshot { app: &app, caller: &caller, collection: &collection, deadline };
+    let left_out = second.without_receipt(snapshot, search.scope.as_ref()).await?;
     let options = Options { grant: caller.confinement(), left_out, ..Options::default() };
     let hits = Box::pin(app.node.searcher.search(&collection, search, options)).await?.hits;
     caller.confirm(&app).await?;

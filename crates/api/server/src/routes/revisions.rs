@@ -72,6 +72,9 @@ async fn look_up(app: &App, caller: Caller, name: String, id: DocId, page: Page)
     if !(1..=RevisionQuery::MAX_LIMIT).contains(&limit) {
         return Err(Error::invalid(format!("limit: must be from 1 to {}", RevisionQuery::MAX_LIMIT)).into());
     }
+    if page.before.is_some_and(|number| i64::try_from(number).is_err()) {
+        return Err(Error::invalid("before: no write has so high a number").into());
+    }
     let caller = caller.for_ids(app, &name, std::slice::from_ref(&id)).await?;
     let absent = Error::new(ErrorCode::NotFound, format!("{name} has had no document {:?}", id.as_str()));
     let (snapshot, page) =

@@ -38,6 +38,16 @@ impl SecondSnapshot<'_> {
         Ok((hiding.filter(|it| it.as_of > snapshot).map(Into::into), left_out))
     }
 
+    /// Like [`Self::now`] where no receipt states the filter, so a document may have moved to any of the caller's scopes.
+    pub async fn without_receipt(
+        &self,
+        snapshot: Snapshot,
+        scope: Option<&Scope>,
+    ) -> Result<Option<LeftOut>> {
+        let old = OldSnapshot { collection: self.collection, snapshot, scope };
+        Ok(self.app.node.searcher.hidden_now(old, self.options()).await?.map(|(_, left_out)| left_out))
+    }
+
     /// A rerun leaves out what its receipt did, and for a confined caller also what is hidden now. The second
     /// result says whether anything is.
     pub async fn for_rerun(
@@ -54,7 +64,7 @@ impl SecondSnapshot<'_> {
             }
             None => None,
         };
-        let Some((_, now)) = self.app.node.searcher.hidden_now(old, self.options()).await? else {
+        let Some(now) = self.without_receipt(snapshot, scope).await? else {
             return Ok((then, false));
         };
         let hides_any = !now.is_empty();

@@ -154,7 +154,18 @@ impl Remote {
             .vectors)
     }
 
+    /// If the request's snapshot shows documents that have been hidden from the key since, they are left out. That is
+    /// asked for only after a refusal, so that a receipt depends on a second snapshot only if it must.
     async fn search(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {
+        match self.search_as_asked(request).await {
+            Err(failure) if failure.code() == Some(ErrorCode::Forbidden) && request.snapshot.is_some() => {
+                self.search_as_asked(&SearchRequest { skip_hidden: true, ..request.clone() }).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn search_as_asked(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {
         self.nodes
             .with_retries(|node| async move { node.search_with_receipt(&self.name, request).await })
             .await

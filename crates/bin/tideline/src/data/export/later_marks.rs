@@ -17,6 +17,8 @@ const PAGE_SIZE: u32 = 10_000;
 const CANT_TELL: &str = "nothing was exported, because it can't be told whether documents were marked before they were \
     deleted or replaced. Export the newest snapshot, or add --ignore-later-marks to export this one as it was";
 
+pub const HIDDEN_SINCE: &str = "nothing was exported, because some of the matches have been hidden from this key meanwhile. Export again";
+
 /// What an export has written.
 pub struct Exported {
     pub documents: BTreeSet<DocId>,
@@ -92,11 +94,8 @@ async fn last_sightings(remote: &Remote, exported: &Exported, newest: Snapshot) 
     let lists = remote.lists_of_versions(&ids, exported.snapshot).await?;
     let lists = lists.context("the node's program is too old to list the versions of documents")?;
     let key = remote.key().await?;
-    if key.filter.is_some() || key.scopes.is_some() {
-        // The node doesn't list a hidden or purged version, but either closes the export's snapshot to this key.
-        let (scope, snapshot) = (exported.scope.clone(), Some(exported.snapshot));
-        remote.search(&SearchRequest { k: Some(1), scope, snapshot, ..Default::default() }).await?;
-    }
+    // The node doesn't list a hidden or purged version.
+    exported.require_still_shown(remote).await?;
     // A document may have moved to another scope. A key that is confined to scopes can ask only those.
     let other_scopes = key.scopes.map_or(vec![None], |scopes| scopes.into_iter().map(Some).collect());
     let scopes = [vec![exported.scope.clone()], other_scopes].concat();
@@ -140,6 +139,28 @@ async fn locate(
 }
 
 impl Exported {
+    /// Fails if one of the documents has been hidden from the key, or purged, since its page was read. [`check`] can't
+    /// see the mark that hid it, so this must come last.
+    pub async fn require_still_shown(&self, remote: &Remote) -> Result<()> {
+        let key = remote.key().await?;
+        // What is described of a person may be the grant for another collection.
+        let is_person = key.name.is_some_and(|name| name.starts_with("sso:"));
+        if !is_person && key.filter.is_none() && key.scopes.is_none() {
+            return Ok(());
+        }
+        let probe = SearchRequest {
+            k: Some(1),
+            scope: self.scope.clone(),
+            snapshot: Some(self.snapshot),
+            ..Default::default()
+        };
+        if remote.search(&probe).await?.receipt.hidden.is_none() {
+            return Ok(());
+        }
+        let scopes = std::slice::from_ref(&self.scope);
+        locate(remote, self.documents.clone(), scopes, self.snapshot).await.map(drop).context(HIDDEN_SINCE)
+    }
+
     /// Those of `ids` that pass `filter` at the export's snapshot.
     pub async fn passing(
         &self,

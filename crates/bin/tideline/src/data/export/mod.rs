@@ -128,6 +128,7 @@ pub async fn run(
         };
         unless_stopped(check).await?;
     }
+    unless_stopped(exported.require_still_shown(&remote)).await?;
     let (receipts, signed_list) =
         unless_stopped(draft.persist(&remote, exported.scope, exported.snapshot)).await?;
     Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
@@ -299,6 +300,12 @@ impl Pages<'_> {
         mut keep: impl FnMut(&mut SearchResponse) -> Result<()>,
     ) -> Result<Totals> {
         let mut page = self.next(limit).await?;
+        // Only a count of the whole snapshot can show that no match is missing from the export.
+        ensure!(
+            page.receipt.hidden.is_none(),
+            "snapshot {} shows a document that has since been hidden from this key; export the newest",
+            page.snapshot
+        );
         let snapshot = page.snapshot;
         let count = page.count.context("the answer has no count")?;
         self.request.snapshot = Some(snapshot);
@@ -317,6 +324,7 @@ impl Pages<'_> {
             page = self.next(limit - hits).await?;
         }
         bar.finish_and_clear();
+        ensure!(hits == wanted || page.receipt.hidden.is_none(), later_marks::HIDDEN_SINCE);
         // The count is of documents, so only an empty page shows where the groups end.
         let has_all_groups = self.request.collapse.is_some() && (1..wanted).contains(&hits);
         ensure!(
