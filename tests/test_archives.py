@@ -7,13 +7,14 @@ import os
 import shutil
 import struct
 import subprocess
+import threading
 import uuid
 from pathlib import Path
 
 import pytest
 
 from archive_reader import plain_bytes, texts
-from support import PROGRAM, TIMEOUT_S, Proxy
+from support import PROGRAM, TIMEOUT_S, Proxy, eventually
 
 
 class Case:
@@ -148,6 +149,28 @@ def test_an_interrupted_backup_is_resumed_and_erases_what_was_purged_meanwhile(c
     assert len(written - {(file.name, file.stat().st_mtime_ns) for file in case.runs()}) == 2 < len(written)
     assert "secret d00" not in case.archived_text() and sorted(texts(case.folder)) == ids[1:]
     assert not list(case.folder.glob("unfinished*"))
+
+
+def test_a_backup_goes_on_across_a_split_and_later_ones_erase_from_its_runs(cluster):
+    case, ids, lock = Case(cluster, shards=2), [f"d{number:02}" for number in range(60)], threading.Lock()
+    case.ok("POST", "/write", {"upsert": [{"id": it, "text": f"secret {it}".ljust(300_000)} for it in ids]})
+
+    def split(path, _, answer):
+        with lock:
+            if "/backup/page" in path and case.ok("GET", "")["shards"] == 2:
+                case.ok("PUT", "/shards", {"shards": 6})
+                eventually("the split", lambda: case.ok("GET", "")["shards"] == 6)
+        return answer
+
+    with Proxy(cluster, split) as proxy:
+        assert (done := case.backup_through(proxy)).returncode == 0, done.stderr
+    assert sorted(texts(case.folder)) == ids
+    case.purge("d00")
+    case.backup()
+    assert "secret d00" not in case.archived_text()
+    assert {run.name[0] for run in case.runs()} == {"2", "6"}
+    case.drop_and_restore()
+    assert case.found() == ids[1:]
 
 
 def test_a_backup_reads_no_old_run(case):

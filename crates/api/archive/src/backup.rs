@@ -124,7 +124,7 @@ pub async fn backup(
         },
         plan,
         draft_key: DraftKey(Digest::of_fields([&settings, claim.manifest.as_deref().unwrap_or_default()])),
-        own_streams: Semaphore::new(plan.streams),
+        own_streams: Semaphore::new(plan.pages),
         failure_of_nodes: OnceLock::new(),
     };
     let seal = with_retries(|| client.seal(collection)).await?;
@@ -243,7 +243,7 @@ impl Backup<'_> {
         if copier.plan.nodes > 0 && !self.draft.gaps.is_empty() {
             self.save().await?;
         }
-        let streams = copier.plan.streams * copier.plan.nodes.max(1);
+        let streams = (copier.plan.streams * copier.plan.nodes).max(copier.plan.pages);
         let mut waiting = VecDeque::from_iter(self.draft.gaps.iter().copied());
         let (mut running, mut is_overtaken) = (FuturesUnordered::new(), false);
         loop {

@@ -32,6 +32,8 @@ pub struct Plan {
     /// How many runs a node has the cores and the memory for at once, and how large they should be.
     pub streams: usize,
     pub run_bytes: u64,
+    /// How many pages may be on their way to the command at once.
+    pub pages: usize,
 }
 
 /// The changes that the writes after `after` and up to `through` made to a partition.

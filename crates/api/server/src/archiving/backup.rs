@@ -1,21 +1,38 @@
 //! Turns a partition's history into an archive's blocks, for the command or straight into the archive.
 
+use axum::body::Bytes;
 use futures::TryFutureExt;
 use tideline_archive::wire::{CopiedRun, Message, PageEnd, PageRequest, RunRequest, Stretch};
 use tideline_archive::{ChainHead, EncodedBlocks, Partition, RunWriter};
-use tideline_model::{Error, ErrorCode, HistoryPage, Result, ShardId};
+use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Version};
 use tideline_replication::BackupPage;
 use tideline_scheduler::{Demand, Lane};
 
 use super::{Archiving, COPIES_OF_A_RUN, Errand, refusal};
 
 impl Archiving {
-    /// The partition need not be one of the collection's shards, which a split or a restore may have changed.
-    pub async fn page(&self, name: &str, request: PageRequest) -> Result<Message<PageEnd>> {
-        let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
-        self.read_page(name, request).await
+    /// Has a replica encode a page, so that this node only passes the bytes on.
+    pub async fn page(&self, name: &str, request: PageRequest) -> Result<Bytes> {
+        let cluster_state = self.node.log.cluster_state();
+        if cluster_state.version() < Version::V5 || cluster_state.nodes().count() == 1 {
+            return self.page_here(name, request).await;
+        }
+        let _relay = self.relays.acquire().await.expect("the semaphore is never closed");
+        self.send(self.holders(name, request.stretch.partition).await?, name, Errand::ReadPage(request)).await
     }
 
+    pub(super) async fn page_here(&self, name: &str, request: PageRequest) -> Result<Bytes> {
+        let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
+        Ok(self.read_page(name, request).await?.encode().into())
+    }
+
+    /// The nodes of one of the shards that overlap the partition.
+    async fn holders(&self, name: &str, partition: Partition) -> Result<Vec<NodeId>> {
+        let shards = &self.node.collection(name).await?.shards;
+        Ok(shards[partition.residue as usize % shards.len()].replicas.iter().map(|it| it.node).collect())
+    }
+
+    /// The partition need not be one of the collection's shards, which a split or a restore may have changed.
     async fn read_page(&self, name: &str, request: PageRequest) -> Result<Message<PageEnd>> {
         let PageRequest { history, sealed, stretch: Stretch { partition, after, through }, after_id } =
             request;
@@ -54,10 +71,8 @@ impl Archiving {
 
     /// Has a replica of the partition write a run to the archive.
     pub async fn write_run(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
-        let collection = self.node.collection(name).await?;
-        let shard = &collection.shards
-            [request.first_page.stretch.partition.residue as usize % collection.shards.len()];
-        self.send(shard.replicas.iter().map(|it| it.node).collect(), name, Errand::WriteRun(request)).await
+        let holders = self.holders(name, request.first_page.stretch.partition).await?;
+        self.send(holders, name, Errand::WriteRun(request)).await
     }
 
     pub(super) async fn write_run_here(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {

@@ -1,6 +1,6 @@
 //! A node's part in backups and restores.
 //!
-//! The command talks to one node. That does the work itself, or hands it to another as an *errand*: a run to a replica
+//! The command talks to one node. That does the work itself, or hands it to another as an *errand*: a page or a run to a replica
 //! of its shard, and a batch to whichever node has the least to do.
 
 mod backup;
@@ -14,7 +14,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_archive::AllowedArchives;
-use tideline_archive::wire::{Plan, RunRequest};
+use tideline_archive::wire::{PageRequest, Plan, RunRequest};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot, Version};
 use tideline_node::Node;
 use tideline_scheduler::{Account, RequestContext};
@@ -30,6 +30,8 @@ const SHARE_OF_MEMORY: u64 = 32;
 const MOST_STREAMS: usize = 16;
 /// A node has one stream for each such amount of memory.
 const BYTES_PER_STREAM: u64 = 512 << 20;
+/// It passes on one page at a time for each such amount.
+const BYTES_PER_RELAY: u64 = 256 << 20;
 
 pub struct Archiving {
     node: Arc<Node>,
@@ -39,12 +41,17 @@ pub struct Archiving {
     run_bytes: u64,
     /// Limits the pages, runs and batches that this node works on at once.
     streams: Semaphore,
+    relay_count: usize,
+    /// Limits the pages that it passes from the replicas to commands.
+    relays: Semaphore,
     /// For each node, a value of which each unfinished errand holds a clone.
     sent: std::sync::Mutex<BTreeMap<NodeId, Arc<()>>>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Errand {
+    /// The reply is a `Result<Bytes>`, with the page as the command takes it.
+    ReadPage(PageRequest),
     /// The reply is a `Result<CopiedRun>`.
     WriteRun(RunRequest),
     /// These two have a batch as the command sent it. The reply is a `Result<StoredBatch>`.
@@ -60,8 +67,20 @@ impl Archiving {
         let wanted = (node.replication.cores() + 1).min(MOST_STREAMS);
         let stream_count = (limit_bytes / BYTES_PER_STREAM).clamp(1, wanted as u64) as usize;
         let run_bytes = RUN_BYTES.min(limit_bytes / SHARE_OF_MEMORY / stream_count as u64);
+        let relay_count = (limit_bytes / BYTES_PER_RELAY).clamp(1, MOST_STREAMS as u64) as usize;
+        let relays = Semaphore::new(relay_count);
         let (streams, sent) = (Semaphore::new(stream_count), Default::default());
-        let archiving = Arc::new(Self { node, node_name, archives, stream_count, run_bytes, streams, sent });
+        let archiving = Arc::new(Self {
+            node,
+            node_name,
+            archives,
+            stream_count,
+            run_bytes,
+            streams,
+            relay_count,
+            relays,
+            sent,
+        });
         let weak = Arc::downgrade(&archiving);
         archiving.node.replication.take_errands(Box::new(move |errand| {
             let archiving = weak.upgrade();
@@ -81,6 +100,7 @@ impl Archiving {
             nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
             streams: self.stream_count,
             run_bytes: self.run_bytes,
+            pages: self.relay_count.min(self.stream_count * cluster_state.nodes().count()),
         })
     }
 
@@ -121,6 +141,7 @@ impl Archiving {
         let (account, name, errand): (Account, String, Errand) = decode(&errand)?;
         let work = async {
             match errand {
+                Errand::ReadPage(request) => encode(&self.page_here(&name, request).await),
                 Errand::WriteRun(request) => encode(&self.write_run_here(&name, request).await),
                 Errand::StoreBatch(batch) => encode(&self.admit_and_store(&name, batch).await),
                 Errand::Refill(batch) => encode(&self.refill_here(&name, batch).await),

@@ -38,8 +38,7 @@ pub async fn read_blocks(
     let (request, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     let page = app.archiving.page(&name, request).await?;
-    let mut response =
-        app.responses.send(page.attachments.iter().map(Bytes::len).sum(), move || page.encode()).await?;
+    let mut response = app.responses.send(page.len(), move || page.into()).await?;
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     Ok(response)
 }

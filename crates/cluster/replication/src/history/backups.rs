@@ -88,8 +88,10 @@ impl Replication {
         // The purge may have come while the page was being read.
         let newest = self.log.read_index().await?.collection_by_id(collection.id)?.clone();
         let shards: BTreeSet<ShardId> = erased.iter().map(|id| newest.shard_of(id)).collect();
+        // This reads all of a shard's erasures, so a write in many pieces asks only with its last.
+        let is_due = page.through_id.is_none();
         let unexplained = |id, _: &ShardState| {
-            shards.contains(&id).then(|| WantedIds::Unexplained { besides: Arc::default() })
+            (is_due && shards.contains(&id)).then(|| WantedIds::Unexplained { besides: Arc::default() })
         };
         if let Some(id) = self.ask_about_purges(&newest, unexplained).await?.first() {
             return Err(Error::corrupt(format!(
