@@ -90,3 +90,20 @@ def test_a_damaged_file_is_named_and_never_served_and_can_be_mended(cluster, kin
     shutil.copy(file, f"damaged/{case.name}")
     cluster.run("restore", "--archive", "damaged")
     assert case.found() == ["a", "b"]
+
+
+def test_no_plain_document_gets_into_an_encrypted_archive_and_a_lost_manifest_is_named(cluster):
+    first, second = Case(cluster), Case(cluster)
+    for case in (first, second):
+        case.write("a", "secret")
+    # This is the curve's base point, as a public key.
+    recipient = "age1pyqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqq8r66x"
+    cluster.run("backup", first.name, "--archive", "archive", "--recipient", recipient)
+    assert ": encrypted" in second.backup() and second.runs() and "secret" not in second.archived_text()
+
+    (second.folder / "manifest.json").unlink()
+    first.ok("DELETE", "")
+    for command in ("check-archive", "restore"):
+        assert f"{second.name}/manifest.json is missing" in cluster.refuse(command, "--archive", "archive")
+    (first.folder / "manifest.json").unlink()
+    assert "--recipient" in cluster.refuse("backup", second.name, "--archive", "archive")

@@ -26,7 +26,7 @@ use crate::keys;
 use crate::manifest::{BODIES, HEADS, KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
 use crate::plan::{Progress, ask, plan, with_retries};
 use crate::reader::Reader;
-use crate::sequel::require_sequel;
+use crate::sequel::{inherited_recipients, require_sequel};
 use crate::store::{Archive, Claim};
 use crate::wire::{CopiedRun, Message, PageEnd, PageRequest, Plan, RunRequest, Stretch};
 
@@ -66,6 +66,7 @@ pub struct BackupSummary {
     /// Whether the store keeps old versions of the files that were replaced, purged content included.
     pub keeps_old_versions: bool,
     pub was_resumed: bool,
+    pub is_encrypted: bool,
     /// Whether the nodes are configured to write the archive, and if so, why one of them didn't.
     pub by_nodes: Option<Result<(), String>>,
 }
@@ -106,10 +107,14 @@ pub async fn backup(
     // and each page is compared with it, so that the seal and the pages are of one history.
     let plan = &plan(client, collection, archive).await?;
     let claim = &archive.claim(collection).await?;
-    let old = claim.manifest.as_ref().map(|json| Reader::decode(archive, collection, json)).transpose()?;
+    let old = claim.manifest.as_ref().map(|json| Reader::decode(archive, collection, json)).transpose();
+    let old = old.context(
+        "back up to a new place, or delete this manifest to have the backup replace all its files",
+    )?;
     let current = old.as_ref().and_then(Reader::manifest);
-    if let Some(current) = current.filter(|_| options.recipients.is_empty()) {
-        options.recipients = current.recipients.clone();
+    let seal = with_retries(|| client.seal(collection)).await?;
+    if options.recipients.is_empty() {
+        options.recipients = inherited_recipients(archive, old.as_ref(), &seal).await?;
     }
     let (recipients, own_identity) = options.recipients.with_ephemeral_key();
     let settings = serde_json::to_vec(&(&plan.history, &options.recipients))?;
@@ -127,7 +132,6 @@ pub async fn backup(
         own_streams: Semaphore::new(plan.pages),
         failure_of_nodes: OnceLock::new(),
     };
-    let seal = with_retries(|| client.seal(collection)).await?;
     if let Some(old) = &old {
         require_sequel(old, &seal, |stretch| copier.page(copier.first_page(stretch, seal.last_write)))
             .await?;
@@ -356,6 +360,7 @@ impl Backup<'_> {
         }
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,
+            is_encrypted: !manifest.recipients.is_empty(),
             seal: manifest.seal,
             keeps_old_versions: self.claim.keeps_old_versions(),
             by_nodes: (plan.nodes > 0).then(|| failure_of_nodes.get().cloned().map_or(Ok(()), Err)),

@@ -15,6 +15,8 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// How every encrypted file begins.
+pub(crate) const MAGIC: &[u8] = b"age-encryption.org/";
 const MAX_RECIPIENTS: usize = 16;
 /// No header for so many recipients is longer.
 pub(crate) const MAX_HEADER_BYTES: u64 = 32 << 10;

@@ -1,12 +1,14 @@
 //! Decides whether a cluster's collection continues the history in an archive. Nothing of another history may be
 //! stored there, even for a moment.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tideline_api::{KeyEndBody, Seal};
 use tideline_model::Snapshot;
 
 use crate::block::Block;
+use crate::encryption::{MAGIC, Recipients};
 use crate::reader::Reader;
+use crate::store::Archive;
 use crate::wire::{Message, PageEnd, Stretch};
 
 /// Fails unless the sealed collection has the archive's hash chain at the archive's last write, and all else that the
@@ -36,6 +38,34 @@ where
     let chain = block.heads(&seal.settings.clone().into_schema())?[0].at.chain;
     ensure!(chain.to_string() == old.seal().chain, refusal);
     Ok(())
+}
+
+/// The recipients for a backup that names none. A collection that is new to an archive, or has lost its manifest, takes
+/// those of the others, so that no plain document gets into an archive that was meant to be encrypted.
+pub async fn inherited_recipients(
+    archive: &Archive,
+    old: Option<&Reader>,
+    seal: &Seal,
+) -> Result<Recipients> {
+    let of = |reader: &Reader| reader.manifest().map(|it| it.recipients.clone()).unwrap_or_default();
+    if let Some(old) = old {
+        return Ok(of(old));
+    }
+    let (doubt, mut found) =
+        (format!("{} holds encrypted files: name the keys with --recipient", archive.location), None);
+    for name in archive.collections().await? {
+        let other = archive.reader(&name).await.context("can't tell whether the archive is encrypted")?;
+        if other.is_encrypted() {
+            let is_agreed = *found.get_or_insert_with(|| of(&other)) == of(&other);
+            ensure!(is_agreed && seal.signers.contains(&other.seal().signer), doubt);
+        }
+    }
+    if found.is_none() {
+        for (name, file) in archive.without_manifest().await? {
+            ensure!(!archive.get(&name, &file).await?.is_some_and(|file| file.starts_with(MAGIC)), doubt);
+        }
+    }
+    Ok(found.unwrap_or_default())
 }
 
 /// Describes something that an archive records beside the writes, and that would be lost with its manifest.

@@ -13,9 +13,10 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tokio::sync::OnceCell;
 
+use crate::earlier::RUN_SUFFIX;
 use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
-use crate::manifest::MANIFEST;
+use crate::manifest::{BODIES, HEADS, MANIFEST};
 use crate::s3::{self, Prefix};
 
 const FORBIDDEN: u16 = 403;
@@ -105,6 +106,21 @@ impl Archive {
     /// The collections of which the archive holds a complete backup.
     pub async fn collections(&self) -> Result<Vec<String>> {
         collections_in(self.store().await?, self.folder.as_deref()).await
+    }
+
+    /// The collections that have runs and no manifest, each with the name of one such file. Either the manifest is
+    /// lost, or the first backup has not ended.
+    pub async fn without_manifest(&self) -> Result<BTreeMap<String, String>> {
+        let (complete, mut found) = (self.collections().await?, BTreeMap::new());
+        let is_run = |name: &String| [HEADS, BODIES, RUN_SUFFIX].iter().any(|suffix| name.ends_with(suffix));
+        for name in folders_in(self.store().await?, self.folder.as_deref()).await? {
+            if !complete.contains(&name)
+                && let Some(run) = self.files(&name).await?.into_keys().find(is_run)
+            {
+                found.insert(name, run);
+            }
+        }
+        Ok(found)
     }
 
     /// The location as another process would name it.
@@ -249,13 +265,19 @@ impl Archive {
     }
 }
 
-async fn collections_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
-    let folders = match folder {
+/// The folders that may be a collection's.
+async fn folders_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
+    let mut names: Vec<String> = match folder {
         Some(folder) => folder::folders(folder)?,
         None => store.list_with_delimiter(None).await?.common_prefixes.iter().map(Path::to_string).collect(),
     };
+    names.retain(|name| may_name_a_collection(name));
+    Ok(names)
+}
+
+async fn collections_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
     let mut names = Vec::new();
-    for name in folders.into_iter().filter(|name| may_name_a_collection(name)) {
+    for name in folders_in(store, folder).await? {
         match store.head(&path(&name, MANIFEST)).await {
             Err(object_store::Error::NotFound { .. }) => {}
             found => names.push(found.map(|_| name)?),

@@ -113,7 +113,11 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
         "{name}: up to write {}; wrote {files} files of {bytes} bytes, replacing {replaced}",
         seal.last_write
     );
-    println!("{name}: signed by {}", seal.signer);
+    println!(
+        "{name}: {}encrypted, and signed by {}",
+        if summary.is_encrypted { "" } else { "not " },
+        seal.signer
+    );
     if summary.was_resumed {
         println!("{name}: went on from an interrupted backup");
     }
@@ -146,12 +150,23 @@ fn print_by_nodes(name: &str, outcome: Option<Result<(), String>>) {
     }
 }
 
-/// Opens an archive, and lists its collections unless some are `named`.
-async fn open(location: &str, identities: &[PathBuf], named: Vec<String>) -> Result<(Archive, Vec<String>)> {
+/// Opens an archive, and lists its collections unless some are `named`. The last list has those that lack their manifest.
+async fn open(
+    location: &str,
+    identities: &[PathBuf],
+    named: Vec<String>,
+) -> Result<(Archive, Vec<String>, Vec<String>)> {
     let archive = Archive::open(location)?.with_identities(Identities::read(identities)?);
-    let collections = if named.is_empty() { archive.collections().await? } else { named };
+    if !named.is_empty() {
+        return Ok((archive, named, Vec::new()));
+    }
+    let incomplete = Vec::from_iter(archive.without_manifest().await?.into_keys());
+    for name in &incomplete {
+        eprintln!("{name}/manifest.json is missing: it is lost, or the first backup of {name} has not ended");
+    }
+    let collections = archive.collections().await?;
     ensure!(!collections.is_empty(), "{location} holds no backup");
-    Ok((archive, collections))
+    Ok((archive, collections, incomplete))
 }
 
 /// Restores each collection in turn. It goes on past one whose name is taken, since that may be one which an
@@ -165,9 +180,8 @@ pub async fn restore(arguments: Restore) -> Result<()> {
     let list = arguments.signers.map(read_list).transpose()?;
     let trust = Trust { keys: arguments.signer, list, own_backups: backups_made::signatures() };
     let client = arguments.connection.client()?;
-    let (archive, collections) =
+    let (archive, collections, mut refused) =
         open(&arguments.archive, &arguments.identities, arguments.collections).await?;
-    let mut refused = Vec::new();
     for name in collections {
         let (trust, progress) = (trust.clone(), progress::shown_as(&name));
         let options = RestoreOptions { shards, replicas, without_idempotency_keys, trust, progress };
@@ -222,14 +236,14 @@ fn print_restored(
 
 /// Checks each collection in turn, and names every damaged file.
 pub async fn check(CheckArchive { collections, archive, identities }: CheckArchive) -> Result<()> {
-    let (archive, mut collections) = open(&archive, &identities, collections).await?;
-    for name in std::mem::take(&mut collections) {
+    let (archive, collections, mut failed) = open(&archive, &identities, collections).await?;
+    for name in collections {
         if let Err(error) = check_one(&archive, &name, !identities.is_empty()).await {
             eprintln!("{name}: {error:#}");
-            collections.push(name);
+            failed.push(name);
         }
     }
-    ensure!(collections.is_empty(), "not sound: {}", collections.join(", "));
+    ensure!(failed.is_empty(), "not sound: {}", failed.join(", "));
     Ok(())
 }
 
