@@ -23,10 +23,10 @@ class Trial:
     def __init__(self, options: argparse.Namespace, nodes: list[Member], documents: int, archive: Path) -> None:
         self.options, self.nodes, self.documents, self.archive = options, nodes, documents, archive
         cores = sorted(os.sched_getaffinity(0))
-        self.own_cores = cores[len(nodes) * options.cores :]
+        self.own_cores = cores[-(-len(nodes) // options.sharing) * options.cores :]
         assert self.own_cores, "no core is left for the commands"
         for number, node in enumerate(nodes):
-            own = cores[number * options.cores :][: options.cores]
+            own = cores[number // options.sharing * options.cores :][: options.cores]
             node.start("--memory-limit", options.memory, within=pinned(own))
         wait_until_ready(nodes)
 
@@ -97,6 +97,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="+", default=[3])
     parser.add_argument("--documents", type=int, nargs="+", default=[100_000])
     parser.add_argument("--cores", type=int, default=2, help="for each node, which also has as many shards")
+    parser.add_argument("--sharing", type=int, default=1, help="how many nodes share those, if cores are few")
     parser.add_argument("--memory", default="8GiB", help="for each node")
     parser.add_argument("--settle", type=float, default=0, help="seconds to wait after the load")
     parser.add_argument("--through-command", action="store_true", help="also back up where the nodes may not write")
