@@ -51,6 +51,7 @@ async fn verify_collection(
     ids_in_memory: NonZero<u64>,
 ) -> Result<Vec<Result<Verdict>>> {
     let has_unsigned_keys = has_keys && !reader.signs_files();
+    reader.require_files().await?;
     reader.scope_chains().await?;
     let second = answers.iter().filter_map(|answer| Some(answer.receipt.hidden.as_ref()?.as_of));
     let snapshots = BTreeSet::from_iter(answers.iter().map(|answer| answer.receipt.snapshot).chain(second));
