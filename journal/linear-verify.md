@@ -20,4 +20,15 @@ These shortcuts are in one file of `reference`, whose plain `search` is their tw
 
 ## Figures
 
-`benchmarks/disclosure.py` measures them.
+`benchmarks/disclosure.py verify`, on 4 cores of a busy AMD EPYC (Zen 5), with 200 words and 768 dimensions. Each is the range of three runs, in seconds of CPU.
+The old program is the release build of `c7f73982`, and the new one is optimised without LTO. The steps were not measured one by one, and the gain includes the new archive format.
+
+| receipts | 20,000 documents | 200,000 |
+|---|---|---|
+| One text search, old | 1.55–1.69 | |
+| One text search | 0.45–0.50 | 3.59–3.73, in 1.1–1.2 s |
+| 100 text searches | 0.53–0.63 | 4.28–4.59 |
+| 100 vector searches | 0.73–0.78 | 6.83–7.69 |
+| 100 of text, vectors, both and phrases | 1.14–1.29 | 8.45–8.68 |
+
+That is 55,000 documents a second and core at the larger size, and 42,000 at the smaller. A hundred receipts cost 1.2 to 2.5 times as much as one.

@@ -42,13 +42,22 @@ A fourth way avoids the look-up by putting all deletes and patches into one chai
 
 An id's *home* is the scope of its last upserted version, even after that was deleted. So only a first upsert and a move change it. If a delete did too, clients that delete and write one id would overtake each other, where none did before.
 
-The coordinator asks one replica of each shard for the homes while the parts are being stored, and its own if it has one. The replica answers at whatever write it has applied, so small writes stay put off.
+The coordinator asks one replica of each shard for the homes, and its own if it has one. A small write does so while its parts are being stored. The replica answers at whatever write it has applied, so small writes stay put off.
 The log refuses the commit if a write since then may have given one of the ids another home, by the same window of ids that serves [conditional writes](conditional-writes.md). A second try makes the replica catch up.
 
 The design had every replica answer in its reply to `Store`. That saves a message, but does the look-up three times, and changes the one path that every write's safety rests on. A separate call is one new file.
 Its price is that a write now needs one *serving* replica of each shard, where a majority that was still rejoining used to do, and that a paused replica can delay a write by 200 ms until it is noticed.
 
-Only voters compare the ids. With 50 loads in flight that takes about 0.4 µs an id, which on 400 nodes would be more than indexing the document.
+Only voters compare the ids, so that hundreds of nodes don't repeat it.
+
+**That was not enough, and a bulk load on 200 machines collapsed.** I had reckoned with 50 loads in flight, and there were 3,200, of 2,000 ids each. Every one was compared with all others, and the window held only 500 of them,
+so commits were refused and sent again: 151,000 entries for 9,000 writes, 100 writes a second where 600 were possible, and an election every 3 s. There were three mistakes.
+
+1. Writes to other shards counted as rivals. Now the shards' queues say which writes can be, and a write with none stands whatever the window holds.
+2. A large write looked its homes up before it was stored, which takes seconds. Now it does so afterwards.
+3. The window had one size. It now has a million ids for each 50 nodes, up to four million.
+
+Loads that touch every shard are still compared with each other, at an estimated 20 µs a pair. A table from a hash to its last rehoming, kept by voters alone, would make that linear.
 
 ## Four things that the design needed, and the code doesn't
 
@@ -85,7 +94,28 @@ And events could be added in a chain that the root doesn't list. A third is rule
 
 ## Figures
 
-`benchmarks/disclosure.py` measures them.
+The workloads are those of `benchmarks/disclosure.py`, on one node with one replica, in an optimised build without LTO. That is the worst case, since the chains are computed once however many replicas there are.
+The shares are `perf`'s samples in the chains' own functions and in SHA-256. They leave out the chains' part of `memcmp` and BLAKE3, which I put at one to three points more.
+
+| 60,000 documents | CPU in all | the chains' share |
+|---|---|---|
+| A document of a bulk load | 135 µs | 3.6% and 3.9% in two runs |
+| A document of a patch by filter | 12 to 14 µs | 9.0% at first; 5.8% once ascending ids were looked up by galloping |
+| A write of one document | 2.3 to 3.6 ms | 0.8% and 1.0% |
+| A scoped keyword search | 0.7 ms | 0.4% |
+
+Whole programs, in turn, differ by more: a load went from 97–108 to 108–123 µs, a patch from 7.7–10.3 to 11.2–12.3 before the galloping, and a small write from 2.0–2.1 to 2.4–2.6 ms.
+Those programs also differ in writes' authors and much else, and the machine was overloaded, so **that gap is not explained.** The call that a coordinator without a replica makes has not been measured.
+
+| a matter with 1% of the documents, on 4 cores, three runs | of 20,000 | of 200,000 |
+|---|---|---|
+| `disclose`, which includes verifying | 0.054–0.062 s | 0.125–0.161 s |
+| `verify` of the package | 0.015–0.019 s | 0.034–0.041 s |
+| A backup (one run), and `verify` of the whole | 0.43 + 0.20 s | 3.48 + 1.11 s |
+| The package's share of the time | 12% | 4.2% |
+| Its share of the bytes | 1.00% | 1.02% |
+
+**The target of 3% of the time is missed at both sizes.** About 65 ms are fixed, and the rest is 2.9%.
 
 ## Not built
 
