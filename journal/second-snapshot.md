@@ -18,6 +18,12 @@ paging, and their receipts. With fifty reviewers that happens all the time.
 
 With the ids as an ordinary filter, the proof, the scans and the reference need no change. Shards whose writes since then touched none of the filter's attributes are not asked.
 
+A second page through Python, on three nodes with 200,000 documents. These are medians of seven, with a test build on a busy AMD EPYC (Zen 5).
+
+| documents hidden since the first page | 1 | 1,000 | 100,000 | a first page, for comparison |
+|---|---|---|---|---|
+| ms | 11 | 17 | 157 | 12 |
+
 ## What I got wrong at first
 
 - **Statistics.** A receipt states how many documents hold each word. For a key with only scopes it stated all of them, since such a key sees its whole scope. With a document left out that is no longer so, and the count would have confirmed any
