@@ -15,7 +15,7 @@ pub use read::{
     Options, ProposedSchema, Reader, Source, Spelling, Texts, Thousands, parquet_being_decoded,
     parse_boolean, parse_integer, parse_time_zone, profile, read_text,
 };
-pub use write::{Columns, ExportedRow, SafeCsv, Writer, Written, read_export};
+pub use write::{Columns, ExportedRow, SafeCsv, Writer, Written, read_export, refuse_other_texts};
 
 /// The name of the schema in a Parquet file that we write. Other writers leave it at `schema` or the like.
 const EXPORT_SCHEMA: &str = "hits";

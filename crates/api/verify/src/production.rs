@@ -2,10 +2,12 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tideline_api::{ProducedDocument, ProductionPage, SignerList};
-use tideline_model::Digest;
 use tideline_model::scope_chain::sha256;
+use tideline_model::{Digest, RankKey, Search};
+
+use crate::verdict::{Verdict, VerifiedAnswer};
 
 /// A signed list whose pages are all there, in order and unaltered.
 pub struct Production {
@@ -66,6 +68,59 @@ impl Production {
         ensure!(signed == Some(sha256.to_string()), "the file has been changed since the list was signed");
         Ok(())
     }
+
+    /// Fails unless the documents are the hits of one of the verified searches, from its first page on. Returns a
+    /// sentence that says so. A node signs a list of any documents, so only this shows that none was left out.
+    pub fn check_hits(&self, verdicts: &[&Verdict]) -> Result<String> {
+        let ProductionPage { collection, snapshot, .. } = &self.pages[0];
+        let is_ours =
+            |it: &&&Verdict| it.receipt.collection == *collection && it.receipt.snapshot == *snapshot;
+        let pages =
+            Vec::from_iter(verdicts.iter().filter(is_ours).filter_map(|verdict| HitPage::of(verdict)));
+        let mut longest = (0, None);
+        for first in pages.iter().filter(|page| page.search.after.is_none()) {
+            let all = std::iter::successors(Some(first), |page| pages.iter().find(|next| next.follows(page)));
+            let hits = Vec::from_iter(all.take(pages.len()).flat_map(|page| page.hits).map(|hit| &hit.id));
+            let same = self.documents().zip(&hits).take_while(|(listed, hit)| listed.id == ***hit).count();
+            if same == hits.len() && same == self.documents().count() {
+                let receipt = &first.verdict.receipt;
+                let matches = receipt.count.map_or("an unknown number".to_owned(), |count| count.to_string());
+                return Ok(format!(
+                    "Its documents are the first {same} hits, of {matches} that match, of this search: {}",
+                    receipt.request
+                ));
+            }
+            longest = longest.max((same + 1, hits.get(same).copied()));
+        }
+        match longest {
+            (0, _) => {
+                bail!("no verified receipt is for the first page of a search at its snapshot, {snapshot}")
+            }
+            (row, Some(id)) => bail!("row {row} should be {:?}, by the receipts", id.as_str()),
+            (row, None) => bail!("the verified receipts end before row {row}"),
+        }
+    }
+}
+
+/// One page of a search's verified hits.
+struct HitPage<'a> {
+    verdict: &'a Verdict,
+    search: Search,
+    hits: &'a [RankKey],
+}
+
+impl<'a> HitPage<'a> {
+    fn of(verdict: &'a Verdict) -> Option<Self> {
+        let VerifiedAnswer::Hits(hits) = &verdict.outcome else { return None };
+        Some(Self { verdict, search: verdict.receipt.search().ok()?, hits })
+    }
+
+    /// Whether this is the same search, from the last hit of the `earlier` page on.
+    fn follows(&self, earlier: &Self) -> bool {
+        let [own, other] =
+            [self, earlier].map(|Self { search: it, .. }| (&it.query, &it.filter, &it.scope, &it.collapse));
+        earlier.hits.last().is_some_and(|last| self.search.after.as_ref() == Some(last)) && own == other
+    }
 }
 
 /// The verdict, once the export has passed both checks.
@@ -95,8 +150,8 @@ What was checked
   3. The export's file is unaltered since then.
 
 What is taken on trust
-  Its other columns are the word of whoever exported it. That these are all the documents which the
-  search found is for the export's receipts to show."
+  Its other columns are the word of whoever exported it. A node signs a list of any documents, so only
+  `verify PACKAGE --export FILE` shows that these are the ones which a search found."
         )
     }
 }

@@ -1,13 +1,15 @@
 //! Reads the ids and texts of an export exactly as they were written. An import would tidy them up.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::Field;
 use tideline_api::HitBody;
+use walkdir::WalkDir;
 
 use super::dat::as_written;
 use crate::Format;
@@ -19,6 +21,8 @@ pub struct ExportedRow {
     /// Whether the format changes the line breaks and separators within an id.
     is_in_load_file: bool,
     pub text: Option<String>,
+    /// Where a load file has the text, relative to its own folder.
+    pub text_file: Option<PathBuf>,
 }
 
 impl ExportedRow {
@@ -27,7 +31,7 @@ impl ExportedRow {
     }
 
     fn new(id: Option<String>, text: Option<String>) -> Result<Self> {
-        Ok(Self { id: id.context("a row has no id")?, is_in_load_file: false, text })
+        Ok(Self { id: id.context("a row has no id")?, is_in_load_file: false, text, text_file: None })
     }
 }
 
@@ -81,10 +85,33 @@ fn load_file_rows(file: File, folder: &Path) -> Result<Rows<'_>> {
     Ok(Box::new(lines.map(move |line| {
         let line = line?;
         let [id, path] = columns.map(|column| line.split(SEPARATOR).nth(column?).and_then(unquoted));
-        let text =
-            path.map(|path| read_text(folder, &path.replace('\\', "/")).with_context(|| path)).transpose()?;
-        Ok(ExportedRow { is_in_load_file: true, ..ExportedRow::new(id, text)? })
+        let path = path.map(|path| path.replace('\\', "/"));
+        let text = path.as_ref().map(|path| read_text(folder, path).context(path.clone())).transpose()?;
+        Ok(ExportedRow {
+            is_in_load_file: true,
+            text_file: path.map(PathBuf::from),
+            ..ExportedRow::new(id, text)?
+        })
     })))
+}
+
+/// Fails if the folders with the `text_files` of an export's rows have a text that is not among those. Hidden files
+/// don't count, since copying a folder may add some.
+pub fn refuse_other_texts(export: &Path, text_files: &BTreeSet<PathBuf>) -> Result<()> {
+    let base = export.parent().unwrap_or(Path::new("."));
+    let folders = BTreeSet::from_iter(text_files.iter().filter_map(|file| file.iter().next()));
+    for entry in folders.into_iter().flat_map(|folder| WalkDir::new(base.join(folder)).follow_links(true)) {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().to_lowercase();
+        ensure!(
+            name.starts_with('.')
+                || !name.ends_with(".txt")
+                || text_files.contains(entry.path().strip_prefix(base)?),
+            "{} is the text of no document in the signed list",
+            entry.path().display()
+        );
+    }
+    Ok(())
 }
 
 fn read_text(folder: &Path, path: &str) -> Result<String> {

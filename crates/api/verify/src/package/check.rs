@@ -40,20 +40,12 @@ pub fn verify(location: &str, read: ReadFile, trusted: Option<&SignerList>) -> R
         (compare(entries[place], &manifest.schema(entries[place].attributes), recomputed, counts), counts)
     };
     let mut outcomes = rerun_all(&corpus, jobs, judge)?.into_iter();
-    manifest.seal.iter().try_for_each(|seal| files.check_root(seal)).context("the package's seal")?;
-    let seal = manifest.seal.as_ref().map(|seal| &seal.receipt);
-    trusted
-        .zip(seal)
-        .map(|(list, seal)| list.check_receipt(seal))
-        .transpose()
-        .context("the package's seal")?;
+    files.check_seal(trusted).context("the package's seal")?;
     let verdict = |(entry, admitted): (&Entry, Result<()>)| {
         let outcome = admitted.map(|()| outcomes.next().expect("each job has an outcome"));
         // A package that doesn't hash to the root is false, even if its answer would only be undecided.
         files.check_root(entry)?;
-        let seal = seal.filter(|seal| {
-            seal.collection == entry.receipt.collection && seal.snapshot >= entry.receipt.snapshot
-        });
+        let seal = manifest.seal.as_ref().filter(|seal| covers(seal, entry)).map(|seal| &seal.receipt);
         let keys =
             trusted.map_or(Ok(KeyTrust::Unchecked), |list| trust_in_package(list, &entry.receipt, seal))?;
         let (outcome, counts) = outcome?;
@@ -64,6 +56,15 @@ pub fn verify(location: &str, read: ReadFile, trusted: Option<&SignerList>) -> R
         Ok(Verdict { receipt, evidence, location: location.to_owned(), counts, outcome, keys })
     };
     Ok(manifest.receipts.iter().zip(admitted).map(verdict).collect())
+}
+
+/// Whether the seal's root covers all that the entry's does. Whatever lies beyond it rests on the entry's key alone.
+fn covers(seal: &Entry, entry: &Entry) -> bool {
+    let as_of = |it: &Entry| it.receipt.scope_root.as_ref().map(|root| root.as_of);
+    seal.receipt.collection == entry.receipt.collection
+        && seal.receipt.snapshot >= entry.receipt.snapshot
+        && as_of(seal) >= as_of(entry)
+        && seal.attributes >= entry.attributes
 }
 
 /// The files of records.
@@ -163,6 +164,20 @@ impl Files<'_> {
             task.count_all_values();
         }
         Ok(task)
+    }
+
+    fn check_seal(&self, trusted: Option<&SignerList>) -> Result<()> {
+        let Some(seal) = &self.manifest.seal else { return Ok(()) };
+        self.check_root(seal)?;
+        let Some(list) = trusted else { return Ok(()) };
+        list.check_receipt(&seal.receipt)?;
+        // Otherwise the thief of a retired key could seal records of their own, and no verdict would mention that key.
+        let is_in_use = |entry: &Entry| list.is_in_use(&entry.receipt.signer);
+        ensure!(
+            is_in_use(seal) || !self.manifest.receipts.iter().all(is_in_use),
+            "its key is retired, although those of the receipts are in use"
+        );
+        Ok(())
     }
 
     /// Fails unless the receipt is signed, and the package's events up to its snapshot are those that its root covers.

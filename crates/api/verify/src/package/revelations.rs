@@ -47,7 +47,7 @@ fn of_entry(packed: &Packed, Entry { receipt, attributes, withheld: part, .. }: 
         ));
     }
     all.extend(part.iter().flat_map(of_withheld_part));
-    all.extend(of_key(receipt));
+    all.extend(of_request(receipt));
     all
 }
 
@@ -75,15 +75,24 @@ fn of_withheld_part(part: &WithheldPart) -> Vec<String> {
     all
 }
 
-fn of_key(receipt: &Receipt) -> Option<String> {
-    let name = receipt.asked_by.as_ref()?;
+/// A request travels as it was asked, and nothing in it shows where its values came from.
+fn of_request(receipt: &Receipt) -> Vec<String> {
+    let mut all = Vec::from_iter(
+        receipt.asked_by.iter().map(|name| format!("the name of the key that asked, {name:?}")),
+    );
     let request: serde_json::Value = serde_json::from_str(&receipt.request).unwrap_or_default();
-    let filters =
-        Vec::from_iter(["filter", "within"].iter().filter_map(|field| Some(request.get(field)?.to_string())));
-    Some(match filters.join(" and ").as_str() {
-        "" => format!("the name of the key that asked, {name:?}"),
-        filters => format!(
-            "the name of the key that asked, {name:?}, and any filter that this key forces, within {filters}"
-        ),
-    })
+    if request.get("vector").is_some() {
+        all.push(
+            "its vector, from which much of a text can be recovered. With --like it is that of a document, which \
+             may be withheld or of another scope"
+                .to_owned(),
+        );
+    }
+    let filters = ["filter", "within"].into_iter().filter_map(|field| request.get(field));
+    all.extend(
+        filters.map(|filter| {
+            format!("the ids and values in its filter, with any that its key forces: {filter}")
+        }),
+    );
+    all
 }

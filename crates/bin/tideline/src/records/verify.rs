@@ -1,5 +1,6 @@
 //! `tideline verify`, which checks receipts against an archive, a package by itself, or an export against its signed list.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,9 @@ pub struct Arguments {
     /// The archive to check receipts against: a folder, or s3://bucket/prefix
     #[arg(long)]
     archive: Option<String>,
+    /// With a package or --archive: also check this export, and that its documents are the receipts' hits
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
     /// Trust only the signing keys in this file, which holds the output of `tideline signers`.
     /// Without it, the best verdict is VERIFIED ONLY IF, whose exit code is 3
     #[arg(long)]
@@ -33,7 +37,8 @@ pub struct Arguments {
     ids_in_memory: NonZero<u64>,
 }
 
-pub async fn run(Arguments { path, archive, signers, identities, ids_in_memory }: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { path, archive, export, signers, identities, ids_in_memory } = arguments;
     let (trusted, identities) =
         (signers.as_deref().map(read_keys).transpose()?, Identities::read(&identities)?);
     let trusted = trusted.as_ref();
@@ -53,12 +58,37 @@ pub async fn run(Arguments { path, archive, signers, identities, ids_in_memory }
             trusted,
         ),
         None => {
+            ensure!(export.is_none(), "--export needs the folder of a package, or receipts and --archive");
             let production = check_export(&path, trusted).context("NOT VERIFIED")?;
             write!(stdout(), "{production}")?;
             return only_if(production.condition);
         }
     };
-    conclude(verdicts.context("NOT VERIFIED")?)
+    let verdicts = verdicts.context("NOT VERIFIED")?;
+    match export {
+        Some(export) if verdicts.iter().all(Result::is_ok) => {
+            conclude_with_export(verdicts, &export, trusted)
+        }
+        _ => conclude(verdicts),
+    }
+}
+
+/// Like [`conclude`], but it fails first unless the export has the hits of some of the verdicts.
+fn conclude_with_export(
+    verdicts: Vec<Result<Verdict>>,
+    export: &Path,
+    trusted: Option<&SignerList>,
+) -> Result<()> {
+    let refusal = || format!("NOT VERIFIED: {}", export.display());
+    let production = check_export(export, trusted).with_context(refusal)?;
+    let hits = production.check_hits(&Vec::from_iter(verdicts.iter().flatten())).with_context(refusal)?;
+    let outcome = conclude(verdicts);
+    writeln!(
+        stdout(),
+        "The export {} has the ids and any texts of its signed list. {hits}",
+        export.display()
+    )?;
+    only_if(production.condition).and(outcome)
 }
 
 /// Verifies each receipt in the file, and carries on after one that fails.
@@ -82,6 +112,7 @@ fn check_export(path: &Path, trusted: Option<&SignerList>) -> Result<Production>
         .context("an export needs its signed list, and receipts need --archive")?;
     let production = Production::read(&list, trusted)?;
     let mut rows = tideline_files::read_export(path).with_context(|| path.display().to_string())?;
+    let mut text_files = BTreeSet::new();
     for (listed, number) in production.documents().zip(1..) {
         let row = rows
             .next()
@@ -92,9 +123,11 @@ fn check_export(path: &Path, trusted: Option<&SignerList>) -> Result<Production>
             format!("row {number} should be {:?}, by the signed list", listed.id.as_str())
         })?;
         Production::check_text(listed, row.text.as_deref())?;
+        text_files.extend(row.text_file);
     }
     ensure!(rows.next().is_none(), "the export has more rows than its signed list");
     production.check_file(sha256_of_file(path)?)?;
+    tideline_files::refuse_other_texts(path, &text_files)?;
     Ok(production)
 }
 

@@ -2,6 +2,7 @@
 //! its name only once the package has been verified.
 
 mod answers;
+mod exclusions;
 mod policy;
 
 use std::os::unix::fs::PermissionsExt;
@@ -13,8 +14,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use tideline_api::{FilterBody, Receipt, ScopeHistoryRequest, Seal, SearchRequest};
 use tideline_archive::{Identities, Recipients};
+use tideline_client::Failure;
 use tideline_model::scope_chain::{ScopePage, sha256};
-use tideline_model::{Schema, Scope};
+use tideline_model::{ErrorCode, Schema, Scope};
 use tideline_verify::Undecided;
 use tideline_verify::package::{self, MANIFEST, Manifest, Packed, Packer};
 use tokio::task::{block_in_place, spawn_blocking};
@@ -49,16 +51,27 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    match disclose(&arguments).await {
+        // A split has ended meanwhile, so the history must be read from the new shards.
+        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Conflict) => {
+            disclose(&arguments).await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn disclose(arguments: &Arguments) -> Result<()> {
     let Arguments { receipts, output, policy, accept, recipients, connection } = arguments;
-    let (receipts, scope) = read_scoped(&receipts)?;
-    let draft = Arc::new(Draft::new(&output, Recipients::parse(&recipients)?)?);
-    let remote = &Remote::open(&connection, &receipts[0].collection).await?;
+    let (receipts, scope) = read_scoped(receipts)?;
+    let draft = Arc::new(Draft::new(output, Recipients::parse(recipients)?)?);
+    let remote = &Remote::open(connection, &receipts[0].collection).await?;
     let confirmation = confirm_if_retired(remote, &receipts, &scope).await?;
     let seal = remote.nodes.with_retries(|node| async move { node.seal(&remote.name).await }).await?;
     let schema = seal.settings.clone().into_schema();
     let scope = schema.validate_scope(Some(scope))?.expect("it was given");
     let chains = seal.decode_scope_chains()?.context(OTHER_HISTORY)?;
-    let policy = policy.policy(remote, &schema, &scope, &chains).await?;
+    let exclusions = policy.exclusions(&receipts)?;
+    let policy = policy.policy(remote, &schema, &scope, &chains, &exclusions).await?;
     let packer = Packer::new(
         ((*chains.keys).clone(), schema.clone(), scope.clone()),
         policy,
@@ -77,12 +90,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let revealed = revealed_by(&packed);
     let manifest = block_in_place(|| draft.finish(packed))?;
     ensure!(
-        accept || revealed.is_empty(),
+        *accept || revealed.is_empty(),
         "nothing was written, because the receipts themselves reveal:{revealed}\n\
          Leave those receipts out, or accept this with --accept"
     );
-    Arc::into_inner(draft).expect("its tasks have ended").persist(&output)?;
-    print_summary(&manifest, &schema, &output, withheld);
+    Arc::into_inner(draft).expect("its tasks have ended").persist(output)?;
+    print_summary(&manifest, &schema, output, withheld);
+    for condition in exclusions.conditions() {
+        println!("Withheld since a receipt excludes it, unless you give --include-excluded: {condition}");
+    }
     if !revealed.is_empty() {
         println!("As accepted, the receipts reveal:{revealed}");
     }

@@ -1,11 +1,12 @@
 //! The flags that choose what a package withholds.
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::{Attribute, FilterBody, SearchRequest};
+use tideline_api::{Attribute, FilterBody, Receipt, SearchRequest};
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
-use tideline_model::{Schema, Scope};
+use tideline_model::{Filter, Schema, Scope};
 use tideline_verify::package::Policy;
 
+use super::exclusions::Exclusions;
 use crate::data::Remote;
 use crate::data::condition::{Condition, unknown_attribute};
 use crate::data::export::PrivilegeArguments;
@@ -24,17 +25,28 @@ pub struct PolicyArguments {
     /// Also withhold the documents that meet this condition, such as tags=confidential. May be repeated
     #[arg(long, value_name = "CONDITION")]
     withhold: Vec<String>,
+    // Gains: the other side can see that those documents were rightly excluded; there is nothing to measure. Off because
+    // it hands over what an export has kept back. Turn it on if nothing was excluded to protect it. See
+    // journal/forging-packages.md.
+    /// Also disclose the documents that a receipt's filter excludes, as an export's --withhold or a != does
+    #[arg(long)]
+    include_excluded: bool,
     #[command(flatten)]
     privilege: PrivilegeArguments,
 }
 
 impl PolicyArguments {
+    pub fn exclusions(&self, receipts: &[Receipt]) -> Result<Exclusions> {
+        if self.include_excluded { Ok(Exclusions::default()) } else { Exclusions::of(receipts) }
+    }
+
     pub async fn policy(
         &self,
         remote: &Remote,
         schema: &Schema,
         scope: &Scope,
         chains: &ScopeChains,
+        exclusions: &Exclusions,
     ) -> Result<Policy> {
         for name in self.with_attributes.iter().chain(&self.omit) {
             ensure!(schema.attributes.contains_key(name), unknown_attribute(name, schema));
@@ -53,20 +65,23 @@ impl PolicyArguments {
             snapshot: None,
             absent: Absent::Refuse,
         };
-        let mut filters = Vec::new();
+        let mut filters = exclusions.filters(remote, scope).await?;
         for condition in Condition::parse_each("--withhold", &self.withhold, schema)? {
             values.check(&condition).await.context("--withhold")?;
-            filters.push(condition.filter()?);
+            filters.push(filter_of(condition.filter()?)?);
         }
-        let (search, _) = SearchRequest { filter: Some(FilterBody::Or(filters)), ..SearchRequest::default() }
-            .into_parts()?;
         let marks = self.privilege.marks(schema, &[])?;
         Ok(Policy {
             attributes: attributes.cloned().collect(),
-            filter: schema.validate_filter(search.filter.expect("it was given"))?,
+            filter: schema.validate_filter(Filter::Or(filters))?,
             is_mark: Box::new(move |name, value| {
                 marks.can_be_in(name) && !marks.in_value(name, &Attribute::from(value.clone())).is_empty()
             }),
         })
     }
+}
+
+pub fn filter_of(body: FilterBody) -> Result<Filter> {
+    let (search, _) = SearchRequest { filter: Some(body), ..SearchRequest::default() }.into_parts()?;
+    Ok(search.filter.expect("it was given"))
 }

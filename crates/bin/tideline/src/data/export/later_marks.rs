@@ -196,7 +196,7 @@ async fn among(
 
 /// The documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out, because a
 /// document that has been marked may have been recoded too.
-async fn meeting(
+pub async fn meeting(
     remote: &Remote,
     filter: &FilterBody,
     marks: Option<&Marks>,

@@ -20,6 +20,7 @@ use tideline_model::{DocId, ErrorCode, Snapshot};
 
 use self::content::{Chosen, Content};
 use self::later_marks::Exported;
+pub(super) use self::later_marks::meeting;
 pub(super) use self::privilege::PrivilegeArguments;
 use super::Remote;
 use super::query::{PreparedSearch, QueryArguments};

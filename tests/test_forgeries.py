@@ -1,0 +1,132 @@
+"""What a dishonest producer or the thief of a key might try, and what a careless producer might give away."""
+
+import copy
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from archive_reader import H, compact
+from packages import Package
+from support import PROGRAM, TIMEOUT_S, Proxy
+from test_disclose import VECTOR, Firm, all_bytes, assert_verdict, document
+
+
+@pytest.fixture
+def firm(cluster):
+    return Firm(cluster).fill()
+
+
+def export(firm, name, *flags):
+    """Returns its receipts."""
+    firm.cluster.run("export", firm.name, "--scope", "acme", "-o", name, *flags)
+    return [json.loads(line) for line in Path(f"{name}.receipts.jsonl").read_text().splitlines()]
+
+
+@pytest.mark.parametrize("order", [["acmeword price"], ["--sort", "date"]])
+def test_an_export_must_have_the_hits_of_its_receipts(firm, order):
+    receipts = export(firm, "all.csv", *order, "--page-size", 30)
+    package, count = firm.disclose(receipts[::-1]), receipts[0]["count"]
+    assert_verdict(package, 0, f"the first {count} hits, of {count} that match", ["--export", "all.csv"])
+    export(firm, "less.csv", *order, "--filter", '{"not": {"eq": {"_id": "A007"}}}')
+    assert_verdict(package, 1, 'should be "A007"', ["--export", "less.csv"])
+    export(firm, "cut.csv", *order, "--limit", 60)
+    assert_verdict(package, 1, "row 61 should be", ["--export", "cut.csv"])
+    assert_verdict(firm.disclose(receipts[:2]), 0, f"the first 60 hits, of {count}", ["--export", "cut.csv"])
+    assert_verdict(firm.disclose(receipts[::2]), 1, "end before row 31", ["--export", "all.csv"])
+    assert_verdict(firm.disclose(receipts[1:]), 1, "the first page", ["--export", "all.csv"])
+
+
+def test_a_text_that_is_planted_among_those_of_a_load_file_is_named(firm):
+    export(firm, "hits.dat")
+    Path("signers.json").write_text(firm.cluster.run("signers"))
+    for name in ("._00000001.txt", "Thumbs.db"):
+        Path("hits_TEXT/0001", name).touch()
+    assert_verdict("hits.dat", 0)
+    assert_verdict(Path("hits.dat").absolute(), 0)
+    Path("hits_TEXT/0001/00000099.txt").write_text("\ufeffWe fixed the price")
+    assert_verdict("hits.dat", 1, "00000099.txt")
+
+
+@pytest.mark.parametrize(
+    "flags, secrets",
+    [
+        (["--withhold", "custodian=counsel"], [b"opinionword"]),
+        (
+            ["--families", "thread", "--withhold-families", "custodian=counsel"],
+            [b"opinionword", b"annexword"],
+        ),
+    ],
+)
+def test_a_package_withholds_what_its_export_withheld(firm, flags, secrets):
+    opinion = document("opinion", "acme", word="opinionword", custodian="counsel", thread="legal")
+    firm.write(upsert=[opinion, document("annex", "acme", word="annexword", thread="legal")])
+    receipts = export(firm, "hits.csv", "--match", "acmeword", *flags)
+    firm.write(delete=["opinion"])
+    package = firm.disclose(receipts)
+    assert [word for word in secrets if word in all_bytes(package)] == []
+    assert_verdict(package, 4, f"with {len(secrets)} withheld", ["--export", "hits.csv"])
+    assert_verdict(firm.disclose(receipts, "--include-excluded"), 0)
+
+
+def test_the_vector_of_a_request_is_among_what_a_receipt_reveals(firm):
+    receipts = export(firm, "hits.csv", "--like", "GLOBEX5")
+    assert "its vector" in firm.cluster.refuse(*firm.disclosing(receipts)[1])
+
+
+def test_a_package_is_whole_although_a_split_ends_while_it_is_made(firm):
+    def split_after_the_seal(path, _, answer):
+        if path.endswith("/seal") and answer["settings"]["shards"] == 3:
+            firm.cluster.run("collection", "split", firm.name, 6)
+        return answer
+
+    output, words = firm.disclosing(firm.receipts(), "--accept")
+    with Proxy(firm.cluster, split_after_the_seal) as proxy:
+        subprocess.run([PROGRAM, *words, "--url", proxy.url], check=True, timeout=TIMEOUT_S)
+    Path("signers.json").write_text(firm.cluster.run("signers"))
+    assert firm.call("GET")["shards"] == 6
+    assert_verdict(output, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_the_list_of_signers_confirms_no_guess_at_the_name_of_a_withheld_attribute(own_cluster):
+    guess = H("tideline setting", Firm(own_cluster).fill().name, compact(["globex_code", "keyword"]))
+    assert guess.hex() not in own_cluster.run("signers", "--rotate")
+
+
+def signed_with_a_stolen_key(package, entry):
+    """A copy of the entry whose root covers the whole package. Its key is then listed as retired."""
+    key, entry = Ed25519PrivateKey.generate(), copy.deepcopy(entry)
+    receipt, root = entry["receipt"], entry["receipt"]["scope_root"]
+    receipt["signer"], root["as_of"] = key.public_key().public_bytes_raw().hex(), 10**9
+    root["root"] = package.root(entry)
+    fields = [str(receipt[it]) for it in ("version", "collection", "request", "snapshot", "chain", "scoring")]
+    fields += [
+        "",
+        str(receipt["hits"]),
+        "",
+        receipt["digest"],
+        "=root",
+        receipt["asked_at"],
+        receipt["signer"],
+    ]
+    message = H("tideline receipt", *fields, "scope_root={root} {as_of}".format(**root))
+    receipt["signature"] = key.sign(message).hex()
+    signers, end = json.loads(Path("signers.json").read_text()), receipt["snapshot"]
+    retired = {"node": "n1", "retired": True, "retired_at": end, "in_use_through": end}
+    signers["signers"].append({"key": receipt["signer"]} | retired)
+    Path("signers.json").write_text(json.dumps(signers))
+    return entry
+
+
+def test_a_retired_key_cannot_vouch_for_a_document_after_the_honest_root(firm):
+    package = Package(firm.disclose(firm.receipts([("search", {"vector": VECTOR})])))
+    [honest], version = package.manifest["receipts"], package.record("A001")["events"][0]
+    package.records.append({"id": (bytes(16), b"planted"), "events": [version | {"number": 10**9}]})
+    forged = signed_with_a_stolen_key(package, honest)
+    package.manifest |= {"receipts": [honest], "seal": forged}
+    assert_verdict(package.write(Path("as the seal")), 1, "its key is retired")
+    package.manifest |= {"receipts": [forged], "seal": honest}
+    assert_verdict(package.write(Path("as a receipt")), 3, "a retired key was not stolen")
