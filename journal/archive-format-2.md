@@ -90,10 +90,10 @@ The content's digest is computed twice, once to check the replica and once for t
 | change | gain by itself |
 |---|---|
 | A run's files stay in pieces until they are stored | Not isolated. The nodes' CPU fell from 68 to 44 µs between two development builds, on different clusters. |
-| Replicas encode the pages that go through the command | From 24,000 to 34,000 a second, on six nodes, to 62,000 in a less optimised build. I had guessed that one node would do for this path. |
+| Replicas encode the pages that go through the command | From 24,000 to 34,000 a second, on six nodes, to 53,000 to 65,000 in a less optimised build. I had guessed that one node would do for this path. |
 
 ## Left undone
 
 - Small runs are never merged. Daily backups of 400 shards add up to 292,000 files a year, and 65 MB of manifest.
-- Nothing was measured on a real S3 or a real network, or beyond 12 nodes. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
+- Nothing was measured on a real S3 or a real network, and 12 nodes only with shared cores. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
 - A restore of one shard is tested on real processes, but is not in the simulation, and nor are batches that are stored side by side.
