@@ -34,6 +34,20 @@ On 1.9 million rows and four cores, for the top 3:
 What the longer hold gains by itself was not measured: our one comparison used a build that ignored the latency goal. Runs that began 6 s after the node's start, and one that began
 after 12 s, had 28 to 77% of their searches fail. The node was probably not ready yet, but we did not record the errors.
 
+## A quarter in place of a sixteenth
+
+A cluster of 200 machines missed its latency goal with over a third of its cores idle, and with searches queueing for 350 ms. So we measured what the hold buys. One Zen 5 core searched 200,000 real embeddings in process,
+with the default mix at evenly spaced arrivals. Each cell has two runs of 2 s, in turn, on a busy machine.
+
+| searches a second | a sixteenth: p99 ms | CPU µs | a quarter (kept): p99 ms | CPU µs |
+|---|---|---|---|---|
+| 2,500, with a shard's quotas | 164, 135 | 314, 297 | 32, 35 | 355, 342 |
+| 900, with the whole k | 168, 160 | 541, 543 | 43, 41 | 668, 708 |
+| 5,000 with quotas, which fills the core | 208, 199 | 249, 267 | 266, 103 | 274, 257 |
+
+The longer hold saved 12 to 23% of the CPU where that would have been idle, for four times the latency. On a full core it saved nothing clear, since the queue then fills the passes.
+Neither a full shard nor a cluster has been measured with the quarter.
+
 ## One order
 
 Each leader used to sweep its own slices, and everyone who waited there came along. So a search of one matter had that matter swept early for all, on every node,

@@ -12,8 +12,9 @@ use crate::settings::Settings;
 
 /// Fetching rows costs about as much as scoring them for this many searches.
 const FETCH_COST_IN_SEARCHES: f64 = 16.0;
-/// The share of the threads' time that may go to fetching rows before searches are held.
-const FETCH_SHARE: f64 = 1.0 / 16.0;
+/// The share of the threads' time that may go to fetching rows before searches are held. A smaller one saves only
+/// time that would be idle, since on a full node the queue fills the passes, and it multiplies the latency.
+const FETCH_SHARE: f64 = 1.0 / 4.0;
 /// The longest hold needs this many searches to have been here at once lately. With fewer, a wait would bring little
 /// company, so holds are shorter in proportion.
 const CROWD: usize = 32;
@@ -65,13 +66,13 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// A timetable for four threads that has seen `peak` searches at once, and a pass for them that took `cpu`.
+    /// A timetable for four threads that has seen `peak` searches at once, and a pass for up to 16 that took `cpu`.
     fn after_a_pass(peak: usize, cpu: Duration) -> (Timetable, Instant) {
         let began = Instant::now();
         let mut timetable =
             Timetable::new(&Settings { threads: 4, longest_hold: 256 * MS, ..Settings::small() }, began);
         assert_eq!(timetable.departure(peak, began), began, "an idle node starts at once");
-        (0..4).for_each(|_| timetable.note_sweep(peak, began, began + cpu / 4));
+        (0..4).for_each(|_| timetable.note_sweep(peak.min(16), began, began + cpu / 4));
         (timetable, began + cpu / 4)
     }
 
@@ -88,14 +89,14 @@ mod tests {
     #[test]
     fn a_hold_grows_with_the_company_that_it_can_expect() {
         assert_eq!(
-            [2, 8, 32, 64].map(|peak| hold(peak, 800 * MS, 1)),
+            [2, 8, 32, 64].map(|peak| hold(peak, 1600 * MS, 1)),
             [16 * MS, 64 * MS, 256 * MS, 256 * MS]
         );
     }
 
     #[test]
     fn a_cheap_pass_is_soon_repeated() {
-        assert_eq!(hold(48, 8 * MS, 1), 6 * MS);
+        assert_eq!(hold(48, 8 * MS, 1), 2 * MS);
     }
 
     #[test]
