@@ -19,6 +19,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
 - [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
+- [Zones on the grid](zones-on-the-grid.md): columns within a zone, so that losing one cuts no other route.
 - [Large fetches](large-fetches.md): they leave the async threads.
 - [Collapse and batches](collapse.md): groups from pages of the ordinary ranking, with no new proof.
 
@@ -87,6 +88,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Cheap searches](cheap-searches.md): refusing until the async threads have caught up, and where the fixed cost of a search goes.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.
+- [Why hyper's limits don't replace the listener's](the-listeners-limits.md): ours bound all connections together.
 - [Late leaders](late-leaders.md): an election in place of leaderless reads, fewer calls, and links that stay broken.
 - [A capacity model](capacity.md): costs from the user's own machines, fifteen predictions, and why most missed.
 - [Sixty million documents on 400 nodes](the-large-run.md): the rehearsals, the prediction, the two runs and the check of their answers.
@@ -110,6 +112,8 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Purges of kept data](purges-of-kept-data.md): erasing from a lost history, by the collection's uid.
 - [Going on after a power cut](going-on-after-a-power-cut.md): when voters may do without some nodes, and what the model found.
 - [Planning by zones and bytes](planning-by-zones-and-bytes.md): the rule of the spread, sizes in the log, and room for writes.
+- [Splitting shards](splits.md): new shards are built beside the old ones, like the target of a move.
+- [One verdict on the disks](one-verdict-on-the-disks.md): a recovery without IO, and why the files keep their names.
 
 ## Custody and access
 
@@ -123,8 +127,13 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [One signature for an archive](signed-archives.md): a manifest with a version, which covers every file.
 - [Which idempotency keys a restore takes](restored-idempotency-keys.md): those whose writes the archive holds.
 - [A busy, slow or strict S3 store](s3-patience.md): retries, lost answers and Object Lock.
-- [The next archive format](archive-format-2.md): the design of binary partitions that all nodes write at once.
-- [Scopes' hash chains, and `disclose`](scope-chains.md): the design for verifying one matter alone.
+- [The binary archive format](archive-format-2.md): runs that the replicas write, restored in batches that only commit in turn.
+- [Scopes' hash chains, and `disclose`](scope-chains.md): packages that prove one matter alone.
+- [A linear `verify`](linear-verify.md): it joins changes by id once, and shares one pass among all receipts.
+- [Trying to forge packages, exports and archives](forging-packages.md): the chains held, and what lay between the commands did not.
+- [Single sign-on](single-sign-on.md): one grant for each request, and what a token costs.
+- [A second snapshot for paging and reruns](second-snapshot.md): hidden ids become a filter, and four traps on the way.
+- [A document's history, and the authors of writes](authors-of-writes.md): replayed from its changes; and holds on one matter.
 
 ## What users touch
 
@@ -152,6 +161,10 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Term lists from letters and spreadsheets](term-lists.md): layout is taken off, and a doubtful line is refused.
 - [Rank fusion's window](fusion-window.md): it is not all matches, and no longer passes for them.
 - [A token rule that folds accents](second-token-rule.md): it folds the first rule's tokens.
+- [A load cuts long texts into passages](splitting-at-import.md): estimated tokens, and never only some of a text.
+- [Threads from subjects](threads-from-subjects.md): why an import reads all headers first.
+- [One Python client, blocking and asynchronous](python-from-many-tasks.md): coroutines that are stepped once, and faster loads.
+- [Excerpts, chosen attributes and packed vectors](smaller-hits.md): what users waited for, through each interface.
 
 ## Finding bugs
 
@@ -598,3 +611,5 @@ B import and export, C archives and receipts, D access, and E memory and time.
 - [F: `verify` accepts changes to an archive's idempotency keys](bug-f-unsigned-idempotency-keys.md)
 - [F: `verify` accepted changes to the unsigned parts of a manifest](bug-f-unsigned-parts-of-a-manifest.md)
 - [F: writes are refused for a moment of lag](bug-f-writes-refused-for-a-moment-of-lag.md)
+- [G: A collection was planned before all nodes had joined](bug-g-collection-before-all-have-joined.md)
+- [G: A restarted Raft had a snapshot ahead of its state machine](bug-g-snapshot-ahead-of-the-state-machine.md)
