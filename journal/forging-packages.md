@@ -16,6 +16,14 @@ A model that had written none of the code read it, and then attacked real cluste
 
 The hash chains held. What broke was around them, where one command's output is another's input.
 
+## A base that lacked most of its scope
+
+The random histories had 120 ids, and missed the worst bug. A matter of 20,000 documents showed it at once. A shard gives a scope's history in pages of 2,048 ids, and took that many
+*rows* from each segment. With one replaced document those are 2,047 ids, and a short page was taken for the last.
+
+The bases of an older collection and `disclose` read the same pages. So both could lack the same documents, and the package then gave the receipt's root. Only the statistics
+of a text search gave it away. Had it been released, the wrong base would have stayed in every later root. A test of paging needs more than one page, and duplicates within it.
+
 ## An export that lacks a hit
 
 Export twice, once without the awkward document. Hand over the rows and the signed list of one, and the receipts and the package of the other. Each verified with exit code 0.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tideline_model::scope_chain::{Homes, ScopeId, ScopePage};
 use tideline_model::{Change, DocId, Result, Snapshot, Value, partition_point};
 
@@ -140,7 +141,9 @@ impl View {
             if !run.is_empty() {
                 let (upserts, run) = (segment.upserts()?, run.start as usize..run.end as usize);
                 let first = partition_point(run.clone(), |it| Some(upserts.id(it as u32)) <= after);
-                ids.extend((first..run.end).take(IDS_PER_PAGE).map(|it| DocId::from(upserts.id(it as u32))));
+                // An id has a row for each of its versions.
+                let distinct = (first..run.end).map(|it| upserts.id(it as u32)).dedup();
+                ids.extend(distinct.take(IDS_PER_PAGE).map(DocId::from));
             }
             let mut reader = segment.row_reader();
             for ordinal in segment.rows.ordinals(Kind::Erased) {

@@ -15,6 +15,7 @@ mod replays;
 mod retagging;
 mod review;
 mod room;
+mod scopes;
 mod snapshots;
 mod vector_files;
 mod world;
