@@ -42,6 +42,7 @@ its throwaway experiments are not in this repository, so their figures can't be 
 - [Fuller passes](fuller-passes.md): a busy node spends a quarter of the latency goal on gathering searches.
 - [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
 - [A full shard, measured again](full-shard-measured-again.md): the new codes and format beside 0.6.0, and the targets that they miss.
+- [Scouting](scouting.md): a cutoff before the first sweep, and the profile of a full shard.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
 - [Passages](passages.md): hidden inside the block of codes, so that no floor can count them.

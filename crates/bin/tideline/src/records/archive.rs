@@ -48,6 +48,8 @@ pub struct Restore {
     /// The number of replicas of each shard [default: as for a new collection]
     #[arg(long)]
     replicas: Option<u32>,
+    // Gains: an archive with damaged keys can be restored; there is nothing to measure. Off because a resent write would
+    // take effect twice. Give it if an error asks for it. See journal/restored-idempotency-keys.md.
     /// Leave out the archive's idempotency keys, as you must if their file is damaged. A write of the
     /// last day that is sent again then takes effect again
     #[arg(long)]
