@@ -3,8 +3,8 @@
 //! A packet costs both its nodes several times as much as a frame in it. The coordinator says how long the frames
 //! of an attempt may wait, which is its *epoch*, and they wait in up to three places:
 //!
-//! - A relay sends requests on at most once in an epoch, to all its nodes together.
-//! - A node keeps its last replies until it has no work left, or for half an epoch.
+//! - A relay sends orders on at most once in an epoch, to all its nodes together.
+//! - A node keeps its replies until it has no work left, or for half an epoch.
 //! - The relay keeps those until each node that it asked for that coordinator has replied, or for half an epoch.
 //!
 //! Frames to one node stay in order: one that may not wait takes the earlier ones with it.
@@ -68,10 +68,10 @@ impl Epochs {
         self.network.send(to, frame);
     }
 
-    /// As a relay, sends a coordinator's orders on.
+    /// As a relay, sends orders on. If they are requests, `asker` is the coordinator that awaits their replies.
     pub fn pass_orders(
         &self,
-        coordinator: NodeId,
+        asker: Option<NodeId>,
         frames: impl Iterator<Item = (NodeId, Bytes)>,
         epoch: Duration,
     ) {
@@ -82,7 +82,9 @@ impl Epochs {
                 continue;
             };
             let mut state = self.state.lock();
-            state.awaited.entry(coordinator).or_default().insert(to);
+            if let Some(asker) = asker {
+                state.awaited.entry(asker).or_default().insert(to);
+            }
             self.hold(&mut state, to, frame, beat, false);
         }
     }
@@ -203,7 +205,11 @@ mod tests {
     }
 
     fn ask(epochs: &Epochs, nodes: &[u32], frame: u8) {
-        epochs.pass_orders(COORDINATOR, nodes.iter().map(|&node| (NodeId(node), vec![frame].into())), EPOCH);
+        epochs.pass_orders(
+            Some(COORDINATOR),
+            nodes.iter().map(|&node| (NodeId(node), vec![frame].into())),
+            EPOCH,
+        );
     }
 
     #[tokio::test(start_paused = true)]

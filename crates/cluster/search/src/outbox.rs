@@ -34,7 +34,7 @@ impl Outbox {
         route == Route::Direct && self.network.is_moving_backlog(node)
     }
 
-    /// Each relay gets one frame for all like orders. It may hold requests back for `epoch_ms`.
+    /// Each relay gets one frame for all like orders. A hub may hold them back for `epoch_ms`.
     pub fn send(&self, orders: impl IntoIterator<Item = (Route, NodeId, AttemptId, Order)>, epoch_ms: u8) {
         let mut multicasts = BTreeMap::<NodeId, Vec<Multicast>>::new();
         for (route, node, attempt, order) in orders {
@@ -48,7 +48,7 @@ impl Outbox {
         for (relay, multicasts) in multicasts {
             let is_hub = self.log.router().grid().hubs().contains(&relay);
             for mut multicast in multicasts {
-                if is_hub && matches!(multicast.order, Order::Ask(_)) {
+                if is_hub {
                     multicast.epoch_ms = epoch_ms;
                 }
                 self.network.send(relay, encode(&Frame::Multicast(multicast)));

@@ -17,6 +17,9 @@ use crate::routes::Route;
 
 /// A coordinator that still waits for anything has renewed its leases well within this time.
 const USER_MEMORY: Duration = Duration::from_secs(5);
+/// A reply may wait for its attempt's age divided by this, up to the limit.
+const AGE_PER_EPOCH: u32 = 8;
+const LONGEST_REPLY_EPOCH: Duration = Duration::from_millis(40);
 
 /// Where a frame came from, and so where its reply goes.
 #[derive(Clone, Copy)]
@@ -38,17 +41,22 @@ impl Origin {
         Self { node, route: Route::Direct, epoch_ms: 0 }
     }
 
-    /// Sends a frame without delay.
-    pub fn reply(self, epochs: &Epochs, frame: &Frame) {
-        Self { epoch_ms: 0, ..self }.reply_within_epoch(epochs, frame);
+    /// The origin for a reply to an attempt of this age. Long scans end at scattered times, so their replies meet
+    /// only if they wait longer, which they can afford.
+    pub fn after(self, age: Duration) -> Self {
+        let affordable = (age / AGE_PER_EPOCH).min(LONGEST_REPLY_EPOCH).as_millis() as u8;
+        Self { epoch_ms: if self.epoch_ms == 0 { 0 } else { self.epoch_ms.max(affordable) }, ..self }
     }
 
-    pub fn reply_within_epoch(self, epochs: &Epochs, frame: &Frame) {
+    /// Sends a frame, which may first wait for others if its kind allows that.
+    pub fn reply(self, epochs: &Epochs, frame: &Frame) {
         let Route::Via(relay) = self.route else { return epochs.send(self.node, encode(frame)) };
         let (epoch_ms, is_last) = match frame {
             Frame::Batch(..) | Frame::Reply(_, Reply::Ended(..) | Reply::Answer(..)) => (self.epoch_ms, true),
-            Frame::Reply(_, Reply::Spent(_) | Reply::Hits(..)) => (self.epoch_ms, false),
-            // A report or a refusal starts an exchange of its own, which the round would then wait for.
+            Frame::Reply(_, Reply::Spent(_) | Reply::Hits(..) | Reply::Progress(..) | Reply::Running(_)) => {
+                (self.epoch_ms, false)
+            }
+            // A refusal starts an exchange of its own, which the round would then wait for.
             _ => (0, false),
         };
         let is_last = is_last && epoch_ms > 0;
@@ -65,6 +73,7 @@ impl Relay {
     pub fn multicast(&self, coordinator: NodeId, multicast: Multicast) {
         self.users.lock().insert(coordinator, Instant::now());
         let epoch_ms = multicast.epoch_ms;
+        let asker = matches!(multicast.order, Order::Ask(_)).then_some(coordinator);
         let frames = multicast.into_orders().map(|(to, attempt, order)| {
             if order == Order::Cancel {
                 self.epochs.give_up(to, Some(coordinator));
@@ -72,7 +81,7 @@ impl Relay {
             let header = Frame::Relayed { from: coordinator, to, epoch_ms, is_last: false };
             (to, encode_both(&header, &Frame::Order(attempt, order)))
         });
-        self.epochs.pass_orders(coordinator, frames, duration(epoch_ms));
+        self.epochs.pass_orders(asker, frames, duration(epoch_ms));
     }
 
     /// Forwards a frame. It is copied, since it would otherwise keep its whole batch in memory while it waits.

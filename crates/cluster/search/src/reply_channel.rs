@@ -28,6 +28,7 @@ pub(crate) struct ReplyChannel {
     pub coordinator: Origin,
     pub attempt: AttemptId,
     pub scan: Mutex<NodeScan>,
+    opened: Instant,
     has_last_cutoff: Notify,
     cancelled: AtomicBool,
 }
@@ -52,6 +53,7 @@ impl ReplyChannel {
             coordinator,
             attempt,
             scan: Mutex::new(scan),
+            opened: Instant::now(),
             has_last_cutoff: Notify::new(),
             cancelled: AtomicBool::new(false),
         }
@@ -85,7 +87,7 @@ impl ReplyChannel {
     fn send_frame(&self, frame: &Frame) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
-            self.coordinator.reply_within_epoch(&self.epochs, frame);
+            self.coordinator.after(self.opened.elapsed()).reply(&self.epochs, frame);
         }
     }
 }

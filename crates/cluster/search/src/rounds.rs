@@ -502,10 +502,12 @@ impl<R: Round> Running<'_, R> {
             Order::Ask(ask) => Some((*node, ask.shard_requests.len() as i32)),
             _ => None,
         }));
-        // Only the first requests wait. Later ones are few, and the round is already late.
+        // Every order may wait but a later request. Those are few, and the round is already late.
         let mut epoch_ms = 0;
         if self.paths.is_empty() {
             self.epoch_ms = self.rounds.choose_epoch(orders.len());
+        }
+        if self.paths.is_empty() || !orders.iter().any(|(.., order)| matches!(order, Order::Ask(_))) {
             epoch_ms = self.epoch_ms.unwrap_or(0);
         }
         let mut routes = outbox.routes();
