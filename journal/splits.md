@@ -66,3 +66,19 @@ These seeds replayed only at the commits of that time.
 I expected the simulation to find nearly all of them. It found only the gross ones, probably because its checkpoints come every two seconds, which closes the windows that the subtle ones open.
 Two more errors were tried only on the stories, which missed them and have since gained a check: the same salt for a parent's and a child's part, and
 reports that don't imply the step that gave the chain.
+
+## Measurements
+
+One run of `benchmarks/split.py`, changed to one replica and texts of 30 words: a million documents of 64 dimensions went from 4 shards to 16, on four nodes of two cores.
+It was the dev profile, on an AMD EPYC (Zen 5) that other work had overloaded threefold. The load was 213 searches a second, half of the highest rate there, and 20 writes.
+
+| | |
+|---|---|
+| Loading, with no searches beside it | 33.1 s |
+| Splitting, under the load | 33.7 s |
+| p99 before, during and after the split | 354, 525 and 387 ms |
+| Searches that failed or were late | 0 of 12,790 |
+| Sampled answers that equalled the reference | 62 of 62 |
+
+So with short documents a split under load only ties with a load that has the nodes to itself. It wasn't profiled. A parent is read once for each child, and a node of up to
+four cores writes one child at a time. One pass for all children is the first thing to try.
