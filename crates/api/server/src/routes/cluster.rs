@@ -1,5 +1,6 @@
 //! The routes under `/v1/cluster`, with which operators inspect the cluster and change its members.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Extension;
@@ -7,11 +8,11 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
     ClusterBody, Done, GoOnWithout, LocalReplica, MoveBody, NodeBody, NodeUsageBody, PauseRepairs,
-    ReplicaBody, ReplicaState, ReplicasBody, ShardBody, UsageBody, ZoneBody, parse,
+    ReplicaBody, ReplicaState, ReplicasBody, ShardBody, SplitProgress, UsageBody, ZoneBody, parse,
 };
 use tideline_model::{Error, NodeId};
 use tideline_replication::{NodeUsage, ReplicaPhase, ReplicaStatus};
-use tideline_state::{ClusterState, Command, ReplicaAssignment, zone_losses};
+use tideline_state::{ClusterState, Collection, Command, ReplicaAssignment, zone_losses};
 
 use super::Shared;
 use super::health::waiting_for;
@@ -47,9 +48,9 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         name: loss.zone,
     });
     let replicas = app.node.replication.status().replicas.into_iter();
-    let splits = cluster_state.collections().filter_map(|it| {
-        super::splits::progress(&cluster_state, it).map(|split| (it.name.to_string(), split))
-    });
+    let splits = cluster_state
+        .collections()
+        .filter_map(|it| split_progress(&cluster_state, it).map(|split| (it.name.to_string(), split)));
     Ok(json(&ClusterBody {
         node: app.name.clone(),
         waiting_for: waiting_for(&app.node).map(|reason| reason.message),
@@ -217,6 +218,22 @@ fn local_replica(cluster_state: &ClusterState, replica: ReplicaStatus) -> Option
         state,
         applied: replica.applied.0,
         lag_writes: replica.lag.writes,
+    })
+}
+
+/// How far the collection's split has got, if one is under way.
+pub fn split_progress(cluster_state: &ClusterState, collection: &Collection) -> Option<SplitProgress> {
+    let shards = collection.splitting_into()?;
+    let replicas = collection.children().map(|(_, child)| child.replicas.len() as u32).sum::<u32>();
+    let nodes = BTreeSet::from_iter(collection.awaited_by_split());
+    Some(SplitProgress {
+        shards,
+        replicas,
+        ready_replicas: replicas - collection.awaited_by_split().count() as u32,
+        waiting_for: nodes
+            .into_iter()
+            .filter_map(|id| Some(cluster_state.node(id)?.spec.name.clone()))
+            .collect(),
     })
 }
 

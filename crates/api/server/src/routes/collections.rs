@@ -192,6 +192,6 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         erasing: erasing.into_iter().filter_map(name_of).collect(),
         restoring: collection.is_restoring,
         splitting: collection.splitting_into().is_some(),
-        split: super::splits::progress(&cluster_state, collection),
+        split: super::cluster::split_progress(&cluster_state, collection),
     }
 }

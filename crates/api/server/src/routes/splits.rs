@@ -1,12 +1,9 @@
 //! The routes that begin and cancel the split of a collection's shards.
 
-use std::collections::BTreeSet;
-
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use tideline_api::{CollectionBody, SplitProgress, SplitShards, parse};
-use tideline_state::{ClusterState, Collection};
+use tideline_api::{CollectionBody, SplitShards, parse};
 
 use super::Shared;
 use super::collections::described;
@@ -39,20 +36,4 @@ pub async fn split(
     responses((status = 200, body = CollectionBody)))]
 pub async fn cancel_split(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
     Ok(json(&described(&app, &*app.node.cancel_split(&name).await?)))
-}
-
-/// How far the collection's split has got, if one is under way.
-pub fn progress(cluster_state: &ClusterState, collection: &Collection) -> Option<SplitProgress> {
-    let shards = collection.splitting_into()?;
-    let replicas = collection.children().map(|(_, child)| child.replicas.len() as u32).sum::<u32>();
-    let nodes = BTreeSet::from_iter(collection.awaited_by_split());
-    Some(SplitProgress {
-        shards,
-        replicas,
-        ready_replicas: replicas - collection.awaited_by_split().count() as u32,
-        waiting_for: nodes
-            .into_iter()
-            .filter_map(|id| Some(cluster_state.node(id)?.spec.name.clone()))
-            .collect(),
-    })
 }
