@@ -89,7 +89,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--into", type=int, default=16)
     parser.add_argument("--highest", type=float, help="the highest rate, if an earlier run has found it")
     parser.add_argument("--writes", type=int, default=200, help="a second")
-    parser.add_argument("--seconds", type=int, default=90, help="of load")
+    parser.add_argument("--seconds", type=int, default=150, help="of load")
     parser.add_argument("--checks", type=int, default=300, help="answers to compare with the reference")
     return parser.parse_args()
 

@@ -69,7 +69,21 @@ reports that don't imply the step that gave the chain.
 
 ## Measurements
 
-One run of `benchmarks/split.py`, changed to one replica and texts of 30 words: a million documents of 64 dimensions went from 4 shards to 16, on four nodes of two cores.
+**The target is missed at full size:** no failed request, a p99 under 1 s, and less time than loading. There was one run of `benchmarks/split.py`, in a release build on a quiet
+AMD EPYC. A million documents of 768 dimensions, with three replicas, went from 4 shards to 16 on four nodes of four cores that shared one disk.
+
+| | |
+|---|---|
+| Loading, with no searches beside it | 52.3 s |
+| Splitting, under 2,100 searches and 200 writes a second for its first 80 s | 96.1 s |
+| Searches | 3,631 of 188,517 missed, of which 2,755 were `overloaded`; the median was 283 ms |
+| Writes | 84 were `overloaded`, and 2,011 had no answer in 10 s |
+
+The cause is not known. The rate is half of the highest that was found *without* writes, and no run had this load without a split. So the load alone may be too much, or the split's
+copies may hold up the syncs of writes on the shared disk. The script stopped before it printed each phase or checked the answers, since the split outlasted the load.
+The next run needs `--seconds 150`, whose row `before` tells the two apart.
+
+A smaller run had the script changed to one replica and texts of 30 words: a million documents of 64 dimensions went from 4 shards to 16, on four nodes of two cores.
 It was the dev profile, on an AMD EPYC (Zen 5) that other work had overloaded threefold. The load was 213 searches a second, half of the highest rate there, and 20 writes.
 
 | | |
