@@ -7,10 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use tideline_api::{FilterBody, Receipt};
+use tideline_api::{FilterBody, Receipt, SearchRequest};
 use tideline_model::{Filter, Scope, Snapshot, Value};
 
-use super::policy::filter_of;
 use crate::data::Remote;
 use crate::data::export::meeting;
 
@@ -71,4 +70,9 @@ impl Exclusions {
         }
         Ok(filters)
     }
+}
+
+pub fn filter_of(body: FilterBody) -> Result<Filter> {
+    let (search, _) = SearchRequest { filter: Some(body), ..SearchRequest::default() }.into_parts()?;
+    Ok(search.filter.expect("it was given"))
 }

@@ -1,12 +1,12 @@
 //! The flags that choose what a package withholds.
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::{Attribute, FilterBody, Receipt, SearchRequest};
+use tideline_api::{Attribute, Receipt};
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
 use tideline_model::{Filter, Schema, Scope};
 use tideline_verify::package::Policy;
 
-use super::exclusions::Exclusions;
+use super::exclusions::{Exclusions, filter_of};
 use crate::data::Remote;
 use crate::data::condition::{Condition, unknown_attribute};
 use crate::data::export::PrivilegeArguments;
@@ -79,9 +79,4 @@ impl PolicyArguments {
             }),
         })
     }
-}
-
-pub fn filter_of(body: FilterBody) -> Result<Filter> {
-    let (search, _) = SearchRequest { filter: Some(body), ..SearchRequest::default() }.into_parts()?;
-    Ok(search.filter.expect("it was given"))
 }
