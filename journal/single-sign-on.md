@@ -26,6 +26,15 @@ Because a request then runs as a key with that grant would, no choice can leak b
 - **The choice could leak.** A patch by id needs the grant that shows its documents. I first chose one that shows all that exist. A patch of a visible and a hidden document
   would then fall back to another grant than one of a visible and an absent document, and the errors would name different ids. Now the grant that shows the most wins, and a hidden document counts like an absent one.
 
+A second reading found four things that the choice had missed.
+
+- **A retry could run under another grant.** Idempotency keys were qualified by the grant's filter. Once a mark has hidden its document, no grant shows it, so the retry fell back to the first grant and got `not_found`
+  for a write that had succeeded. A changed grant made the key a new one too. A person's keys are now qualified by their name.
+- **A second group could take a right away.** A writer's grant without scopes came before a reviewer's with one, and refused her marks. For a change, such grants now come last.
+- **The list of signers** had the histories of the first grant's collections only. It now chooses a grant for each collection.
+- **Two requests can do what no single grant allows.** A reviewer of `tags` who is also a writer of what is tagged `junk` can tag a document, and then delete it. This stays, and the guide says so. To refuse a patch that brings a
+  document into a stronger grant of its author would keep anyone who does both levels of review from marking a document as responsive.
+
 ## Where things are kept
 
 Grants are in the log, since a change must bind every node at once, as a revocation does. The provider is in each node's configuration: it is a URL that nodes fetch, and an
@@ -39,6 +48,9 @@ The console redeems its code at the provider itself. Through the node, that woul
 
 Only the role `review` may patch a document out of its own filter. An admin has named each attribute that it can change, so that is a deliberate permission. A `write` key with the filter `matter = m1` can change any attribute,
 and could otherwise push documents into another matter.
+
+A conditional patch at first let a reviewer list the privileged ids: it was `forbidden` for a hidden document and `not_found` for an absent one. The API promises `forbidden` to every confined key, so a reviewer now gets that for both.
+The price is that she gets it for a deleted document too, where a writer gets `conflict`.
 
 ## What a token costs
 

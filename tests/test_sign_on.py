@@ -163,6 +163,78 @@ def test_a_search_that_two_groups_would_answer_differently_must_choose_one(firm)
         cluster.client(key=token).as_group("staff").whoami()
 
 
+def test_a_persons_write_takes_effect_once_whichever_grant_its_retry_runs_under(firm):
+    cluster, provider = firm
+    everything, admin = make_mail(cluster, name="retry"), cluster.client()
+    for matter in ["m1", "m2"]:
+        admin.set_grant(f"retry {matter}", scopes=[matter], **FIRST_LEVEL)
+
+    def write(id, edit, sub="ada"):
+        body = {"patch": [{"id": id} | edit], "idempotency_key": id}
+        token = provider.token("retry m1", "retry m2", sub=sub)
+        return send(cluster, token, "POST /v1/collections/retry/write", body).json()
+
+    hide, tag = {"set": {"privileged": True}}, {"add": {"tags": ["hot"]}}
+    marked, tagged = write("m2-000", hide), write("m2-001", tag)
+    assert write("m2-000", hide) == marked
+    assert write("m2-000", hide, sub="bob")["error"]["code"] == "not_found"
+    everything.write(patch=[{"id": "m2-001", "unset": ["tags"]}])
+    admin.set_grant("retry m2", scopes=["m2", "m3"], **FIRST_LEVEL)
+    assert write("m2-001", tag) == tagged
+    assert not everything.search(filter={"exists": "tags"}).hits
+
+
+def test_a_reviewer_may_still_mark_when_another_group_makes_her_a_writer(firm):
+    cluster, provider = firm
+    make_mail(cluster, name="marking")
+    cluster.client().set_grant("marking", scopes=["m1"], **FIRST_LEVEL)
+    cluster.client().set_grant("loading", role="write", filter=UNMARKED)
+    mail = cluster.client(key=provider.token("marking", "loading")).collection("marking")
+    mark(mail, "m1-000")
+    assert mail.patch({"and": []}, scope="m1", set={"privileged": True}).count == 2
+    mail.write(patch=[{"id": "m2-000", "add": {"tags": ["hot"]}}])
+    with pytest.raises(tideline.Forbidden):
+        mark(mail, "m2-000")
+
+
+def test_a_condition_does_not_tell_a_reviewer_which_ids_are_taken(firm):
+    cluster, provider = firm
+    everything = make_mail(cluster, 4, "probed")
+    cluster.client().set_grant("probing", scopes=["m1"], **FIRST_LEVEL)
+    for id in ["m1-001", "m1-002"]:
+        mark(everything, id)
+    everything.write(delete=["m1-002"])
+    purged = send(cluster, cluster.key, "POST /v1/collections/probed/purge", {"ids": ["m1-003"]})
+    newest = purged.json()["snapshot"]
+
+    def tag(since, *ids):
+        body = {"patch": [{"id": id, "add": {"tags": ["hot"]}} for id in ids], "if_unchanged_since": since}
+        return send(cluster, provider.token("probing"), "POST /v1/collections/probed/write", body)
+
+    for since in [0, newest, 1 << 30]:
+        for hidden in ["m1-001", "m1-002", "m1-003", "m2-000"]:
+            answers = [tag(since, "m1-000", id) for id in [hidden, "absent"]]
+            assert [answer.status_code for answer in answers] == [403, 403]
+            assert answers[0].text == answers[1].text.replace("absent", hidden)
+    assert [tag(newest, "m1-000").status_code for _ in range(2)] == [200, 409]
+
+
+def test_the_list_of_signers_has_the_histories_of_all_a_persons_groups(own_firm):
+    cluster, provider = own_firm
+    for name in ["first", "second"]:
+        mark(make_mail(cluster, name=name), "m1-000")
+        cluster.client().set_grant(name, role="read", collections=[name])
+    cluster.client().set_grant("barred", role="read", collections=["second"], filter=UNMARKED)
+    send(cluster, cluster.key, "POST /v1/signers/rotate").raise_for_status()
+
+    def histories(*groups):
+        return send(cluster, provider.token(*groups), "GET /v1/signers").json()["histories"]
+
+    assert histories("second") != histories("barred")
+    for other in ["second", "barred"]:
+        assert histories("first", other) == histories("first") + histories(other)
+
+
 def test_a_changed_grant_binds_a_token_on_every_node_at_once(firm):
     cluster, provider = firm
     make_mail(cluster, name="changing")

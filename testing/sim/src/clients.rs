@@ -349,6 +349,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
                 collection: COLLECTION,
                 filter_made_for: None,
                 may_hide: false,
+                key_owner: None,
                 left_out: None,
                 author: None,
                 idempotency_key: Some(&key.to_string()),

@@ -101,12 +101,31 @@ impl<'a> Preconditions<'a> {
         let collection = require_same(&cluster_state, self.collection, self.presumed.iter().copied())?;
         self.require_chosen_unpurged(collection).await?;
         let unchanged = match self.demands.unchanged_since {
+            Some(since) if self.demands.may_hide && self.access_filter.is_some() => {
+                self.require_shown_to_reviewer(&cluster_state, collection).await?;
+                return self.require_unchanged(&cluster_state, collection, since).await.map(Some);
+            }
             Some(since) => Some(self.require_unchanged(&cluster_state, collection, since).await?),
             None => None,
         };
         let allowed = self.require_present_and_allowed(&cluster_state, collection).await?;
         // The condition is checked no later than the filter, and depends on more, so it covers both.
         Ok(unchanged.or(allowed))
+    }
+
+    /// A condition on a hidden document is `forbidden`. A writer could learn by an upsert that its id is taken, but a
+    /// reviewer can't, so to her an absent document is `forbidden` in the same words.
+    async fn require_shown_to_reviewer(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+    ) -> Result<()> {
+        match self.require_present_and_allowed(cluster_state, collection).await {
+            Err(error) if error.code == ErrorCode::NotFound => {
+                Err(Error { code: ErrorCode::Forbidden, ..error })
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Fails with `conflict` if a document has changed after `since`.

@@ -37,6 +37,8 @@ const QUICK_CHANGES: usize = 16;
 pub struct WriteTarget<'a> {
     pub collection: &'a str,
     pub idempotency_key: Option<&'a str>,
+    /// The person to whom that key belongs, if the caller has signed in.
+    pub key_owner: Option<&'a str>,
     /// The filter that the API key forces.
     pub access_filter: Option<&'a AccessFilter>,
     /// The collection whose schema that filter was made from, if it depends on one.
@@ -54,6 +56,7 @@ impl<'a> WriteTarget<'a> {
         Self {
             collection,
             idempotency_key: None,
+            key_owner: None,
             access_filter: None,
             filter_made_for: None,
             may_hide: false,
@@ -64,12 +67,13 @@ impl<'a> WriteTarget<'a> {
 
     /// The idempotency key, qualified by the access filter. Clients with different filters thus never
     /// collide, and a conflict can't reveal to one of them which keys another has used.
+    ///
+    /// A person's key is qualified by their name instead, because a retry may run under another of their grants.
     pub(crate) fn key(&self) -> Option<String> {
         let key = self.idempotency_key?;
-        Some(
-            self.access_filter
-                .map_or_else(|| key.to_owned(), |access_filter| format!("{}/{key}", access_filter.digest())),
-        )
+        let owner = self.key_owner.map(|name| Digest::of_fields([&b"person"[..], name.as_bytes()]));
+        let qualifier = owner.or_else(|| self.access_filter.map(AccessFilter::digest));
+        Some(qualifier.map_or_else(|| key.to_owned(), |qualifier| format!("{qualifier}/{key}")))
     }
 }
 

@@ -21,8 +21,7 @@ pub struct GroupGrant {
 pub struct GroupGrants(Arc<[GroupGrant]>);
 
 impl GroupGrants {
-    /// Puts first those that hide least. Among them a lower role comes first, because a reviewer may hide a document
-    /// from herself and a writer may not.
+    /// Puts first those that hide least, and among them a lower role.
     pub fn new(mut all: Vec<GroupGrant>) -> Result<Self> {
         if all.is_empty() {
             return Err(Error::new(
@@ -46,6 +45,12 @@ impl GroupGrants {
 
     pub fn only(&self, place: usize) -> Self {
         Self([self.0[place].clone()].into())
+    }
+
+    /// Puts last those that would refuse a mark which hides its document, as a writer's filter does.
+    pub fn markers_first(&self) -> Self {
+        let refuses_marks = |it: &GroupGrant| it.grant.access_filter.is_some() && !it.grant.may_hide();
+        Self(self.0.iter().cloned().sorted_by_key(refuses_marks).collect())
     }
 
     /// Those that pass a check. If none does, it fails as the first did.

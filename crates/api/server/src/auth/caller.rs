@@ -185,6 +185,14 @@ impl Caller {
         Ok(Self::Person(Person { grants: person.grants.passing(check)?, ..person.clone() }))
     }
 
+    /// Like [`Self::narrowed`], for a request that may move documents out of the caller's sight.
+    pub fn for_change(&self, check: impl Fn(&Grant) -> Result<()>) -> Result<Self> {
+        Ok(match self.narrowed(check)? {
+            Self::Person(person) => Self::Person(Person { grants: person.grants.markers_first(), ..person }),
+            other => other,
+        })
+    }
+
     /// Chooses a person's grant for searches in these scopes. The handler must still check them against it.
     pub fn for_searches<'a>(&self, scopes: impl IntoIterator<Item = &'a Option<Attribute>>) -> Result<Self> {
         let Some(person) = self.with_choice() else { return Ok(self.clone()) };
@@ -203,7 +211,7 @@ impl Caller {
         let touched = || {
             (changes().map(Change::id).cloned().collect(), changes().filter_map(Change::document).collect())
         };
-        self.narrowed(|grant| grant.check_write(write))?.for_documents(app, collection, touched).await
+        self.for_change(|grant| grant.check_write(write))?.for_documents(app, collection, touched).await
     }
 
     /// `touched` gives the ids that a request names, and the new versions that it brings.

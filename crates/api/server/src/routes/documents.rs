@@ -32,6 +32,7 @@ use crate::responses::document_bytes;
 pub(super) struct Destination {
     collection: String,
     idempotency_key: Option<String>,
+    is_from_person: bool,
     access_filter: Option<AccessFilter>,
     filter_made_for: Option<CollectionId>,
     may_hide: bool,
@@ -53,6 +54,7 @@ impl Destination {
         Ok(Self {
             collection: name.to_owned(),
             idempotency_key,
+            is_from_person: matches!(caller, Caller::Person(_)),
             access_filter,
             filter_made_for,
             may_hide: caller.grant().may_hide(),
@@ -64,6 +66,7 @@ impl Destination {
         WriteTarget {
             collection: &self.collection,
             idempotency_key: self.idempotency_key.as_deref(),
+            key_owner: self.author.by.as_deref().filter(|_| self.is_from_person),
             access_filter: self.access_filter.as_ref(),
             filter_made_for: self.filter_made_for,
             may_hide: self.may_hide,
@@ -157,7 +160,7 @@ pub async fn patch(
 fn for_patch(caller: &Caller, request: &PatchRequest) -> Result<Caller> {
     let PatchRequest { set, unset, add, remove, scope, .. } = request;
     let names = || [set, add, remove].into_iter().flat_map(|it| it.0.keys()).chain(unset).map(String::as_str);
-    caller.narrowed(|grant| grant.check_patch(names()))?.for_searches([scope])
+    caller.for_change(|grant| grant.check_patch(names()))?.for_searches([scope])
 }
 
 /// A model may not give the same vector twice, so a retry is recognised by the request as it was sent.

@@ -27,7 +27,8 @@ pub async fn known_histories(
 ) -> (Vec<KnownHistory>, Vec<Charge>) {
     let deadline = Instant::now() + PATIENCE;
     let (mut histories, mut memory) = (Vec::new(), Vec::new());
-    for collection in cluster_state.collections().filter(|it| caller.grant().names(&it.name)) {
+    for collection in cluster_state.collections() {
+        let Ok(caller) = &caller.for_collection(&collection.name) else { continue };
         let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
         let lost = cluster_state.lost_snapshots(collection);
         let mut history = KnownHistory::new(&collection.name, &collection.schema, through, lost);

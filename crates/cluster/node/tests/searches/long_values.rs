@@ -85,15 +85,7 @@ async fn the_like_of_an_access_filter_stops_at_the_deadline_on_the_shards() {
 async fn the_like_of_an_access_filter_gives_way_to_other_tasks_while_it_tests_a_write() {
     let (_cluster, node) = cluster_with_mail().await;
     let access_filter = costly_access_filter();
-    let target = WriteTarget {
-        collection: MAIL,
-        filter_made_for: None,
-        may_hide: false,
-        left_out: None,
-        author: None,
-        idempotency_key: None,
-        access_filter: Some(&access_filter),
-    };
+    let target = WriteTarget { access_filter: Some(&access_filter), ..WriteTarget::new(MAIL) };
     let changes = vec![Change::Upsert(document("", &"a".repeat(200_000)))];
     let mut work = pin!(node.write(target, Write::new(changes)));
     let mut polls = 0;
