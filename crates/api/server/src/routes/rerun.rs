@@ -11,7 +11,8 @@ use tideline_api::{
     SearchResponse, SignerBody, SignerList, check_timeout, name_digest, parse,
 };
 use tideline_model::{
-    AccessRole, Answer, Digest, Error, ErrorCode, Grant, Query, Report, Result, Scope, Search, Snapshot,
+    AccessRole, Answer, Digest, Error, ErrorCode, Grant, LeftOut, Query, Report, Result, Scope, Search,
+    Snapshot,
 };
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
@@ -48,6 +49,31 @@ impl OriginalRequest {
 /// How a rerun runs, and whether it leaves out anything that is hidden from its caller now.
 type RerunOptions = (Options, bool);
 
+struct Rerun {
+    options: Options,
+    /// What the receipt left out, if the options also leave out documents that are hidden from the caller now.
+    by_receipt: Option<LeftOut>,
+}
+
+impl Rerun {
+    /// If a snapshot has both purged and hidden documents, either may have changed the answer. A second try with
+    /// the hidden ones tells which, so that a receipt that another key can still rerun is not said to be purged.
+    async fn run<T, F>(self, again: impl Fn(RerunOptions) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (Self { options, by_receipt }, began) = (self, Instant::now());
+        match again((options.clone(), by_receipt.is_some())).await {
+            Err(error) if error.code == ErrorCode::SnapshotPurged && by_receipt.is_some() => {
+                let timeout = options.timeout.saturating_sub(began.elapsed());
+                again((Options { timeout, left_out: by_receipt, ..options }, false)).await?;
+                Err(hidden_since())
+            }
+            outcome => outcome,
+        }
+    }
+}
+
 /// Rerun a search or a report
 ///
 /// Returns exactly the answer that the receipt was issued for: the same hits, order and score bits,
@@ -82,7 +108,7 @@ pub async fn rerun(
         return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
     }
     let second = SecondSnapshot { app: &app, caller: &caller, collection: &receipt.collection, deadline };
-    let (left_out, hides_any) =
+    let (left_out, by_receipt) =
         second.for_rerun(receipt.snapshot, asked.scope(), receipt.hidden.as_ref()).await?;
     let options = Options {
         timeout: deadline.time_left(),
@@ -90,11 +116,12 @@ pub async fn rerun(
         left_out,
         ..Options::default()
     };
+    let rerun = Rerun { options, by_receipt };
     match asked {
-        OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, (options, hides_any)).await,
+        OriginalRequest::Search(search) => rerun_search(&app, receipt, *search, rerun).await,
         OriginalRequest::Report(asked) => {
             let findings =
-                findings_again(&app.node, &receipt, &asked.0, &asked.1, (options, hides_any)).await?;
+                rerun.run(|options| findings_again(&app.node, &receipt, &asked.0, &asked.1, options)).await?;
             super::report::send(&app, findings, receipt, |receipt, _| receipt).await
         }
     }
@@ -112,11 +139,11 @@ fn check_confinement(grant: &Grant, asked: &OriginalRequest) -> Result<()> {
     grant.check_scope(asked.scope())
 }
 
-async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: RerunOptions) -> HandlerResult {
+async fn rerun_search(app: &App, receipt: Receipt, search: Search, rerun: Rerun) -> HandlerResult {
     let (include, form) = (search.include, search.form.clone());
     let window = if let Query::Rrf(rrf) = &search.query { Some(rrf.window) } else { None };
     let candidates = app.responses.reserve(&search)?;
-    let answer = answer_again(&app.node, &receipt, search, options).await?;
+    let answer = rerun.run(|options| answer_again(&app.node, &receipt, &search, options)).await?;
     let name = receipt.collection.clone();
     let snapshot = receipt.snapshot;
     // The answer's own share takes over. On a full node, both would not fit.
@@ -136,7 +163,7 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, options: Reru
 async fn answer_again(
     node: &Node,
     receipt: &Receipt,
-    search: Search,
+    search: &Search,
     (options, hides_any): RerunOptions,
 ) -> Result<Answer> {
     let name = &receipt.collection;

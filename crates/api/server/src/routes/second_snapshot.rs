@@ -48,14 +48,14 @@ impl SecondSnapshot<'_> {
         Ok(self.app.node.searcher.hidden_now(old, self.options()).await?.map(|(_, left_out)| left_out))
     }
 
-    /// A rerun leaves out what its receipt did, and for a confined caller also what is hidden now. The second
-    /// result says whether anything is.
+    /// A rerun leaves out what its receipt did, and for a confined caller also what is hidden now. If anything
+    /// is, the second result is what the receipt alone left out.
     pub async fn for_rerun(
         &self,
         snapshot: Snapshot,
         scope: Option<&Scope>,
         hidden: Option<&HiddenBody>,
-    ) -> Result<(Option<LeftOut>, bool)> {
+    ) -> Result<(Option<LeftOut>, Option<LeftOut>)> {
         let old = OldSnapshot { collection: self.collection, snapshot, scope };
         // During an upgrade this fails, so `then` never stands in for a `now` that could not be found.
         let then = match hidden {
@@ -65,10 +65,11 @@ impl SecondSnapshot<'_> {
             None => None,
         };
         let Some(now) = self.without_receipt(snapshot, scope).await? else {
-            return Ok((then, false));
+            return Ok((then, None));
         };
-        let hides_any = !now.is_empty();
-        Ok((Some(now.and(then.unwrap_or_default())), hides_any))
+        let then = then.unwrap_or_default();
+        let by_receipt = (!now.is_empty()).then(|| then.clone());
+        Ok((Some(now.and(then)), by_receipt))
     }
 
     fn options(&self) -> Options {

@@ -135,6 +135,26 @@ async fn a_rerun_is_refused_only_if_its_answer_depends_on_what_is_hidden_now() {
     }
 }
 
+#[tokio::test]
+async fn a_refused_rerun_blames_a_purge_only_if_that_has_changed_its_answer() {
+    let secure = SecureCluster::with_mail(1).await;
+    let key = secure.key("ada", first_level()).await;
+    let (explain, mut reruns) = (format!("POST {MAIL}/explain"), Vec::new());
+    for (word, hers, roots) in [("worda0", 403, 200), ("worda1", 410, 410), ("worda2", 200, 200)] {
+        for (route, request) in
+            [(SEARCH, json!({"text": word})), (&explain, json!({"match": format!("{word}*")}))]
+        {
+            reruns.push((rerun_of(&secure.ok(&key, route, request).await), hers, roots));
+        }
+    }
+    secure.ok(&key, WRITE, mark("a0", true)).await;
+    secure.ok(&secure.root, &format!("POST {MAIL}/purge"), json!({"ids": ["a1"]})).await;
+    for (rerun, hers, roots) in reruns {
+        assert_eq!(secure.status(&key, RERUN, rerun.clone()).await, hers, "{rerun}");
+        assert_eq!(secure.status(&secure.root, RERUN, rerun).await, roots);
+    }
+}
+
 /// A mark may come at any moment, also between the choice of the second snapshot and the search.
 #[tokio::test]
 async fn no_page_is_refused_while_a_colleague_marks() {
