@@ -92,6 +92,24 @@ def test_a_damaged_file_is_named_and_never_served_and_can_be_mended(cluster, kin
     assert case.found() == ["a", "b"]
 
 
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_a_damaged_run_with_a_purged_document_is_mended_without_it(cluster, is_erased):
+    case = Case(cluster, shards=1)
+    case.write("a")
+    case.write("b", "secret")
+    case.backup()
+    case.purge("b")
+    if is_erased:
+        case.backup()
+    [file] = case.folder.glob("*.bodies")
+    flip(file, None)
+    # A backup that has to erase from the run meets the damage unasked.
+    assert "replacing 1" in cluster.run("backup", case.name, "--archive", "archive", *["--mend"] * is_erased)
+    assert "secret" not in case.archived_text()
+    case.drop_and_restore()
+    assert case.found() == ["a"]
+
+
 def test_no_plain_document_gets_into_an_encrypted_archive_and_a_lost_manifest_is_named(cluster):
     first, second = Case(cluster), Case(cluster)
     for case in (first, second):

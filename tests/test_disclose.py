@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from packages import EDIT, LEAVE, VERSION, WITHHELD_VERSION, Package, digest_of, plain, version_digest
-from support import PROGRAM, eventually
+from support import PROGRAM, Proxy, eventually
 
 ATTRIBUTES = {
     "matter": "keyword",
@@ -332,6 +332,21 @@ def test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore(own_cluster
     restored.write(delete=["A009"], patch=[{"id": "A010", "add": {"tags": ["late"]}}])
     code, said = verify(restored.disclose(receipts + restored.receipts(requests)))
     assert (code, said.count("with 1 withheld"), said.count("VERIFIED: this search")) == (4, 2, 2), said
+
+
+def test_a_package_is_made_although_a_split_ends_meanwhile(cluster):
+    firm = Firm(cluster).fill()
+    receipts = firm.receipts(REQUESTS[:1])
+
+    def split(path, _, answer):
+        if path.endswith("/seal") and answer["settings"]["shards"] < 6:
+            firm.call("PUT", "/shards", {"shards": 6})
+            eventually("the split", lambda: firm.call("GET")["shards"] == 6)
+        return answer
+
+    with Proxy(cluster, split) as proxy:
+        assert_verdict(firm.disclose(receipts, "--include-privileged", "--url", proxy.url), 0)
+    assert firm.call("GET")["shards"] == 6
 
 
 def test_the_list_of_signers_confirms_an_old_backup_without_listing_every_write(own_cluster):

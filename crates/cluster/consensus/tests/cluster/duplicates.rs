@@ -50,3 +50,20 @@ async fn a_duplicate_does_not_take_the_place_of_a_node_that_still_polls() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_has_yet_to_learn_of_a_node_takes_no_address_of_its_duplicate() {
+    let (poll, mut cluster) = (poll_from_elsewhere().await, Cluster::ready(3, 3, 0).await);
+    cluster.cut_off(&[1]);
+    sleep(A_WHILE).await;
+    cluster.start(4);
+    sleep(A_WHILE).await;
+    let knows_it = |node| cluster.log(node).cluster_state().node(NodeId(4)).is_some();
+    assert!(knows_it(4) && !knows_it(1));
+    cluster.cut_off(&[1, 4]);
+    sleep(A_WHILE).await;
+    for _ in 0..50 {
+        cluster.log(1).handle(NodeId(4), poll.clone()).await;
+        assert_eq!(cluster.known_address_at(1, 4).unwrap_or_default(), "");
+    }
+}

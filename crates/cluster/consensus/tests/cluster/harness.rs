@@ -273,7 +273,11 @@ impl Cluster {
     }
 
     pub fn address_at(&self, caller: u32, node: u32) -> String {
-        self.network_state.lock().addresses[&(NodeId(caller), NodeId(node))].clone()
+        self.known_address_at(caller, node).expect("the caller has an address of the node")
+    }
+
+    pub fn known_address_at(&self, caller: u32, node: u32) -> Option<String> {
+        self.network_state.lock().addresses.get(&(NodeId(caller), NodeId(node))).cloned()
     }
 
     pub fn calls_by(&self, node: u32) -> Vec<u32> {

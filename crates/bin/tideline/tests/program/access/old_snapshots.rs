@@ -71,10 +71,14 @@ async fn a_snapshot_that_shows_what_is_hidden_now_is_refused_alike_whatever_is_a
         assert_eq!(secure.send(key, &request, body.clone()).await.body, refusal, "{request} {body}");
     }
     // A rerun is refused only if its own answer has changed.
+    let mut refusals = Vec::new();
     for (rerun, status) in reruns.into_iter().zip([403, 200, 200, 403, 403]) {
-        assert_eq!(secure.status(key, "POST /v1/rerun", rerun.clone()).await, status);
+        let reply = secure.send(key, "POST /v1/rerun", rerun.clone()).await;
+        assert_eq!(reply.status, status);
+        refusals.extend((status == 403).then_some(reply.body));
         secure.ok(&secure.root, "POST /v1/rerun", rerun).await;
     }
+    assert!(refusals.iter().all(|it| *it == refusals[0]), "{refusals:?}");
     review.write(json!({"upsert": [document("c", "m1")]})).await;
     assert_eq!(review.status_at(key, marked).await, 200);
     assert_eq!(review.status_at(key, snapshot - 1).await, 200);
