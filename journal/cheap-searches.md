@@ -5,7 +5,7 @@ That wait is measured from the moment a connection is woken, so it shows over HT
 
 ## The overload
 
-[The first cure](bug-e23-overload-in-one-connection.md) let 0.15 goals' worth of searches run while the threads were behind, and refused the rest. We had blamed the late answers on its
+[The first cure](bugs/memory-and-time/bug-e23-overload-in-one-connection.md) let 0.15 goals' worth of searches run while the threads were behind, and refused the rest. We had blamed the late answers on its
 first second. But at 1.25 times the rate of one core, only 21% were refused, and 39% were late, through the whole run.
 
 The share that was refused came from that limit and the connection's 4,096 streams, and not from what was offered. Whatever else was offered waited in the client, and nothing made that backlog shrink.

@@ -10,10 +10,10 @@ The log knows no documents, so a precondition is checked on the shards and the c
 tell the log whether a write in between mattered. Up to version 4 that was 128 bits for each part, kept in the shard's queue.
 
 - A part of 600 ids sets nearly all 128 bits, so a large write overlapped every other. That was patched twice, each time with a quicker
-  second check that had to fit between two rivals ([confined keys](bug-e19-bulk-tagging-beside-a-load.md), [purges](bug-c-large-patch-beside-purges.md)).
-  The first of those then [let a key overwrite a hidden document](bug-d-hidden-between-two-rechecks.md).
+  second check that had to fit between two rivals ([confined keys](bugs/memory-and-time/bug-e19-bulk-tagging-beside-a-load.md), [purges](bugs/archives-and-purges/bug-c-large-patch-beside-purges.md)).
+  The first of those then [let a key overwrite a hidden document](bugs/access/bug-d-hidden-between-two-rechecks.md).
 - The queue is trimmed moments after a purge, and a trimmed write counted as having changed everything
-  ([a slow check beside purges](bug-e-slow-check-beside-purges.md)).
+  ([a slow check beside purges](bugs/memory-and-time/bug-e-slow-check-beside-purges.md)).
 - No quicker check can help under a steady stream of writes, since some write always lands within the last round trip. A bulk import with a
   condition on every batch is exactly that.
 

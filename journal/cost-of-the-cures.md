@@ -38,7 +38,7 @@ and then the small writes as above. All 64 answers that each run checked were ri
 | ms of CPU for a small write | 1.65; 1.64; 1.68 | 1.86; 1.77; 1.87 |
 | its median, in ms | 16.0; 15.5; 15.9 | 16.4; 15.9; 16.8 |
 
-**A sudden overload of ten seconds is served no better than before,** although [admission now sees its queue](bug-e23-overload-in-one-connection.md).
+**A sudden overload of ten seconds is served no better than before,** although [admission now sees its queue](bugs/memory-and-time/bug-e23-overload-in-one-connection.md).
 
 ## Version 0.6
 
@@ -53,4 +53,4 @@ The two commits ran in turn on 32 cores, with `tideline-lab bench --class-ms 0` 
 | ms of CPU for a small write | 1.68; 1.72; 1.64 | 2.02; 2.02; 1.88 |
 | its median, in ms | 16.0; 16.2; 15.7 | 17.6; 17.6; 17.0 |
 
-Nodes with a memory limit of up to 256 MiB [pay more](bug-e-deep-searches-in-a-row.md), which these runs don't show.
+Nodes with a memory limit of up to 256 MiB [pay more](bugs/memory-and-time/bug-e-deep-searches-in-a-row.md), which these runs don't show.

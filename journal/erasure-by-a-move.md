@@ -5,7 +5,7 @@ a node that has, and the full node then deletes the files, which takes no room. 
 
 ## The problem
 
-An erasure rewrites a file, so it needs room, and a node must follow the writes that its peers accept. [Two cures](bug-c-erasure-without-room.md) had been built and undone.
+An erasure rewrites a file, so it needs room, and a node must follow the writes that its peers accept. [Two cures](bugs/archives-and-purges/bug-c-erasure-without-room.md) had been built and undone.
 Keeping the room lost a write in the simulation. Letting the node give up its replica deleted an intact copy without the log's leave, and left the shard a replica short.
 
 ## Options

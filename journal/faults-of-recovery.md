@@ -27,7 +27,7 @@ timing shifts which seeds fail.
 
 Three cuts went unnoticed. The roll call makes up for the marks of nodes without a vote (20 seeds). Forgetting refusals in the log
 alone did nothing while the leader still had its tickets (30 seeds). And no seed of `found-disks` needed a forced round to
-[wait for a distant voter](bug-a11-distant-survivor.md) (60 seeds), so that rests on its own test.
+[wait for a distant voter](bugs/log-and-replicas/bug-a11-distant-survivor.md) (60 seeds), so that rests on its own test.
 
 ## The model
 
@@ -47,8 +47,8 @@ Its tests take the rules out themselves, so CI repeats this.
 
 All three came from `foreign-disks`:
 
-- [A foreign log was elected beside a node's first mark](bug-a-foreign-log-beside-a-first-mark.md).
-- [A foreign disk made a restarting seed stop its own cluster](bug-a-claim-on-a-starting-seed.md).
-- [A roll call didn't name a foreign disk](bug-a-roll-call-hid-a-foreign-disk.md).
+- [A foreign log was elected beside a node's first mark](bugs/log-and-replicas/bug-a-foreign-log-beside-a-first-mark.md).
+- [A foreign disk made a restarting seed stop its own cluster](bugs/log-and-replicas/bug-a-claim-on-a-starting-seed.md).
+- [A roll call didn't name a foreign disk](bugs/log-and-replicas/bug-a-roll-call-hid-a-foreign-disk.md).
 
 With those fixed, 1,400 seeds of `foreign-disks` and 800 of each of the other five new scenarios passed.

@@ -10,9 +10,9 @@ registered and raised the version, and wrote it beside the log up to a second la
 by comparing samples of their logs. That took `kinship.rs` and `voter/compare.rs` (417 lines), about 230 lines of hooks, and five flags.
 It had been mended about fifteen times, and still left five of the README's known issues:
 
-- three that need a cluster below version 4 beside earlier programs ([one](bug-a-earlier-programs-take-a-foreign-log.md), [two](bug-a-former-leader-refuses-its-log.md), [three](bug-a-lone-voter-beside-a-drained-one.md)),
-- [a new cluster that hung for good](bug-f-power-cut-after-an-early-drain.md) after a power cut in its first second,
-- and [a lone seed that founded a second cluster](bug-f-seed-from-before-its-first-start.md) from a copy of its first folder.
+- three that need a cluster below version 4 beside earlier programs ([one](bugs/log-and-replicas/bug-a-earlier-programs-take-a-foreign-log.md), [two](bugs/log-and-replicas/bug-a-former-leader-refuses-its-log.md), [three](bugs/log-and-replicas/bug-a-lone-voter-beside-a-drained-one.md)),
+- [a new cluster that hung for good](bugs/log-and-replicas/bug-f-power-cut-after-an-early-drain.md) after a power cut in its first second,
+- and [a lone seed that founded a second cluster](bugs/log-and-replicas/bug-f-seed-from-before-its-first-start.md) from a copy of its first folder.
 
 ## Where the id goes
 

@@ -5,7 +5,7 @@ replicas must answer, and the best log must have every commit that they have not
 
 ## The problem
 
-Voters that have all restarted can't tell that from having all gone back to old disks, so they [waited for every node](bug-f-dead-node-stops-a-restart.md). If a machine
+Voters that have all restarted can't tell that from having all gone back to old disks, so they [waited for every node](bugs/log-and-replicas/bug-f-dead-node-stops-a-restart.md). If a machine
 returns 99.9% of the time, one of 400 is missing after every third power cut. The only way on was `force-recovery --accept-data-loss` on each voter, which
 teaches operators to type the dangerous flag. Waiting for the last node guards only against exactly 399 going back, and we can't notice 400 anyway.
 

@@ -61,4 +61,4 @@ A quarter past its highest rate, [the default benchmark](baseline.md) served onl
 **So the protocol is the cause, and not admission,** which we had suspected. Over HTTP/1.1 the new program serves what the old one does, though 1,200 to 2,800 of its searches got no answer within 3 s, and none of the old one's.
 
 The generator has one HTTP/2 connection to each node, with 5,000 requests a second on it. One task at each end moves all of a connection's frames, and on a busy machine it competes with thousands of other tasks. So requests
-or answers wait in the connection, where no clock of the node runs. We did not find out at which end, and no thread was full. [It was mended later](bug-e23-overload-in-one-connection.md).
+or answers wait in the connection, where no clock of the node runs. We did not find out at which end, and no thread was full. [It was mended later](bugs/memory-and-time/bug-e23-overload-in-one-connection.md).

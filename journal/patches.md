@@ -21,7 +21,7 @@ Only the last was built. Patch rows have no postings or codes, so merges send th
 A segment stores each distinct edit once, and so do parts, pages of history and archives.
 
 The price was memory: the rows stayed on the heap like all others, and each added an entry to a log. The figures below are from then.
-[Both are now given back](bug-e-rows-stay-in-memory.md).
+[Both are now given back](bugs/memory-and-time/bug-e-rows-stay-in-memory.md).
 
 ## What searches read
 

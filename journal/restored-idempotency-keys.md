@@ -7,13 +7,13 @@ its write's digest, and if even that can't be done, a resend is refused. A resto
 
 A key said "write 17", and after a log has gone back there are two writes 17. A resend was then acknowledged and never applied. There were three ways to it:
 
-1. A restore inherited the keys of the dropped collection up to the archive's last number. [The last cure](bug-c-restore-inherits-keys-of-a-forced-log.md) guessed from the log's lineage and the archive's age
+1. A restore inherited the keys of the dropped collection up to the archive's last number. [The last cure](bugs/archives-and-purges/bug-c-restore-inherits-keys-of-a-forced-log.md) guessed from the log's lineage and the archive's age
    whether that was safe, and a cluster that was put back whole defeats the guess.
 2. The file of keys was unsigned, so that of another archive could take its place.
 3. A backup reads the keys after the seal, and the cluster may go back in between. A signature doesn't help there. I found this one only while looking for a test that needs the chain;
    on 0.6.0 `test_keys_that_a_backup_reads_from_another_history_swallow_nothing` loses tags.
 
-Dropping doubtful keys is no cure, since a repeated upsert [wipes later tags](bug-c2-keys-after-restore.md).
+Dropping doubtful keys is no cure, since a repeated upsert [wipes later tags](bugs/archives-and-purges/bug-c2-keys-after-restore.md).
 
 ## What identifies a write
 

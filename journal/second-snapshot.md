@@ -5,7 +5,7 @@ the search's filter. The receipt records that second snapshot and the caller's f
 
 ## The problem
 
-An answer depended on its snapshot alone, so a snapshot that showed a document which had since been marked was [refused whole](bug-d2-hidden-at-old-snapshots.md). One colleague's mark on any document ended every other reviewer's
+An answer depended on its snapshot alone, so a snapshot that showed a document which had since been marked was [refused whole](bugs/access/bug-d2-hidden-at-old-snapshots.md). One colleague's mark on any document ended every other reviewer's
 paging, and their receipts. With fifty reviewers that happens all the time.
 
 ## Options

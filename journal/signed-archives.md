@@ -13,7 +13,7 @@ A seal is made before a backup has any file. Up to 0.6.0 each later fact therefo
 | The ends of the signing keys | By a second signature, asked for with a header |
 | The numbers of shards and replicas, and that the ends exist | By a third signature, asked for with another header |
 | That the third signature exists | By spelling the time's zone `+00:00` and not `Z` |
-| The idempotency keys | [Not at all](bug-f-unsigned-idempotency-keys.md) |
+| The idempotency keys | [Not at all](bugs/archives-and-purges/bug-f-unsigned-idempotency-keys.md) |
 | The scope that an erased version was in | Not at all |
 
 ## The options

@@ -8,7 +8,7 @@ is open, the verdict begins `VERIFIED ONLY IF`, its first line says what is open
 Up to 0.6.0 two verdicts that prove nothing against a forger had the exit code 0, which is all that a script reads.
 
 - Without `--signers`, anyone could make up a key, a receipt and an archive. The first line said `VERIFIED`, and the caveat stood on line 24. The README's own example ran that way.
-- A retired key's forgery got `VERIFIED ONLY IF`, if the list [doesn't say when the key was retired](bug-c14-stolen-key.md). No later program can decide that, since the fact was never recorded.
+- A retired key's forgery got `VERIFIED ONLY IF`, if the list [doesn't say when the key was retired](bugs/archives-and-purges/bug-c14-stolen-key.md). No later program can decide that, since the fact was never recorded.
 
 ## The options
 

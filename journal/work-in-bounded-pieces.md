@@ -10,9 +10,9 @@ Three known issues had one cause. The size of a write or of a file decided how m
 
 | on a node of 128 MiB | what was held whole |
 |---|---|
-| [A move after a write of 52 MiB](bug-e-move-after-a-large-write.md) got it killed at each start | The message, a copy for the log of parts, the decoded changes, and their segment |
-| [A backup](bug-e-large-write-of-patches-is-read-whole.md) passed the limit by 6% | One write, on its shard and again on the coordinator |
-| [An erasure](bug-f-no-memory-to-erase.md) waited for good for 47 MiB | All of a file's rows |
+| [A move after a write of 52 MiB](bugs/memory-and-time/bug-e-move-after-a-large-write.md) got it killed at each start | The message, a copy for the log of parts, the decoded changes, and their segment |
+| [A backup](bugs/memory-and-time/bug-e-large-write-of-patches-is-read-whole.md) passed the limit by 6% | One write, on its shard and again on the coordinator |
+| [An erasure](bugs/archives-and-purges/bug-f-no-memory-to-erase.md) waited for good for 47 MiB | All of a file's rows |
 
 ## Parts
 

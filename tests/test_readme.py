@@ -48,7 +48,7 @@ def anchors(page):
 
 
 def test_every_link_between_pages_leads_to_a_file_and_a_heading():
-    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
     broken = [
         f"{page} links to {target}#{anchor}"
         for page in pages
@@ -58,8 +58,11 @@ def test_every_link_between_pages_leads_to_a_file_and_a_heading():
     assert not broken, "\n".join(broken)
 
 
-@pytest.mark.parametrize("folder", ["docs", "journal"])
+@pytest.mark.parametrize("folder", ["docs", "journal", "journal/bugs"])
 def test_the_index_lists_every_page(folder):
     index = (ROOT / folder / "README.md").resolve()
     listed = {target for target, _ in links(index)}
+    if folder == "journal":
+        # These have an index of their own, which the next case checks.
+        listed |= set(index.parent.glob("bugs/*/*.md"))
     assert set(index.parent.glob("**/*.md")) - listed == {index}

@@ -181,19 +181,20 @@ fn a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force() {
     run(8_080_621, Scenario::FoundDisks).unwrap();
 }
 
-/// Both requests to end a drain fail in this run: see `journal/bug-f-drain-outlasts-the-healing.md`.
+/// Both requests to end a drain fail in this run: see
+/// `journal/bugs/log-and-replicas/bug-f-drain-outlasts-the-healing.md`.
 #[test]
 fn a_dropped_collection_is_made_again_after_a_drain() {
     run(8_030_922, Scenario::RefusedDrops).unwrap();
 }
 
-/// See `journal/bug-f-operator-misreads-a-count.md`.
+/// See `journal/bugs/log-and-replicas/bug-f-operator-misreads-a-count.md`.
 #[test]
 fn two_emptied_voters_beside_a_new_learner_serve_once_their_logs_are_back() {
     run(10_120_415, Scenario::LostDisks).unwrap();
 }
 
-/// See `journal/bug-f-restart-right-after-a-removal.md`.
+/// See `journal/bugs/log-and-replicas/bug-f-restart-right-after-a-removal.md`.
 #[test]
 fn the_last_two_nodes_restart_right_after_a_voter_is_removed() {
     run(11_370_497, Scenario::Shrinking).unwrap();

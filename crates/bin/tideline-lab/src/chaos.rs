@@ -66,8 +66,9 @@ pub struct Extras {
     /// released, and purges of live documents
     #[arg(long)]
     drills: bool,
-    // Gains: it meets the faults behind journal/bug-a5-two-old-disks.md; no gain was measured. Off because it
-    // changes the faults and replicas of earlier seeds. Turn it on after a change to recovery.
+    // Gains: it meets the faults behind journal/bugs/log-and-replicas/bug-a5-two-old-disks.md; no gain
+    // was measured. Off because it changes the faults and replicas of earlier seeds. Turn it on after a
+    // change to recovery.
     /// Also take a disk while a node that lost one is not yet ready: that node's own or, with five
     /// nodes or more, another's. Collections then have five replicas
     #[arg(long, conflicts_with = "upgrade_from")]

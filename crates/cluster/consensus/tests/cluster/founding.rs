@@ -156,7 +156,7 @@ async fn a_node_commits_nothing_until_its_folder_names_the_cluster() {
 }
 
 /// Only the voter that lags has written the id beside its log, and its log shares no entry with the others'.
-/// See `journal/bug-f-power-cut-after-an-early-drain.md`.
+/// See `journal/bugs/log-and-replicas/bug-f-power-cut-after-an-early-drain.md`.
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_needs_no_operator_although_most_voters_have_the_id_only_in_their_logs() {
     let mut cluster = Cluster::ready(3, 3, 0).await;

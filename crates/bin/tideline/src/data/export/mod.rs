@@ -59,7 +59,7 @@ struct Options {
     all_relatives: bool,
     // Gains: an old export comes out as it did then; there is nothing to measure. Off because it can hand
     // over what has since been marked. Turn it on only to make such an export again. See
-    // journal/bug-b10-marked-since-the-search.md.
+    // journal/bugs/import-and-export/bug-b10-marked-since-the-search.md.
     /// Also export documents that have been marked as privileged, or have come under a --withhold, since the
     /// snapshot that is exported
     #[arg(long)]

@@ -44,7 +44,7 @@ pub struct Input {
     text_field: String,
     // Gains: a load file of attributes alone can be imported; there is nothing to measure. Off because a
     // column that wasn't recognised would leave every document empty. Turn it on if the file really has no
-    // texts. See journal/bug-b9-text-column.md.
+    // texts. See journal/bugs/import-and-export/bug-b9-text-column.md.
     /// Import a .dat or .csv file although it has no column of texts
     #[arg(long, conflicts_with = "text_field")]
     no_text: bool,

@@ -54,7 +54,7 @@ pub struct Arguments {
     rejects: Option<PathBuf>,
     // Gains: a mailbox can be imported again; there is nothing to measure. Off because another custodian's
     // copies would be taken for mail that is there, and left out. Turn it on for the same custodian's mail.
-    // See journal/bug-b2-custodians-merged.md.
+    // See journal/bugs/import-and-export/bug-b2-custodians-merged.md.
     /// The collection has some of this very mail, and not another custodian's copies. Add only what
     /// it lacks
     #[arg(long)]
@@ -77,7 +77,7 @@ pub struct Arguments {
     no_embed: bool,
     // Gains: removed documents can be loaded again; there is nothing to measure. Off because a repeated import
     // would undo a clawback. Give it only if the removal was a mistake, or an error asks for it. See
-    // journal/bug-b-repeat-brings-mail-back.md.
+    // journal/bugs/import-and-export/bug-b-repeat-brings-mail-back.md.
     /// Also add the documents that were `deleted` or `purged` from the collection
     #[arg(long, value_name = "HOW", value_delimiter = ',', value_parser = removal)]
     bring_back: Vec<Removal>,

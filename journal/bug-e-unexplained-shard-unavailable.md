@@ -1,19 +1,0 @@
-# E: 143 writes that failed as `shard_unavailable`, not reproduced
-
-**How it showed.** In [one run on forty machines](one-scheduler.md#results), with one fault at a time, each for 6 s in every 10. Its logs were not kept.
-
-**What the code allows.** A plain write gets that code only in these ways:
-
-- A majority of one shard's replicas gave no reply, or had started and not yet registered. A node checks its parts and needs the log before it registers.
-- Four rounds in a row were overtaken by a restart or a move.
-- The coordinator was stopping.
-
-A relay's failure is not enough, since a call then takes the other relay and at last a direct connection. A patch, or a write by a key with a filter, also gets the code if its look-up is cut off.
-
-**What we tried.** Five nodes took 40 writes a second through two of them. The other three, which share shards, were killed, paused and cut off in turn, twelve times for 6 s, with gaps of 4 s and of 0.5 s.
-None of 6,936 writes failed with `bcd56c1`, and none of 6,965 with 0.3.0. These nodes held little data, had no searches to serve and used no relays.
-[An earlier try with relays](admission.md#writes-during-faults) failed too.
-
-**What is likely.** Two nodes that share shards hold about a twentieth of them in common, or less. At 200 writes a second, both being out for one or two faults would give about that many failures. The faults were
-only 4 s apart, and a node stays out for longer than its fault: it has to register, to work off a backlog, or to wait for [a stuck connection](bug-e-store-after-a-healed-cut.md). That last cause is real and is
-mended. That any of them was the cause here is not shown.

@@ -1,0 +1,438 @@
+# The bugs
+
+Each entry is about one bug that was found at `bcd56c1` or later: its cause, and its cure or the reason why it has none.
+[Bugs found](../bugs-found.md) has the earlier ones. The letter in a file's name is that of the group in which the bug was mended.
+
+## The log and the replicas
+
+- [A1: One loss of power destroyed acknowledged writes](log-and-replicas/bug-a1-torn-copy.md)
+- [A2: Replaced seeds founded a second cluster](log-and-replicas/bug-a2-second-cluster.md)
+- [A3: A disk of an earlier cluster erased a new one](log-and-replicas/bug-a3-foreign-disk.md)
+- [A4: One old disk revived former voters](log-and-replicas/bug-a4-former-voters.md)
+- [A5: Two old disks rolled the log back in silence](log-and-replicas/bug-a5-two-old-disks.md)
+- [A6: A replaced lone voter founded an empty cluster](log-and-replicas/bug-a6-lone-voter.md)
+- [A7: A log that had lost its end passed for a torn write](log-and-replicas/bug-a7-log-cut-short.md)
+- [A8: A command that was refused before the log could still take effect](log-and-replicas/bug-a8-refusal-before-the-log.md)
+- [A8: A refused purge or drop could still be carried out](log-and-replicas/bug-a8-refusal-is-final.md)
+- [A8: A write that was refused for lack of room could take effect after the leader's restart](log-and-replicas/bug-a8-refusal-outlasts-a-restart.md)
+- [A9: Writes to a lost shard were acknowledged](log-and-replicas/bug-a9-writes-to-a-lost-shard.md)
+- [A10: A disk that was found after a forced recovery forked the cluster](log-and-replicas/bug-a10-found-disk.md)
+- [A11: A forced recovery discarded the best log](log-and-replicas/bug-a11-distant-survivor.md)
+- [A12: Removed nodes kept their votes](log-and-replicas/bug-a12-removed-voters.md)
+- [A13: Nodes could not join once the seeds were gone](log-and-replicas/bug-a13-seeds-gone.md)
+- [A cluster below version 4 took the log of a foreign disk](log-and-replicas/bug-a-a-foreign-disk-before-the-name.md)
+- [After a lost purge, searches were told to retry for ever](log-and-replicas/bug-a-a-lost-purge-invites-retries.md)
+- [A refused fence let a force begin a new lineage](log-and-replicas/bug-a-a-refused-fence-begins-a-lineage.md)
+- [A later copy of an abandoned log replaced the earlier one](log-and-replicas/bug-a-abandoned-copy-is-overwritten.md)
+- [Voters that went back whole served without later writes while the witness was away](log-and-replicas/bug-a-absent-witness.md)
+- [One voter of an earlier program outweighed the proof that a log was foreign](log-and-replicas/bug-a-an-earlier-voter-outweighs-a-contradiction.md)
+- [A change of members during a forced round could begin a needless lineage](log-and-replicas/bug-a-change-of-members-in-a-forced-round.md)
+- [A foreign disk made a restarting seed stop its own cluster](log-and-replicas/bug-a-claim-on-a-starting-seed.md)
+- [A cluster of two stopped for good when its voter's disk was lost](log-and-replicas/bug-a-cluster-of-two.md)
+- [Garbage collection dropped a damaged part in silence](log-and-replicas/bug-a-damage-that-only-a-sweep-saw.md)
+- [The roll of a deposed leader named a node that had been removed](log-and-replicas/bug-a-deposed-roll.md)
+- [A disk from more than 64 starts ago kept purged content](log-and-replicas/bug-a-disk-of-many-starts-ago.md)
+- [Documents that only the replicas still had could not be got out](log-and-replicas/bug-a-documents-only-in-replicas.md)
+- [Voters that went back whole served without writes that a draining node had seen](log-and-replicas/bug-a-draining-witness.md)
+- [Voters that had gone back served on after they had dropped the only witness](log-and-replicas/bug-a-dropped-witness.md)
+- [Voters helped an earlier program to elect a foreign log, and a node ignored that its marks didn't fit](log-and-replicas/bug-a-earlier-programs-fence-for-a-foreign-log.md)
+- [Below version 4, earlier programs and lone voters still take a foreign log](log-and-replicas/bug-a-earlier-programs-take-a-foreign-log.md)
+- [A node whose clock showed 1970 could not rejoin](log-and-replicas/bug-a-early-clock.md)
+- [One failed sync during an erasure deleted intact unclaimed parts](log-and-replicas/bug-a-erasure-gave-up-intact-parts.md)
+- [A file named after a replica kept a node from registering after a force](log-and-replicas/bug-a-file-taken-for-a-replica.md)
+- [Unclaimed parts pinned their files for minutes](log-and-replicas/bug-a-files-pinned-by-unclaimed-parts.md)
+- [A new folder was not synced again after a failure](log-and-replicas/bug-a-folder-not-synced.md)
+- [A force that was meant for a missing node gave up a paused voter](log-and-replicas/bug-a-force-gives-up-a-paused-voter.md)
+- [A force excused later roll calls, although the log that it had accepted was gone](log-and-replicas/bug-a-force-outlives-its-log.md)
+- [A force waited for a node that it never asked](log-and-replicas/bug-a-force-waits-for-a-node-it-never-asks.md)
+- [A forced fence could lose entries without a new lineage](log-and-replicas/bug-a-forced-fence.md)
+- [Forcing the last voter could end the others](log-and-replicas/bug-a-forced-twice.md)
+- [A foreign log without a name was elected beside a node's first mark](log-and-replicas/bug-a-foreign-log-beside-a-first-mark.md)
+- [A foreign log from before version 4 was taken for a node's own](log-and-replicas/bug-a-foreign-log-without-a-name.md)
+- [A foreign log without a name was elected if no node's mark named a commit](log-and-replicas/bug-a-foreign-log-without-a-witness.md)
+- [A force was accepted and forgotten](log-and-replicas/bug-a-forgotten-force.md)
+- [A former leader refuses its own log during an upgrade](log-and-replicas/bug-a-former-leader-refuses-its-log.md)
+- [A voter that went back after another's survey spared both the roll call](log-and-replicas/bug-a-gone-back-after-the-survey.md)
+- [A power loss could hide that a log had lost its end](log-and-replicas/bug-a-held-not-synced.md)
+- [A joining node answered searches with 404](log-and-replicas/bug-a-joining-node-says-404.md)
+- [Deleting the kept files lost writes](log-and-replicas/bug-a-kept-parts-deleted.md)
+- [Voters that were far behind took good logs for foreign ones](log-and-replicas/bug-a-laggards-outvote-good-logs.md)
+- [A large unclaimed part killed a small node at every start](log-and-replicas/bug-a-large-unclaimed-part.md)
+- [Moves of shards whose last replica lacked a write took every slot for repairs](log-and-replicas/bug-a-last-replica-lacks-a-write.md)
+- [The parts of the last writes were deleted if the log and the marks lost nothing else](log-and-replicas/bug-a-last-second-of-the-log.md)
+- [The last voter refused its own marks after a crash right after the last removal](log-and-replicas/bug-a-last-voter-refuses-its-marks.md)
+- [A leader that restarted during its own removal left the cluster without a leader](log-and-replicas/bug-a-leader-removes-itself.md)
+- [A learner hid two old disks](log-and-replicas/bug-a-learner-hides-old-disks.md)
+- [A node that restarted while it was getting a vote never got it](log-and-replicas/bug-a-learner-never-starts.md)
+- [A lone voter refuses its own log beside a drained voter of an earlier program](log-and-replicas/bug-a-lone-voter-beside-a-drained-one.md)
+- [A lone voter that knew of a former node didn't listen for later ones](log-and-replicas/bug-a-lone-voter-with-former-nodes.md)
+- [A voter behind a slow link never got commands with long descriptions of nodes](log-and-replicas/bug-a-long-descriptions-on-a-slow-link.md)
+- [A young cluster that had lost every log named no way out](log-and-replicas/bug-a-lost-logs-name-no-way-out.md)
+- [An upgraded voter could not start on a disk that had been enough](log-and-replicas/bug-a-mapped-journal-fills-the-disk.md)
+- [The mark of an earlier force let a shard serve without acknowledged writes](log-and-replicas/bug-a-mark-of-an-earlier-force.md)
+- [A move ended while the new replica had a write only in memory](log-and-replicas/bug-a-move-ends-without-a-copy.md)
+- [After a force, the new copies of a shard that had moved were deleted](log-and-replicas/bug-a-moved-in-the-lost-stretch.md)
+- [A node that had moved never answered the roll call](log-and-replicas/bug-a-moved-node.md)
+- [Moves of lost shards took every slot, so nothing was repaired](log-and-replicas/bug-a-moves-of-lost-shards-take-every-slot.md)
+- [A voter got one snapshot after another from a leader with a tight disk](log-and-replicas/bug-a-one-snapshot-after-another.md)
+- [A replica deleted its outdated files before it had read the peer's](log-and-replicas/bug-a-outdated-files-deleted-early.md)
+- [A disk that came back after the node had run on another lost its parts](log-and-replicas/bug-a-own-disk-after-another.md)
+- [A part that was only in the page cache passed for stored](log-and-replicas/bug-a-part-only-in-the-page-cache.md)
+- [A patch by filter changed a later collection of the same name](log-and-replicas/bug-a-patch-reaches-a-later-namesake.md)
+- [Pinned seeds no longer reached their bugs](log-and-replicas/bug-a-pinned-seeds-guard-nothing.md)
+- [A purge of other documents deleted the parts that a start had kept](log-and-replicas/bug-a-purge-deletes-unclaimed-parts.md)
+- [A serving node stayed ready although it could not replace a damaged part](log-and-replicas/bug-a-ready-with-a-damaged-part.md)
+- [A node with a full disk was ready without a copy of what it had fetched](log-and-replicas/bug-a-ready-without-a-copy.md)
+- [After a force that lost a purge, replicas waited for each other for good](log-and-replicas/bug-a-rebuilds-wait-for-each-other.md)
+- [A node deleted the parts of a start that the log had lost](log-and-replicas/bug-a-reign-without-the-registration.md)
+- [A removed node that was started again added ten entries a second to the log](log-and-replicas/bug-a-removed-node-fills-the-log.md)
+- [Replaced seeds served an empty cluster while the other nodes were away](log-and-replicas/bug-a-replaced-seed.md)
+- [After a force, the last replica was of no use if it was ahead of its own log](log-and-replicas/bug-a-replica-ahead-of-its-log.md)
+- [`cluster add` reused an id, and overwrote the folders of live nodes](log-and-replicas/bug-a-reused-node-id.md)
+- [A roll call didn't say that the missing node had a foreign disk](log-and-replicas/bug-a-roll-call-hid-a-foreign-disk.md)
+- [A running voter kept no copy of a log that a foreign one replaced](log-and-replicas/bug-a-running-voters-keep-no-copy.md)
+- [Salvage took a read error for a missing document](log-and-replicas/bug-a-salvage-misreads-a-document.md)
+- [Salvage missed a purged document that was written again exactly as it was](log-and-replicas/bug-a-salvage-misses-a-purged-document-written-again.md)
+- [Salvage still missed some repeated writes, and listed no doubt](log-and-replicas/bug-a-salvage-misses-a-repeat-beside-an-old-copy.md)
+- [Salvage gave an old version as certain if the repeat's node had missed the last saved write](log-and-replicas/bug-a-salvage-misses-a-repeat-on-a-node-that-missed-all.md)
+- [Salvage missed a repeated write that only nodes with older checkpoints had](log-and-replicas/bug-a-salvage-misses-a-repeat-on-lagging-nodes.md)
+- [Salvage wrote a purged document, and missed a later version](log-and-replicas/bug-a-salvage-misses-a-repeat.md)
+- [Salvage took a disk from before a forced recovery for one in use](log-and-replicas/bug-a-salvage-of-a-disk-from-before-the-force.md)
+- [Salvage let an old folder's parts undo later writes](log-and-replicas/bug-a-salvage-of-a-lagging-disk.md)
+- [Salvage passed a new collection's documents as those of a lost one](log-and-replicas/bug-a-salvage-of-a-number-used-twice.md)
+- [Salvage left out a lost document that a new collection had been sent, and had deleted](log-and-replicas/bug-a-salvage-of-a-write-that-was-sent-again.md)
+- [Salvage mixed two collections if the lost one's folders showed no force](log-and-replicas/bug-a-salvage-of-disks-that-show-no-force.md)
+- [Salvage passed a new collection's documents for those of a lost one that had no checkpoint](log-and-replicas/bug-a-salvage-of-parts-alone.md)
+- [Salvage mixed two clusters, and left out a history in silence](log-and-replicas/bug-a-salvage-of-two-histories.md)
+- [Salvage passed a new collection's documents beside the unclaimed parts of a lost one](log-and-replicas/bug-a-salvage-of-unclaimed-parts-of-another-collection.md)
+- [A second recovery called no roll, although the voter had never caught up](log-and-replicas/bug-a-second-recovery.md)
+- [A seed that went on alone aborted when the other voters reached it](log-and-replicas/bug-a-seed-that-went-on-alone.md)
+- [A voter whose old log named no other voter elected itself](log-and-replicas/bug-a-self-election.md)
+- [Nodes that started before the voters took half a minute to find them](log-and-replicas/bug-a-slow-to-find-the-voters.md)
+- [The spare file got writes refused for good](log-and-replicas/bug-a-spare-file-gets-writes-refused.md)
+- [The test of a stuck search failed now and then](log-and-replicas/bug-a-stuck-search-test.md)
+- [Three tests moved replicas to a node that was draining](log-and-replicas/bug-a-tests-moved-to-a-draining-node.md)
+- [The model excused a new lineage that nobody had forced](log-and-replicas/bug-a-the-model-excused-any-lineage.md)
+- [A kept part could be left without a copy](log-and-replicas/bug-a-torn-copy-of-a-kept-part.md)
+- [The parts that a start keeps gave way to moves, and to a purge of one of their documents](log-and-replicas/bug-a-unclaimed-parts-give-way.md)
+- [A node deleted whatever the log didn't name](log-and-replicas/bug-a-unexplained-data.md)
+- [An unclaimed part that couldn't be read kept purged documents on the disk](log-and-replicas/bug-a-unreadable-unclaimed-part.md)
+- [A witness of a single lost command never objected](log-and-replicas/bug-a-witness-of-one-command.md)
+- [A resumed copy blamed its peer for zeros on its own disk](log-and-replicas/bug-a-zeros-in-a-half-copy.md)
+- [A cancelled move deleted the last copy of a shard](log-and-replicas/bug-f-cancelled-move-deletes-the-last-copy.md)
+- [An older copy replaced the only files that had the writes before a purge](log-and-replicas/bug-f-copy-replaces-the-last-files-with-a-write.md)
+- [One dead node stops a cluster whose voters have restarted together](log-and-replicas/bug-f-dead-node-stops-a-restart.md)
+- [A drain outlasted the healing in one simulated run](log-and-replicas/bug-f-drain-outlasts-the-healing.md)
+- [The lab could not upgrade from 0.3.0 or 0.4.0](log-and-replicas/bug-f-lab-upgrades-only-across-versions.md)
+- [Each new leader began the wait for a dead node again](log-and-replicas/bug-f-leaders-restart-the-wait-for-the-dead.md)
+- [A move to a full disk was never planned anew](log-and-replicas/bug-f-move-to-a-full-disk.md)
+- [A move waited for ever for a target that lacked memory](log-and-replicas/bug-f-move-to-a-node-without-memory.md)
+- [A move never ended once its new set had lost its majority](log-and-replicas/bug-f-move-without-a-majority.md)
+- [The simulated operator put no logs back beside an empty learner](log-and-replicas/bug-f-operator-misreads-a-count.md)
+- [A cluster below version 4 waits for good after a power cut just after a drain](log-and-replicas/bug-f-power-cut-after-an-early-drain.md)
+- [The last two nodes waited for good after a restart right after a removal](log-and-replicas/bug-f-restart-right-after-a-removal.md)
+- [A lone seed on a copy from before its first start founds a second cluster](log-and-replicas/bug-f-seed-from-before-its-first-start.md)
+- [Targets that were too small could be tried in turn for ever](log-and-replicas/bug-f-small-targets-are-tried-in-turn.md)
+- [A collection was planned before all nodes had joined](log-and-replicas/bug-g-collection-before-all-have-joined.md)
+- [A restarted Raft had a snapshot ahead of its state machine](log-and-replicas/bug-g-snapshot-ahead-of-the-state-machine.md)
+
+## Import and export
+
+- [B1: a resumed import wiped tags](import-and-export/bug-b1-resume-wipes-tags.md)
+- [B2: two custodians' copies became one document](import-and-export/bug-b2-custodians-merged.md)
+- [B3: a mailbox was read as one message](import-and-export/bug-b3-mailbox-as-one-message.md)
+- [B4: an unclosed quote swallowed the rest of a CSV file](import-and-export/bug-b4-unclosed-quote.md)
+- [B5: HTML mail lost words](import-and-export/bug-b5-html-loses-words.md)
+- [B6: the HTML part was dropped beside a plain one](import-and-export/bug-b6-html-part-dropped.md)
+- [B7: flawed MIME was left encoded](import-and-export/bug-b7-mime-left-undecoded.md)
+- [B8: text without a usable charset was garbled](import-and-export/bug-b8-charset-garbled.md)
+- [B9: the column of texts was not found](import-and-export/bug-b9-text-column.md)
+- [B10: A document that was marked and recoded was exported without a warning](import-and-export/bug-b10-marked-since-the-search.md)
+- [B11: The console never checked a field of privilege that was added later](import-and-export/bug-b11-new-privilege-field.md)
+- [B12: A tag typed right after `j` acted as shortcuts](import-and-export/bug-b12-typed-tag-goes-astray.md)
+- [B13: Some conditions withheld nothing](import-and-export/bug-b13-misread-conditions.md)
+- [B14: An omitted attribute was exported in `sort`](import-and-export/bug-b14-omitted-attribute-in-sort.md)
+- [B15: `--ignore` kept nested attributes](import-and-export/bug-b15-ignore-nested.md)
+- [B16: mail dates were misread](import-and-export/bug-b16-mail-dates.md)
+- [B17: `like` took fullwidth `＊` and `？` for wildcards](import-and-export/bug-b17-fullwidth-wildcards.md)
+- [B18: one message exhausted the memory](import-and-export/bug-b18-mail-exhausts-memory.md)
+- [`--bring-back` failed for a key with a filter](import-and-export/bug-b-bring-back-from-a-closed-snapshot.md)
+- [A byte order mark hid the first header](import-and-export/bug-b-byte-order-mark.md)
+- [Files whose lines end in CR alone were one line](import-and-export/bug-b-carriage-returns.md)
+- [The console exported a family that it said it withheld](import-and-export/bug-b-console-exports-a-withheld-family.md)
+- [A deleted mailbox came back if its custodian had been corrected](import-and-export/bug-b-corrected-custodian-hides-a-deletion.md)
+- [A tag with countless attributes stalled the import](import-and-export/bug-b-countless-attributes.md)
+- [A header with countless parameters stalled the import](import-and-export/bug-b-countless-parameters.md)
+- [A marked document that was deleted during the check was exported](import-and-export/bug-b-deleted-during-the-check.md)
+- [A key that is no admin's added deleted mail again](import-and-export/bug-b-deleted-mail-and-write-keys.md)
+- [A mailbox that was deleted as one document comes back once it has changed](import-and-export/bug-b-deleted-mailbox-has-changed.md)
+- [A removed mailbox came back if an earlier copy of it was left](import-and-export/bug-b-earlier-copy-hides-a-removal.md)
+- [An envelope at the end of a line joined two messages](import-and-export/bug-b-envelope-within-a-line.md)
+- [A pasted envelope cut a message's attachments off](import-and-export/bug-b-envelope-within-a-part.md)
+- [The console named only the last failed save](import-and-export/bug-b-failed-saves.md)
+- [A key with a filter is refused some honest resumes](import-and-export/bug-b-filtered-key-cannot-always-resume.md)
+- [A resume took the next custodian's mail for the same, if no acknowledgment had been saved](import-and-export/bug-b-first-resume-merges-custodians.md)
+- [After a fork, the Python client returned another process's answer](import-and-export/bug-b-forked-clients-swap-answers.md)
+- [A formula after a space of no width got no apostrophe](import-and-export/bug-b-formula-after-a-space-of-no-width.md)
+- [A range index, a repeated column and a repeated nested key vanished](import-and-export/bug-b-given-values-vanish.md)
+- [A mailbox that had been one document, and had grown, was doubled](import-and-export/bug-b-grown-mailbox-doubled.md)
+- [An export missed a mark if the document was hidden for a moment](import-and-export/bug-b-hidden-for-a-moment.md)
+- [A joint of two mailboxes can read as ordinary mail](import-and-export/bug-b-joint-reads-as-ordinary-mail.md)
+- [A mailbox's last line was lost if it began with `From `](import-and-export/bug-b-last-line-taken-for-an-envelope.md)
+- [A body's `From ` line cut its message](import-and-export/bug-b-lines-and-envelopes.md)
+- [Invitations, odd headers and flawed HTML lost words without a mark](import-and-export/bug-b-mail-loses-words-unmarked.md)
+- [A mailbox that ended in a colon took in the next one's first message](import-and-export/bug-b-mailbox-ends-in-a-colon.md)
+- [A mailbox that ended in a quoting mark took in the next message](import-and-export/bug-b-mailbox-ends-in-a-quoting-mark.md)
+- [An export missed a mark between two deletions](import-and-export/bug-b-mark-between-two-deletions.md)
+- [An export missed a mark that was made in another scope](import-and-export/bug-b-mark-beyond-the-scope.md)
+- [An export missed the mark of a document that looked unchanged](import-and-export/bug-b-mark-on-a-version-in-between.md)
+- [A document that was marked and then deleted was exported](import-and-export/bug-b-marked-and-deleted.md)
+- [A document that was marked and moved to another scope was exported](import-and-export/bug-b-marked-and-moved.md)
+- [A text that was marked and then replaced was exported](import-and-export/bug-b-marked-and-replaced.md)
+- [Python's `upload` dropped a named index](import-and-export/bug-b-named-index.md)
+- [A key with a filter could not import a new custodian](import-and-export/bug-b-new-custodian-refused.md)
+- [A missing blank line hid the first paragraph](import-and-export/bug-b-no-blank-line.md)
+- [An import of mail failed during an upgrade without saying why](import-and-export/bug-b-no-hint-during-an-upgrade.md)
+- [Removed mail came back if none of it was left](import-and-export/bug-b-no-mail-left.md)
+- [An export's receipts held values of an omitted attribute](import-and-export/bug-b-omitted-attribute-in-receipts.md)
+- [A nested timestamp in Parquet became an integer](import-and-export/bug-b-parquet-nested-timestamp.md)
+- [Of two Parquet columns with one name, the last won](import-and-export/bug-b-parquet-repeated-column.md)
+- [Parquet files were read unchecked](import-and-export/bug-b-parquet-unchecked.md)
+- [A pasted envelope cost a plain message some words](import-and-export/bug-b-pasted-envelope-loses-words.md)
+- [`tideline patch` reported a refusal for a patch that had taken effect](import-and-export/bug-b-patch-in-doubt-is-called-refused.md)
+- [A private header was taken for the start of the body](import-and-export/bug-b-private-header.md)
+- [A purged mailbox came back if it had changed and was given as new](import-and-export/bug-b-purged-mailbox-given-as-new.md)
+- [`--rejects` truncated any file](import-and-export/bug-b-rejects-truncates.md)
+- [An export produced a relative that was excluded by its id](import-and-export/bug-b-relative-excluded-by-its-id.md)
+- [A key with a filter or scopes adds removed mail again](import-and-export/bug-b-removed-mail-and-confined-keys.md)
+- [A mailbox that was purged as one document came back](import-and-export/bug-b-removed-mailbox-comes-back.md)
+- [A repeat doubled an attachment](import-and-export/bug-b-renumbered-attachment.md)
+- [A repeat brought back deleted and purged mail](import-and-export/bug-b-repeat-brings-mail-back.md)
+- [A write key was refused its resume of new mail](import-and-export/bug-b-resume-after-a-purge.md)
+- [A purge blocked a resume](import-and-export/bug-b-resume-after-a-purged-witness.md)
+- [An import that was killed at its very end started afresh](import-and-export/bug-b-resume-after-a-silent-end.md)
+- [A resume forgot the mail that had been set aside](import-and-export/bug-b-resume-forgets-rejects.md)
+- [An import resumed into another cluster that had the same ids](import-and-export/bug-b-resume-into-a-copy.md)
+- [A suspended import wiped tags when it woke after its resume](import-and-export/bug-b-resume-of-a-live-import.md)
+- [A resume mistook which records were in](import-and-export/bug-b-resume-of-moved-records.md)
+- [A resume removes the tags of what another command has imported far ahead](import-and-export/bug-b-resume-overwrites-far-ahead.md)
+- [A reviewer's tag blocked a resume](import-and-export/bug-b-resume-refused-after-a-tag.md)
+- [A resume wiped tags and brought purged mail back](import-and-export/bug-b-resume-replays-a-write.md)
+- [A late resume skipped a write that never committed](import-and-export/bug-b-resume-skips-a-lost-write.md)
+- [A resume from an older progress file, or with another key, wrote records again](import-and-export/bug-b-resume-without-its-keys.md)
+- [A later message with the same boundary was taken for a part of the first](import-and-export/bug-b-same-boundary-joins-messages.md)
+- [A message got words of the next sender's name](import-and-export/bug-b-senders-name-joins-a-message.md)
+- [An unusual envelope after a colon was taken for text](import-and-export/bug-b-short-envelope-after-a-colon.md)
+- [An import hung on a text path that named a pipe](import-and-export/bug-b-text-path-names-a-pipe.md)
+- [A text full of control characters stopped an import](import-and-export/bug-b-text-too-long-as-json.md)
+- [A message with an unusual envelope joined the one before it](import-and-export/bug-b-unusual-envelope.md)
+- [A uuencoded file was neither read nor marked](import-and-export/bug-b-uuencoded-files.md)
+- [A model's zero vector stops an import](import-and-export/bug-b-zero-vector-stops-an-import.md)
+
+## Archives, receipts and purges
+
+- [C1: a backup that could not be restored](archives-and-purges/bug-c1-run-too-long.md)
+- [C2: a restore forgot idempotency keys](archives-and-purges/bug-c2-keys-after-restore.md)
+- [C3: a lost snapshot was answered after a second restore](archives-and-purges/bug-c3-lost-snapshots.md)
+- [C4: a restore took an erasure that no purge explains](archives-and-purges/bug-c4-unexplained-erasure.md)
+- [C5: a patch of a deleted document was acknowledged after a restore](archives-and-purges/bug-c5-patch-after-restore.md)
+- [C6: a restored archive's keys were trusted for every collection](archives-and-purges/bug-c6-inherited-keys.md)
+- [C7: `verify` passed a saved answer whose content was forged](archives-and-purges/bug-c7-forged-content.md)
+- [C8: purged text in the draft of an interrupted backup](archives-and-purges/bug-c8-drafts-in-archive.md)
+- [C9: a patch that raced a purge was never erased](archives-and-purges/bug-c9-patch-races-purge.md)
+- [C10: a refused backup had stored the other history](archives-and-purges/bug-c10-refused-backup.md)
+- [C11: after a rotation the list had no key in use](archives-and-purges/bug-c11-keys-after-a-rotation.md)
+- [C12: commands did not sync their folders](archives-and-purges/bug-c12-unsynced-folders.md)
+- [C13: no backup ended while purges went on](archives-and-purges/bug-c13-backup-under-purges.md)
+- [C14: a stolen key got false hits VERIFIED, even after a rotation](archives-and-purges/bug-c14-stolen-key.md)
+- [C15: a search near 64 MiB got a receipt that could not be rerun](archives-and-purges/bug-c15-receipt-too-large.md)
+- [An archive's idempotency keys could stop all writes for a day](archives-and-purges/bug-c-archive-keys-stop-writes.md)
+- [A restored archive moved a retired key's end for every collection](archives-and-purges/bug-c-archive-revives-a-key.md)
+- [A backup deleted signing keys from an archive](archives-and-purges/bug-c-backup-forgets-signing-keys.md)
+- [Honest backups were refused after a restore in which 0.4.0 had a part](archives-and-purges/bug-c-backup-refused-after-an-older-restore.md)
+- [A basis outlasted the purge of vectors that it was fitted on](archives-and-purges/bug-c-basis-after-a-purge.md)
+- [A verdict on a condition didn't mention a purge at its head](archives-and-purges/bug-c-condition-hides-a-purge.md)
+- [The console confirmed a saved answer whose hits were altered](archives-and-purges/bug-c-console-confirms-altered-hits.md)
+- [Backups did not notice a damaged file](archives-and-purges/bug-c-damaged-archive-file.md)
+- [A drop at the end of a backup deleted the archive's idempotency keys](archives-and-purges/bug-c-drop-during-a-backup-deletes-keys.md)
+- [`erasing` left out a node that was down during a drop and a restore](archives-and-purges/bug-c-erasing-after-a-drop.md)
+- [`erasing` left out a node that had lost its replicas while it was down](archives-and-purges/bug-c-erasing-of-former-holders.md)
+- [Purged content stays on a disk that has no room to erase it](archives-and-purges/bug-c-erasure-without-room.md)
+- [A retired key signed for later snapshots if its rotation had been forgotten](archives-and-purges/bug-c-forgotten-rotation.md)
+- [One seal could make all later backups unrestorable](archives-and-purges/bug-c-highest-seal.md)
+- [An honest backup of a dropped collection was refused as if it were forged](archives-and-purges/bug-c-honest-backup-after-a-drop.md)
+- [A second restore let an inherited key sign for writes after the first](archives-and-purges/bug-c-inherited-key-after-a-second-restore.md)
+- [An honest receipt was called untrusted after an earlier archive had replaced its own](archives-and-purges/bug-c-inherited-key-after-an-earlier-restore.md)
+- [A key that came with an archive could sign for later writes](archives-and-purges/bug-c-inherited-key-signs-later.md)
+- [A key that had outlived its log gained from every later rotation](archives-and-purges/bug-c-kept-key-and-a-second-rotation.md)
+- [A retired key signed for a collection that came after its retirement](archives-and-purges/bug-c-key-retired-before-a-restore.md)
+- [An honest receipt was refused if its key had outlived its log](archives-and-purges/bug-c-key-that-outlived-its-log.md)
+- [The keys of an archive could take a leader past its memory limit](archives-and-purges/bug-c-keys-of-an-archive-fill-a-leader.md)
+- [A large patch was refused for as long as purges went on](archives-and-purges/bug-c-large-patch-beside-purges.md)
+- [A restore of all collections failed on lost+found](archives-and-purges/bug-c-lost-and-found.md)
+- [A merge made a file that the disk had no room to erase from](archives-and-purges/bug-c-merge-outgrows-the-room.md)
+- [An erasure waits for ever on a disk that writes have filled (partly open)](archives-and-purges/bug-c-no-room-to-erase.md)
+- [Purged content stayed in a part that had been expired twice](archives-and-purges/bug-c-part-that-was-expired-twice.md)
+- [A purge was abandoned if its client hung up](archives-and-purges/bug-c-purge-hang-up.md)
+- [A draft whose removal had failed kept purged content](archives-and-purges/bug-c-purged-content-in-a-draft.md)
+- [A rerun had less time than its report](archives-and-purges/bug-c-rerun-timeouts.md)
+- [A rerun after a purge got its time twice](archives-and-purges/bug-c-rerun-twice-its-time.md)
+- [A collection could not be restored in the memory that it was loaded in](archives-and-purges/bug-c-restore-in-little-memory.md)
+- [After a force and a restore, writes that were sent again were acknowledged and not applied](archives-and-purges/bug-c-restore-inherits-keys-of-a-forced-log.md)
+- [A repeated restore stopped at a collection that had been backed up again](archives-and-purges/bug-c-restore-stops-at-a-restored-collection.md)
+- [A retired key was in use again if its node joined after the restore](archives-and-purges/bug-c-retired-key-joins-after-the-restore.md)
+- [A retired key was in use again after its rotation was lost with the log](archives-and-purges/bug-c-rotation-lost-with-the-log.md)
+- [After a force, a rotation missed the key of a node that was down](archives-and-purges/bug-c-rotation-misses-a-lost-key.md)
+- [A retired key signed for later snapshots in a cluster that had restored the archive](archives-and-purges/bug-c-rotations-that-a-list-lacks.md)
+- [A backup that raced a rotation was sealed by a retired key](archives-and-purges/bug-c-seal-races-a-rotation.md)
+- [An honest receipt from a lost log was refused after a second restore](archives-and-purges/bug-c-second-restore-forgets-a-lost-log.md)
+- [A second rotation let a stolen key sign for more snapshots](archives-and-purges/bug-c-second-rotation.md)
+- [A disk of 150 MB took no write](archives-and-purges/bug-c-small-disk-took-no-write.md)
+- [A purge took the room of its own erasure](archives-and-purges/bug-c-small-erasure.md)
+- [Writes to another collection took the room that an erasure needs](archives-and-purges/bug-c-smaller-files-take-the-room.md)
+- [A snapshot from before the creation was refused after a restore](archives-and-purges/bug-c-snapshot-before-creation.md)
+- [While purges kept coming, no erasure ended](archives-and-purges/bug-c-stream-of-purges-ends-no-erasure.md)
+- [Purged content stayed in a resent part](archives-and-purges/bug-c-traces-of-a-purge.md)
+- [Two backups into one archive had no lock](archives-and-purges/bug-c-two-backups.md)
+- [A later backup closed the runbook's way back from an upgrade](archives-and-purges/bug-c-way-back-overwritten.md)
+- [Forged content could still be hidden in a saved answer](archives-and-purges/bug-c-ways-round-verify.md)
+- [A slow write was expired by its own parts](archives-and-purges/bug-c-write-expired-by-its-own-parts.md)
+- [`erasing` left out a replica that still had the purged parts](archives-and-purges/bug-f-erasing-leaves-out-a-holder-of-parts.md)
+- [`verify` accepted a false length of a file in a manifest](archives-and-purges/bug-f-false-length-in-a-manifest.md)
+- [A full node with a very small limit lacks the memory to erase a purge](archives-and-purges/bug-f-no-memory-to-erase.md)
+- [Peers kept purged text for a replica whose disk was full](archives-and-purges/bug-f-peers-keep-purged-parts.md)
+- [With two replicas, a full one kept purged text on the other](archives-and-purges/bug-f-purge-beside-a-full-fellow.md)
+- [A purge doesn't reach the files that are kept after a force](archives-and-purges/bug-f-purges-miss-kept-files.md)
+- [`verify` accepts changes to an archive's idempotency keys](archives-and-purges/bug-f-unsigned-idempotency-keys.md)
+- [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
+
+## Access and connections
+
+- [D1: Any web page could use a node without keys](access/bug-d1-web-pages.md)
+- [D2: A key read hidden documents at an earlier snapshot](access/bug-d2-hidden-at-old-snapshots.md)
+- [D3: a client with no key took a node past its memory limit](access/bug-d3-strangers-take-memory.md)
+- [D4: the audit log filled the disk to the last byte](access/bug-d4-audit-log-fills-the-disk.md)
+- [D4: the audit log still filled a small disk that held the Raft log](access/bug-d4-small-disk.md)
+- [D5: A node without its root key was open while it started](access/bug-d5-open-while-starting.md)
+- [D6: the root key could switch the audit log off](access/bug-d6-root-key-escapes-the-audit.md)
+- [D7: requests went unrecorded](access/bug-d7-unrecorded-requests.md)
+- [D8: An admin with a weight was no admin of the cluster](access/bug-d8-weighted-admin.md)
+- [D9: strangers could fill the ordinary log](access/bug-d9-strangers-fill-the-log.md)
+- [Archives had the mode of the umask](access/bug-d-archive-mode.md)
+- [Audit files got the umask's mode](access/bug-d-audit-file-mode.md)
+- [The bodies of writes that wait on HTTP/2 are not reserved](access/bug-d-bodies-read-ahead.md)
+- [The read buffers of connections with a key were not reserved](access/bug-d-buffers-of-connections.md)
+- [Honest clients of a burst were cut off](access/bug-d-burst-cut-off-in-the-lobby.md)
+- [The question about deletions told of an id's hidden past](access/bug-d-deletions-of-a-hidden-past.md)
+- [Questions about deletions took a node past its memory limit](access/bug-d-deletions-past-the-memory-limit.md)
+- [A flood of connections from many addresses keeps new clients out](access/bug-d-flood-locks-the-porch.md)
+- [A flood of silent connections kept new clients out](access/bug-d-flood-of-silent-connections.md)
+- [The HTTP/2 requests of a client with a key took a node past its memory limit](access/bug-d-headers-with-a-key.md)
+- [Health checks lost their HTTP/2 connection](access/bug-d-health-checks-cut-off.md)
+- [Old snapshots showed hidden documents again after a restore](access/bug-d-hidden-after-a-restore.md)
+- [A confined key overwrote a document that was deleted, and then written hidden](access/bug-d-hidden-between-two-rechecks.md)
+- [A key reopened an old snapshot by writing the id again](access/bug-d-hidden-version-in-between.md)
+- [A search that could never fit was told to try again](access/bug-d-hopeless-search-told-to-retry.md)
+- [Idle connections with a key made a node hang up on uploads](access/bug-d-idle-clients-evict-uploads.md)
+- [Idle connections took all the room that documents had left](access/bug-d-idle-clients-of-a-full-node.md)
+- [A crowded node closed connections that the Python client was about to use](access/bug-d-idle-close-meets-the-python-client.md)
+- [Idle connections without a key delayed new clients](access/bug-d-idle-connections.md)
+- [Idle HTTP/2 connections kept all the room](access/bug-d-idle-http2-keeps-the-room.md)
+- [One large body or answer kept small requests out of a full node](access/bug-d-large-answers-lock-a-full-node.md)
+- [Idle connections made a node hang up on HTTP/2 uploads](access/bug-d-large-frames-close-connections.md)
+- [HTTP/2 requests with few headers were counted too low](access/bug-d-requests-with-few-headers.md)
+- [Single bytes of an HTTP/2 body kept whole buffers alive](access/bug-d-scattered-bodies.md)
+- [A confined key reached hidden documents while its collection was made again](access/bug-d-scopes-of-a-dropped-namesake.md)
+- [Several full budgets passed the memory limit together](access/bug-d-separate-budgets.md)
+- [Connections that had sent nothing took seats in the lobby](access/bug-d-silent-connections-take-seats.md)
+- [Every local user could read the texts of an exported load file](access/bug-d-texts-of-a-load-file-are-public.md)
+- [A request for an unknown route went unrecorded](access/bug-d-unknown-route-unrecorded.md)
+- [A large upload with a wrong key was reset](access/bug-d-upload-with-a-wrong-key-reset.md)
+- [A key learned an id's hidden past by writing it](access/bug-d-versions-of-a-hidden-past.md)
+- [A revoked key was told to come back when the disk has room](access/bug-f-revoked-key-on-a-full-disk.md)
+- [A search whose key had not been checked ended as `incomplete`, with no audit line](access/bug-f-unchecked-key-is-incomplete.md)
+
+## Memory and time
+
+- [E1: deletes put every node into a crash loop](memory-and-time/bug-e1-deletes-fill-memory.md)
+- [E2: the Raft log ignores the memory limit](memory-and-time/bug-e2-log-outgrows-memory.md)
+- [E3: many `text` attributes make every checkpoint run out of memory](memory-and-time/bug-e3-text-attribute-lengths.md)
+- [E4: one patch with a long keyword stops all searches](memory-and-time/bug-e4-long-keyword-in-a-patch.md)
+- [E5: small patches of long lists keep a shard from opening](memory-and-time/bug-e5-amended-long-lists.md)
+- [E6: One unreadable block was SIGBUS at every start](memory-and-time/bug-e6-unreadable-block.md)
+- [E7: a sort by keywords that are prefixes of each other overflowed the stack](memory-and-time/bug-e7-sort-of-prefixes.md)
+- [E8: searches took memory that they had not reserved](memory-and-time/bug-e8-search-memory.md)
+- [E9: one large search took several times the memory limit](memory-and-time/bug-e9-large-filters.md)
+- [E10: nested `PRE/n` under `NOT W/n` took over 640 MiB](memory-and-time/bug-e10-not-near-lists.md)
+- [E11: a patch by filter is copied for every shard before memory is reserved](memory-and-time/bug-e11-patch-copied-for-each-shard.md)
+- [E12: a backup took a node far past its memory limit](memory-and-time/bug-e12-history-pages.md)
+- [E13: one crafted word made `apply~` stop all searches](memory-and-time/bug-e13-stem-of-a-long-word.md)
+- [E14: patterns on long values, and long `in` lists, outlived their deadline](memory-and-time/bug-e14-long-steps.md)
+- [E15: four `explain` requests stopped large writes](memory-and-time/bug-e15-explain-in-turns.md)
+- [E16: A node never rejoined while purges went on](memory-and-time/bug-e16-rejoin-under-purges.md)
+- [E17: A damaged replica stayed out if the copy didn't fit beside it](memory-and-time/bug-e17-no-room-for-a-copy.md)
+- [E18: a frame that took over three seconds never arrived](memory-and-time/bug-e18-large-frame-never-arrives.md)
+- [E19: A key with a filter couldn't tag in bulk beside a load](memory-and-time/bug-e19-bulk-tagging-beside-a-load.md)
+- [E20: `timeout_ms` didn't cover the wait for the log](memory-and-time/bug-e20-deadline-and-the-log.md)
+- [E21: a hang-up went unnoticed if a byte followed the body](memory-and-time/bug-e21-unnoticed-hang-up.md)
+- [E22: a pool of clients starved its own searches](memory-and-time/bug-e22-pool-starves-its-searches.md)
+- [E23: an overload on one HTTP/2 connection was answered late](memory-and-time/bug-e23-overload-in-one-connection.md)
+- [A cluster whose nodes had all moved never started](memory-and-time/bug-e-all-nodes-move.md)
+- [The amendments of a nearly full list stay in memory](memory-and-time/bug-e-amendments-of-a-full-list.md)
+- [A burst of writes seemed to take a small node past its memory limit](memory-and-time/bug-e-burst-of-writes-passes-the-limit.md)
+- [A search waited for a dead node behind a busy relay](memory-and-time/bug-e-busy-relay-excuses-the-dead.md)
+- [The test of who may cancel a search failed after a slow sync](memory-and-time/bug-e-cancellation-test-and-slow-syncs.md)
+- [The list of signers lacks the writes of shelved patches](memory-and-time/bug-e-chains-of-shelved-patches.md)
+- [A list of versions had no bound](memory-and-time/bug-e-countless-versions.md)
+- [A deep search took a small, full node past its memory limit](memory-and-time/bug-e-deep-search-on-a-small-full-node.md)
+- [Deep searches in a row were refused, or passed a small node's limit, now and then](memory-and-time/bug-e-deep-searches-in-a-row.md)
+- [A duplicate of a node took its address for good](memory-and-time/bug-e-duplicate-takes-an-address.md)
+- [The filter of a patch is weighed as a write](memory-and-time/bug-e-filter-of-a-patch.md)
+- [Many large searches at once passed the memory limit](memory-and-time/bug-e-frames-without-room.md)
+- [A full node refuses its backup](memory-and-time/bug-e-full-node-refuses-its-backup.md)
+- [A healthy replica copied its whole shard after a purge](memory-and-time/bug-e-healthy-replica-copies.md)
+- [One user's deep searches got other users refused](memory-and-time/bug-e-heavy-user-gets-others-refused.md)
+- [An HTTP/2 write that had been sent whole was dropped at a hang-up or a reset](memory-and-time/bug-e-http2-write-dropped-at-a-hang-up.md)
+- [Purges of absent ids stayed in memory](memory-and-time/bug-e-idle-purges-fill-memory.md)
+- [A full node stays closed if its first start after an upgrade is interrupted](memory-and-time/bug-e-interrupted-upgrade-stays-closed.md)
+- [A backup of one very large write of patches passes a full node's memory limit](memory-and-time/bug-e-large-write-of-patches-is-read-whole.md)
+- [The `like` of an access filter could not pause](memory-and-time/bug-e-like-of-an-access-filter.md)
+- [A limit that is lowered as a node is upgraded goes unnoticed](memory-and-time/bug-e-limit-lowered-in-an-upgrade.md)
+- [A load took a very small node past its memory limit](memory-and-time/bug-e-load-on-a-very-small-node.md)
+- [A log that was already too large was read whole](memory-and-time/bug-e-log-already-too-large.md)
+- [A long sort value in `after` took memory that was not reserved](memory-and-time/bug-e-long-after.md)
+- [Four long highlightings blocked all others, and went on after a cancel](memory-and-time/bug-e-long-highlights.md)
+- [A start ignores a lowered memory limit](memory-and-time/bug-e-lowered-limit.md)
+- [A move just after a large write takes a small node past its memory limit](memory-and-time/bug-e-move-after-a-large-write.md)
+- [Moving the parts of a file passes a lowered memory limit](memory-and-time/bug-e-moved-parts-fill-memory.md)
+- [Building a patched column could not pause](memory-and-time/bug-e-patched-column-cannot-pause.md)
+- [After a read error, a replica never looked at its files again](memory-and-time/bug-e-read-error-is-final.md)
+- [News of a leader threw away reads that were nearly done](memory-and-time/bug-e-reads-start-again-after-an-election.md)
+- [A node that is refused a thread aborts](memory-and-time/bug-e-refused-thread.md)
+- [After a force that lost a change of voters, no removal ended](memory-and-time/bug-e-removal-after-a-force-never-ends.md)
+- [The replay for an old snapshot can't pause, and reserves nothing](memory-and-time/bug-e-replay-of-old-patches.md)
+- [A start that replays many unsaved writes passes the memory limit](memory-and-time/bug-e-replay-passes-the-limit.md)
+- [`tideline rerun` stayed with a node that had failed](memory-and-time/bug-e-rerun-does-not-fail-over.md)
+- [Patches stay in memory for good](memory-and-time/bug-e-rows-stay-in-memory.md)
+- [A long run of combining marks took 26 times its size](memory-and-time/bug-e-runs-of-marks.md)
+- [A full node passed its memory limit while it read its saved patches](memory-and-time/bug-e-saved-patches-read-whole.md)
+- [A search that could never fit was told to try again](memory-and-time/bug-e-search-that-can-never-be-sent.md)
+- [Each `and` that holds a `match` kept an unreserved set](memory-and-time/bug-e-sets-of-conditions.md)
+- [Backups, erasures and lists of signers read saved patches without reserving memory](memory-and-time/bug-e-shelves-read-without-room.md)
+- [A node that answered no peer after an early restart, not reproduced](memory-and-time/bug-e-silent-after-an-early-restart.md)
+- [Replicas that wait for a silent peer keep the others from serving](memory-and-time/bug-e-silent-peer-holds-the-turn.md)
+- [A write with a slow check is refused beside frequent purges](memory-and-time/bug-e-slow-check-beside-purges.md)
+- [Small unsaved writes pass a lowered limit](memory-and-time/bug-e-small-writes-under-a-lowered-limit.md)
+- [Whether a sort was `too_large` depended on the layout](memory-and-time/bug-e-sort-too-large.md)
+- [A voter could not start on a full disk](memory-and-time/bug-e-start-on-a-full-disk.md)
+- [One broken connection gets a write refused](memory-and-time/bug-e-store-after-a-broken-connection.md)
+- [Writes were refused for seconds after a cut had healed](memory-and-time/bug-e-store-after-a-healed-cut.md)
+- [A text of distinct words takes nine times its size](memory-and-time/bug-e-text-of-distinct-words.md)
+- [A huge text takes more memory than is reserved](memory-and-time/bug-e-tokens-of-a-huge-text.md)
+- [143 writes that failed as `shard_unavailable`, not reproduced](memory-and-time/bug-e-unexplained-shard-unavailable.md)
+- [A file of parts that could not be read was deleted](memory-and-time/bug-e-unreadable-file-deleted.md)
+- [Requests for versions took a node past its memory limit](memory-and-time/bug-e-versions-fill-memory.md)
+- [A write that had been sent whole was dropped if its client hung up at once](memory-and-time/bug-e-write-dropped-at-a-hang-up.md)
+- [A search with a short deadline didn't say that its node had no quorum](memory-and-time/bug-f-deadline-hides-no-quorum.md)
+- [The backlog of a short stall was shed](memory-and-time/bug-f-short-stall-is-shed.md)
+- [Writes are refused for a moment of lag](memory-and-time/bug-f-writes-refused-for-a-moment-of-lag.md)
