@@ -311,7 +311,7 @@ script recorded its 40,977 requests, and a second pass judged them. That pass ca
 | partitions (one-way); spells of a bad network, of a slow disk | 12 (4); 2, 2 |
 | disks filled to the last byte; clock jumps | 29; 10 |
 
-[The list of promises](../docs/reference/promises.md#the-last-check-from-outside) has the counts for each promise. **None of the five was broken,**
+[The list of promises](checks-of-the-promises.md#the-last-check-from-outside) has the counts for each promise. **None of the five was broken,**
 nor any promise about keys, holds or upgrades. No node ended by itself, and all were ready within 1.2 s of the start of each audit.
 
 **The audit log lost lines that it should have kept.** Of 11,808 requests that were answered with 200, 263 had no line afterwards. 63 of those
@@ -366,7 +366,7 @@ During the one from `8dcfddd`, a fourth replica was refused by name 89 times and
 They overlapped with 143 rejoins of a shard that was moving, 153 leaders lost during a bulk load, 86 top-10,000 searches during a partition, 495 purges during a rerun
 and 359 backups during a merge. The nodes relayed at least 86,000 calls.
 
-**None of the five promises was broken,** nor any about keys, holds, purges or upgrades. [The list of promises](../docs/reference/promises.md#the-last-check-from-outside)
+**None of the five promises was broken,** nor any about keys, holds, purges or upgrades. [The list of promises](checks-of-the-promises.md#the-last-check-from-outside)
 has the counts. No node ended by itself, and all were ready when each audit began, about 6 s after the last fault.
 
 **Backup requests did race.** No metric counts them, so we added two lines of logging to a build and ran some of these clusters on one machine, for 40 s each. With the

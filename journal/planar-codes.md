@@ -166,3 +166,20 @@ after the new program's start, and after the rewrite.
 `planar/bound/tests.rs` makes each use of Cauchy-Schwarz an equality, and plants seven errors in every run. One is a loss cut by a tenth, which the trial's test missed. These were also planted in the code, one at a time,
 and each failed a test: a row's tail or loss rounded to the nearest, and the query's two factors likewise; the query's second coordinate left out; a threshold not taken from the `f32` before it; an outlier shown from the planes;
 the old loss left out of a converted row; 65 as AVX2's largest integer; a signed clamp in its test; and the first integer's upper bits left out.
+
+## The figures of the codes before
+
+These are of release 0.6.0. This table gives the node's CPU time for a search through HTTP, in milliseconds, with 48 or 96 searches in flight. For a search that is alone it gives the
+latency. Each figure is the median of three runs of `benchmarks/prefixes.py` on a quiet Zen 3. FAISS 1.16.1 is `IndexFlatIP` inside its own process, and ran once.
+
+| search | a million of the shape `embedding` | FAISS on those | 300,000 `hard` | 300,000 Gaussian | 200,000 of the default corpus |
+|---|---|---|---|---|---|
+| top 10 | 3.2 | 17.5 | 0.74 | 2.7 | 1.8 |
+| top 10, alone | 11.9 | 186 | 2.4 | 13.5 | 10.9 |
+| top 1,000 | 8.6 | 18.5 | 3.8 | | 3.7 |
+| weighted sum, top 10 | 5.1 | | | | 2.4 |
+| the default mix | 2.3 | | 1.0 | | 1.1 |
+| 1% of the documents, by `cluster_by` | 0.43 | | 0.31 | | 0.32 |
+| 1% of the documents, by date | 1.6 | | 0.70 | 0.89 | 0.71 |
+
+The last two corpora have no basis. For the top 1,000 of 200,000 real embeddings, FAISS was the faster, at 2.2 ms against 2.9 on a busy machine.

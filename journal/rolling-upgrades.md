@@ -4,7 +4,7 @@ Cluster version 3 lets a collection be given more replicas, and is the first ver
 Nodes stop offering the old version in their handshake once the cluster has passed it, so an old program is refused by name.
 The tests build the old program from the repository's history, and run it beside the new one under load and faults.
 
-[The runbook](../docs/guides/runbook.md#an-upgrade) has the procedure, and [formats](../docs/explanation/formats.md) the rules.
+[The upgrade guide](../docs/guides/upgrade.md#an-upgrade) has the procedure, and [formats](../docs/explanation/formats.md) the rules.
 
 ## The problem
 

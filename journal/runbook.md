@@ -52,3 +52,12 @@ description: `timeout_ms` was declared as a signed 32-bit integer, and a key's `
 Reading the description for it also showed two operations with one id. The other 23 are by design, and
 `tests/schemathesis.toml` gives the reasons: 11 requests that fit the schema but not the collection or its rules, 11
 wrong methods answered with 404, and one 504 for a deadline of 1 ms.
+
+## The unit and the image
+
+The unit was tried once, by hand, under systemd 252 in a container: the node served as its own user, came back after
+an abort, and stopped with status 0. No test runs it.
+
+The image has never been built or run. We tried with Podman 4.3 and crun, on a machine that refused to start any container.
+What has been checked is that podman-compose reads the Compose file in a dry run, and that the program accepts the commands
+and the environment that the two files give it.

@@ -90,7 +90,7 @@ def test_a_package_is_whole_although_a_split_ends_while_it_is_made(firm):
     assert_verdict(output, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_the_list_of_signers_confirms_no_guess_at_the_name_of_a_withheld_attribute(own_cluster):
     guess = H("tideline setting", Firm(own_cluster).fill().name, compact(["globex_code", "keyword"]))
     assert guess.hex() not in own_cluster.run("signers", "--rotate")

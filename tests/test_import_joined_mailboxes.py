@@ -128,7 +128,7 @@ UNMARKED_JOINTS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 @pytest.mark.parametrize("joint", UNMARKED_JOINTS)
 def test_a_joint_that_reads_as_ordinary_mail_mixes_no_messages(cluster, cases, joint):
     Path("in.mbox").write_bytes(ENVELOPE + b"".join(UNMARKED_JOINTS[joint]))

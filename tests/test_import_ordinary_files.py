@@ -417,7 +417,7 @@ def test_a_size_that_the_first_volume_lacks_is_still_an_integer(importer):
     assert importer.column("File Size", ["N/A", "N/A"]) == ("integer", [None, None])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_text_in_mac_roman_is_not_garbled(importer):
     importer.refuse("in.csv", "id,text\na,José Muñoz était là\n".encode("mac_roman"))
 

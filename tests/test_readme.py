@@ -16,8 +16,8 @@ def url():
         yield url
 
 
-def examples(language, url):
-    readme = (ROOT / "README.md").read_text().replace("http://127.0.0.1:7700", url)
+def examples(language, url, page="README.md"):
+    readme = (ROOT / page).read_text().replace("http://127.0.0.1:7700", url)
     return "\n".join(re.findall(f"```{language}\n(.*?)```", readme, re.S))
 
 
@@ -34,6 +34,15 @@ def test_the_python_example_runs(url):
     names = {}
     exec(examples("python", url), names)
     assert names["answer"].count > 0
+
+
+def test_the_examples_for_users_of_other_engines_print_what_their_comments_show(url):
+    script = examples("sh", url, "docs/guides/elasticsearch-and-qdrant.md")
+    env = os.environ | {"no_proxy": "*"}
+    said = subprocess.check_output(["bash", "-e", "-c", script], env=env, text=True, timeout=TIMEOUT_S)
+    shown = re.findall(r"# (\[.*\])$", script, re.M)
+    assert shown
+    assert re.findall(r"^\[.*\]$", said, re.M) == shown
 
 
 def links(page):

@@ -1,4 +1,4 @@
-"""Nodes of the previous version and of this one in one cluster, as in the runbook's rolling upgrade."""
+"""Nodes of the previous version and of this one in one cluster, as in the guide's rolling upgrade."""
 
 import hashlib
 import json

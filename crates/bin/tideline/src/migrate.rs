@@ -11,7 +11,7 @@ use tideline_launcher::{ClusterFolder, NodeFile};
 use tideline_migration::{Applied, Inspection, NodeFolders, Plan, Portable};
 use tideline_runtime::{Disk, RealDisk};
 
-const SEE_RUNBOOK: &str = "See \"A migration\" in the runbook";
+const SEE_GUIDE: &str = "See \"A migration\" in the upgrade guide";
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -106,14 +106,14 @@ pub fn require_done(node: &NodeFolders) -> Result<()> {
     ensure!(
         !node.need_migration()?,
         "the folders of {} are from before cluster version 4, or their migration was interrupted. Stop all nodes \
-         and run `tideline migrate`, or apply the plan if the others are migrated. {SEE_RUNBOOK}",
+         and run `tideline migrate`, or apply the plan if the others are migrated. {SEE_GUIDE}",
         node.name
     );
     Ok(())
 }
 
 fn with_advice(error: io::Error) -> anyhow::Error {
-    anyhow!("{error}\n{SEE_RUNBOOK}")
+    anyhow!("{error}\n{SEE_GUIDE}")
 }
 
 fn about_absent(plan: &Plan) -> String {

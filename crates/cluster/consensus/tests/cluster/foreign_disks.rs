@@ -264,7 +264,7 @@ async fn a_lone_voter_refuses_a_log_that_its_marks_do_not_name() {
     goes_not_on_alone(Cluster::ready(1, 1, 0).await, data, None).await;
 }
 
-/// A known issue: see the README. To the log this is bit for bit a start in the other cluster. The program refuses
+/// A known issue: see docs/known-issues.md. To the log this is bit for bit a start in the other cluster. The program refuses
 /// such folders before it opens the log, but only if both nodes have a `setup-id`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the foreign log is served")]

@@ -820,7 +820,7 @@ async fn voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away(
     cluster.expect_refusal(1..=3, "none has all the changes").await;
 }
 
-/// A known issue: see the README. To the voters this is the case above, where they must not serve.
+/// A known issue: see docs/known-issues.md. To the voters this is the case above, where they must not serve.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a majority of the voters is up, and serves nothing")]
 async fn voters_that_restart_together_serve_although_another_node_is_dead() {
@@ -987,7 +987,7 @@ async fn going_on_without_an_absent_node_loses_nothing_and_stops_no_other() {
     assert!(cluster.logs().iter().all(|log| log.lineage() == Lineage(0)));
 }
 
-/// A known issue: see the README. To the voters, this is a power cut after which every node is back.
+/// A known issue: see docs/known-issues.md. To the voters, this is a power cut after which every node is back.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "serves without a write")]
 async fn machines_that_all_go_back_to_before_a_node_joined_serve_nothing_while_it_is_away() {

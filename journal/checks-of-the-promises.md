@@ -1,0 +1,110 @@
+# Checks of the promises
+
+The promises are checked from outside, by someone who wrote none of the code. [The list of promises](../docs/reference/promises.md#the-fixed-list-and-its-latest-verdicts) keeps only the latest verdicts.
+This entry keeps the runs behind them, newest first.
+
+Someone who had written none of the code checked them at `91a3a26`, which has all the code of 0.6.0, and before that at `20f3a30`, `280170e`, `17af6eb` and `f55e34c`. Earlier checks had found breaches of
+[P67](bugs/access/bug-f-unchecked-key-is-incomplete.md) and [P65](bugs/access/bug-f-revoked-key-on-a-full-disk.md), which are fixed.
+
+## The runs
+
+These ran on one busy machine, with the release build of `91a3a26`. None found a breach. Cases that were staged beside them show the known issues of P11, P49, P74 and P82, and found [one more of P54](bugs/archives-and-purges/bug-f-no-memory-to-erase.md).
+One more run, with a node that stays dead, was first counted against P80. Its check waited for a moment when no shard named that node, while new collections kept being placed on it. Its record shows
+that all earlier replicas had left after 318 s, and each later one within 21 s. Testers found dozens of bugs in 0.5.0 that such runs don't meet, and each has its entry in [the journal](bugs/README.md).
+
+| cluster and faults | seed | faults | answers checked | writes acknowledged |
+|---|---|---|---|---|
+| 3 nodes | 353415627 | 49 | 1,978 | 1,172 |
+| 5 nodes, small thresholds, jumping clocks | 74553333 | 36 | 907 | 683 |
+| 34 nodes | 162092051 | 39 | 3,258 | 2,254 |
+| 3 nodes on ext4, with a loss of power, frozen and failing disks | 1039545002 | 24 | 1,023 | 550 |
+| 4 nodes on ext4, also with flipped bits, cut logs and full disks | 706677532 | 36 | 1,489 | 833 |
+| 5 nodes, two old disks at once | 704764355 | 7 | 776 | 404 |
+| 5 nodes, an old and an empty disk at once | 467551758 | 6 | 818 | 410 |
+| 5 nodes that shrink, replaced machines | 524466325 | 21 | 1,204 | 825 |
+| 5 nodes, foreign and swapped disks, retired seeds, rotations | 95704613 | 34 | 2,313 | 1,266 |
+| 3 nodes, forced recoveries, replaced seeds | 590974314 | 33 | 1,585 | 754 |
+| 7 nodes, forces without a missing node | 112161304 | 27 | 2,547 | 1,491 |
+| 5 nodes that change between 0.5.0 and 0.6.0 | 602241531 | 47 | 2,451 | 1,540 |
+
+`tideline-lab chaos run` found no breach with the same build on 3, 5 and 36 nodes (seeds 89190727, 36409957 and 290562423), or on 5 that were upgraded from `bcd56c1` (95698343).
+
+These ran with `20f3a30`. None found a breach. Cases that were staged beside them and on `280170e` found more bugs: in `salvage`, moves, forced recoveries,
+hang-ups, imports and exports. Each has its entry in [the journal](bugs/README.md).
+
+| cluster and faults | seeds | answers checked |
+|---|---|---|
+| 5 nodes that shrink, replaced seeds, cut logs, full disks | 14712 | 5,533 |
+| 5 nodes, retired seeds, foreign and swapped disks | 17085 | 2,907 |
+| 3 nodes on ext4, with a loss of power, frozen and failing disks | 23840, 32218 | 3,310 |
+| 5 nodes, two old disks at once | 814 | 891 |
+| 5 nodes, an old and an empty disk at once | 5039, 4135 | 1,640 |
+| 5 nodes, small thresholds, jumping clocks | 1256 | 2,516 |
+
+These ran with the release build of `17af6eb`. None found a breach. Cases that were staged beside them broke
+[P74](bugs/log-and-replicas/bug-f-dead-node-stops-a-restart.md) and [P82](bugs/log-and-replicas/bug-f-seed-from-before-its-first-start.md).
+
+| cluster and faults | seed | faults | answers checked | writes acknowledged |
+|---|---|---|---|---|
+| 3 nodes | 593043599 | 59 | 3,223 | 2,201 |
+| 5 nodes, with the checker as it first was | 976075823 | 56 | 3,805 | 2,287 |
+| 5 nodes, small thresholds, jumping clocks | 1072280941 | 43 | 2,657 | 1,429 |
+| 5 nodes, two old disks at once | 926541132 | 13 | 1,222 | 786 |
+| 5 nodes, an old and an empty disk at once | 140922277 | 13 | 1,389 | 860 |
+| 3 nodes on ext4, with a loss of power, frozen and failing disks | 598573732 | 63 | 3,071 | 1,418 |
+| 4 nodes on ext4, with a loss of power, foreign and old disks | 1049715302 | 50 | 2,386 | 1,307 |
+| 5 nodes, foreign and swapped disks, cut logs | 47716647 | 43 | 1,669 | 927 |
+| 5 nodes that shrink, replaced seeds | 1034523765 | 19 | 3,712 | 2,307 |
+| 3 nodes, retired seeds | 75600126 | 18 | 3,254 | 2,213 |
+| 3 nodes and then 8, replaced seeds | 819927223 | 35 | 1,824 | 1,169 |
+| 2 nodes | 169544923 | 49 | 1,718 | 1,064 |
+
+The earlier runs were on one machine too, with the release build of `f55e34c`. The last two also had clients that
+release holds beside purges and drops, race patches with purges, retry keys after restores, and ask old snapshots with confined keys.
+
+| cluster and faults | seed | faults | answers checked | writes acknowledged | breaches |
+|---|---|---|---|---|---|
+| 3 nodes | 237208 | 67 | 4,353 | 3,316 | none |
+| 5 nodes, small thresholds, jumping clocks | 253618 | 59 | 3,132 | 2,648 | one fetch by the original rule, none by the amended one below |
+| 34 nodes | 275838 | 39 | 3,442 | 1,953 | none |
+| 3 nodes on ext4, with a loss of power and failing disks | 241022 | 26 | 1,540 | 984 | none |
+| 5 nodes, two old disks at once | 219657 | 11 | 835 | 602 | none |
+| 5 nodes, an old and an empty disk at once | 248891 | 11 | 1,072 | 785 | none |
+| 3 nodes and then 6, replaced seeds, foreign and swapped disks, cut logs | 210677 | 36 | 2,309 | 1,865 | none |
+| 5 nodes that shrink and grow, small thresholds, full, foreign and swapped disks, cut logs | 203568 | 23 | 4,306 | 3,401 | none |
+
+One rule of the checker was amended before these runs. It expected `not_found` when a key with a filter fetches an absent id at a snapshot from which
+something else was purged. That is now `snapshot_purged`, as for a key with scopes, [so that the key can't tell which id was
+purged](bugs/access/bug-d2-hidden-at-old-snapshots.md). The original rule counted one such fetch against P28, P38 and P62. The first six runs were judged by
+the original rule, and the last two by the amended one.
+
+`tideline-lab chaos run` found no breach with the same build:
+
+| cluster | seed | faults | searches answered | writes that took effect |
+|---|---|---|---|---|
+| 5 nodes | 206761 | 48 | 3,973 | 2,955 |
+| 5 nodes, upgraded from `bcd56c1` | 232865 | 44 | 3,438 | 2,377 |
+| 36 nodes | 274187 | 49 | 5,511 | 3,626 |
+
+## The last check from outside
+
+The release build of `3b5b829` was checked by someone who had written none of it. Clusters of 3, 5, 9 and 36 nodes shared nine machines, through 1,931
+overlapping faults and many overloads. [The journal](fault-runs.md#after-backup-requests) has the
+details, what was not tried, and the earlier checks.
+
+| promise | held against, on separate machines | breaches |
+|---|---|---|
+| 1, exact answers, with scopes, sorts, facets and `related` | 103,578 answers and 6,467 reports, all checked, and 7,070 answers sampled from the benchmark's load | none |
+| 2, writes and patches last and are seen | 67,398 writes, each listed afterwards by every node; 17 losses of power, 6 of them of all machines | none |
+| 3, cutoffs | 15 partitions, and bad networks. Forged cutoffs only in tests and in the simulation | none |
+| 4, rejoining | 175 empty, old or damaged disks; 4,137 searches refused as `shard_rejoining` | none |
+| 5, never short | 17,082 searches that ended as `incomplete`, and 7,598 acknowledged cancellations | none |
+| Errors, receipts, purges and backups | Every reply, 11,149 `overloaded` searches among them; 17,664 reruns, 1,311 purges and 44 restores | none |
+| Full disks | 75 full disks, with 6,811 writes refused as `disk_full` | none |
+| Rolling upgrades, and more replicas | Five upgrades, each with a node that went back; one of them followed by a fourth replica of every shard | none |
+| API keys | 3,890 revocations, and 18,140 later uses of those keys; 15,459 attempts to pass a role, a filter or a scope | none |
+| Legal holds | 1,779 attempts to purge or drop a collection that was under a hold | none |
+| The audit log | 18,791 answered requests | One write on a full disk had only its first line, an exception that [the guide](../docs/guides/access.md#the-audit-log) had not stated |
+| Recovery with no operator | All 14 runs | none |
+
+The simulation passed 100,000 new seeds on `3b5b829`.
