@@ -34,3 +34,14 @@ The node took 11 to 12 s of CPU in every run, so four cores allow 3 s at best. W
 - Parquet's vectors are read as a column, and Arrow's stay arrays. Both had made an object of each component.
 - `upload` has four batches in flight, unless they share an id. The first goes alone, so that a wrong column writes nothing.
 - Vectors are put into the JSON after it has been encoded. That alone took the encoding from 2.0 s of CPU to 0.6. orjson would be another dependency, and writes NaN as `null`.
+
+A release build then ran on four cores of its own, of an AMD EPYC (Zen 3 or 4) whose other cores ran `benchmarks/split.py`. The vectors were random and the node's folder was in memory, so these don't compare with the table above.
+
+| seconds to load 100,000 rows | three runs | median, beside `.npy` |
+|---|---|---|
+| `import` with `.npy` | 4.4, 6.0, 6.5 | 1 |
+| `import` of Parquet | 4.9, 6.2, 6.4 | 1.04 |
+| `upload` with NumPy | 8.0, 5.2, 4.7 | 0.87 |
+| `upload` of Arrow | 5.9, 5.8, 5.3 | 0.96 |
+
+The medians meet the target of 1.2, though both uploads of the first turn did not. `AsyncClient` made 3,257, 2,569 and 2,737 searches a second there, and plain aiohttp 3,283, 3,894 and 3,545.

@@ -62,7 +62,14 @@ The tokens are RS256. The machine was an AMD EPYC (Zen 5) that was heavily overl
 | A token that the node has seen | -1.7, -0.2, 0.6, 4.1, 4.7, 5.0, 5.2, 8.1, 9.8 | 4.7% |
 | A token's first request on a node | 8.6, 8.8, 9.1, 10.1, 13.5, 14.2, 14.9, 16.7, 18.5 | 13.5% |
 
-The target was 5%. The median meets it, but the noise is as large as the figure, so this should be run again on a quiet machine. In a profile, the functions that hash the token, look it up and choose a grant add up to about 2% of such a search.
+A release build then ran on four cores of its own, of an AMD EPYC (Zen 3 or 4) whose other cores ran `benchmarks/split.py`. A search with a key took 490 to 716 µs. A time limit ended the series after seven runs.
+
+| beside a key | each of seven runs, in % | median |
+|---|---|---|
+| A token that the node has seen | -2.5, -2.0, -0.3, 0.6, 1.8, 4.0, 4.1 | 0.6% |
+| A token's first request on a node | 9.9, 10.0, 10.5, 11.6, 11.6, 14.7, 17.3 | 11.6% |
+
+The target was 5%, which a known token met in all seven. In a profile, the functions that hash the token, look it up and choose a grant add up to about 2% of such a search.
 The signature takes about 3% more on a first request, so without the memory of tokens the target would be missed. Whole passes of 6,000 in turn were useless here: the same pass took from 349 to 655 µs.
 
 What is left grows with a person's groups. Their grants are looked up twice for each search, and the list is copied each time it is narrowed. I have not tried to share it.

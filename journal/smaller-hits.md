@@ -30,6 +30,9 @@ The highlighter also keeps a piece's tokens in one buffer now. That and its earl
 Of the last, 0.4 s is Python's CPU, for base64 and for several copies of 41 MB. Afterwards the node stopped passing base64 through serde. In development builds, run in turn seven times, that
 took its CPU from 0.35 s to 0.29, and the median wait from 0.64 s to 0.58.
 
+In [a release build on cores of its own](python-from-many-tasks.md#figures), the top 10,000 of 100,000 random vectors took 0.51, 0.54 and 0.47 s, within the target of 0.6.
+The console took 91, 91 and 117 ms for 50 hits, and 74 to 114 ms in six runs with 21 or 34 hits.
+
 Medians of three, in ms, for 500 and for 40,000 documents of four passages:
 
 | | HTTP | Python | command line | console, a page of 50 |
