@@ -135,6 +135,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Targets that were too small could be tried in turn for ever](log-and-replicas/bug-f-small-targets-are-tried-in-turn.md)
 - [A collection was planned before all nodes had joined](log-and-replicas/bug-g-collection-before-all-have-joined.md)
 - [A restarted Raft had a snapshot ahead of its state machine](log-and-replicas/bug-g-snapshot-ahead-of-the-state-machine.md)
+- [A cancelled split made the writes in flight fail](log-and-replicas/bug-cancelled-split-fails-writes.md)
 
 ## Import and export
 
@@ -305,6 +306,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A purge doesn't reach the files that are kept after a force](archives-and-purges/bug-f-purges-miss-kept-files.md)
 - [`verify` accepts changes to an archive's idempotency keys](archives-and-purges/bug-f-unsigned-idempotency-keys.md)
 - [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
+- [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
+- [A purge that raced with a hold on one scope was called an overload](archives-and-purges/bug-purge-races-a-hold-on-a-scope.md)
 
 ## Access and connections
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::scope_chain::{ScopeChains, ScopeRoot};
-use tideline_model::{Author, Change, CollectionId, DocId, Error, Result, Snapshot, Value, Version, Write};
+use tideline_model::{
+    Author, Change, CollectionId, DocId, Error, ErrorCode, Result, Snapshot, Value, Version, Write,
+};
 use tideline_signature::SecretKey;
 use tideline_state::{
     ChainLink, ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
@@ -43,10 +45,19 @@ impl Node {
         // The log would refuse it too, but only after its parts had been stored.
         let found = self.collection(collection).await?;
         found.require_no_whole_hold()?;
-        let write = |ids: Vec<DocId>| Write { changes: ids.into_iter().map(Change::Purge).collect(), author };
+        let write = |ids: Vec<DocId>| Write {
+            changes: ids.into_iter().map(Change::Purge).collect(),
+            author: author.clone(),
+        };
         let ids = Vec::from_iter(ids);
         if found.hold_scopes.is_empty() {
-            return self.replication.write(collection, write(ids), None).await;
+            let is_held =
+                || self.log.cluster_state().collection(collection).is_ok_and(|it| !it.hold_scopes.is_empty());
+            match self.replication.write(collection, write(ids.clone()), None).await {
+                // A hold on a scope has come first, and the log takes no purge that was not checked against it.
+                Err(error) if error.code == ErrorCode::Overloaded && is_held() => {}
+                outcome => return outcome,
+            }
         }
         require_few_ids("ids, beside a hold on a scope", ids.len())?;
         let check = |cluster_state| {

@@ -88,7 +88,10 @@ impl Replication {
             if tries > 1 {
                 tokio::time::sleep(Duration::from_millis(self.env.random() % (tries * tries))).await;
             }
-            self.log.read_index().await?;
+            // No links stand for the parts of a cancelled split, so the write must be cut again without them.
+            if !split.fits(self.log.read_index().await?.collection_by_id(commit.collection)?) {
+                return Ok(Err(Refusal::Outdated));
+            }
             commit.scopes = self.scope_links(commit.collection, split, true).await?;
             tries += 1;
         }
