@@ -1,8 +1,12 @@
 """Tokens from an identity provider, the grants of groups, and first-level review through each client."""
 
 import json
+import os
 import re
+import signal
 import time
+from contextlib import closing, contextmanager
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -248,6 +252,28 @@ def test_a_changed_grant_binds_a_token_on_every_node_at_once(firm):
             assert mail.search(scope=allowed).hits
     cluster.run("grant", "revoke", "changing")
     assert [send(cluster, token, node=node).status_code for node in range(3)] == [403] * 3
+
+
+def test_a_node_that_is_behind_answers_no_search_without_a_new_grant(tmp_path):
+    with contextmanager(cluster_with_stand_in)(tmp_path / "firm", 3) as (cluster, provider):
+        make_mail(cluster)
+        admin = cluster.client(cluster.urls[0])
+        admin.set_grant("old", role="read", filter={"eq": {"matter": "m1"}})
+        host = cluster.urls[2].removeprefix("https://")
+        with closing(HTTPSConnection(host, context=cluster.trust)) as behind:
+            for group in (f"new {n}" for n in range(20)):
+                headers = {"Authorization": f"Bearer {provider.token('old', group)}"}
+                behind.request("GET", "/v1/whoami", headers=headers)
+                behind.getresponse().read()
+                os.kill(cluster.nodes[2]["pid"], signal.SIGSTOP)
+                try:
+                    admin.set_grant(group, role="read")
+                    behind.request("POST", "/v1/collections/mail/search", '{"count": true}', headers)
+                finally:
+                    os.kill(cluster.nodes[2]["pid"], signal.SIGCONT)
+                answer = behind.getresponse()
+                body = json.load(answer)
+                assert body["count"] == 9 if answer.status == 200 else body["error"]["retryable"], body
 
 
 def test_receipts_histories_and_the_audit_log_name_the_verified_subject(firm):

@@ -113,9 +113,14 @@ impl Caller {
 
     /// Fails if a person has other grants than this node knew of, so that a refusal by those may be wrong.
     pub(super) async fn confirm_refusal(&self, app: &App) -> Result<()> {
+        let Self::Person(_) = self else { return Ok(()) };
+        self.has_same_grants_in(&*app.node.log.read_index().await?)
+    }
+
+    /// Fails if a person has gained or lost a grant. The caller must not have been narrowed.
+    pub(super) fn has_same_grants_in(&self, cluster_state: &ClusterState) -> Result<()> {
         let Self::Person(person) = self else { return Ok(()) };
-        let renewed = person.as_of(&*app.node.log.read_index().await?)?;
-        if renewed.grants == person.grants { Ok(()) } else { Err(grants_changed()) }
+        if person.as_of(cluster_state)?.grants == person.grants { Ok(()) } else { Err(grants_changed()) }
     }
 
     /// Fails if the key was revoked before this call, or if this node can't find out.

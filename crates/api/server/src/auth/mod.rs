@@ -206,6 +206,8 @@ impl AuthenticatedRequest<'_> {
         let cluster_state = self.app.node.log.cluster_state();
         match caller
             .is_valid_in(&cluster_state)
+            // A grant that this node had not heard of may show documents that the answer lacks.
+            .and_then(|()| self.caller.has_same_grants_in(&cluster_state))
             .and_then(|()| caller.meets(self.permission, &self.collection, &cluster_state))
         {
             Ok(_) => response,
