@@ -4,23 +4,24 @@
     benchmarks/capacity.py                                  2 billion documents on 400 nodes, 1,500 searches a second
     benchmarks/capacity.py --documents 2.5e8 --nodes 200 --shards 400 --memory-gib 16
 
-Documents are like those of the shape `embedding`: 768 dimensions and 200 words. Cores are those of an AMD Zen 5.
+Documents are like those of the shape `embedding`: 768 dimensions and 200 words.
 docs/explanation/scale.md says where each number comes from, and how well the model has predicted.
 """
 
 import argparse
 from dataclasses import dataclass
+from itertools import pairwise
 
-# The CPU of one search on one shard, with cutoffs, is SHARD_MS and MILLION_MS for each million of its documents.
-SHARD_MS = 0.17
-MILLION_MS = 0.49
+# Documents in one shard of 400, and the CPU of a search on it with cutoffs. The last is from a shard by itself, and
+# the others from clusters. Straight lines join them.
+SCAN_MS = [(0, 0.07), (300_000, 0.35), (625_000, 0.72), (5_000_000, 3.29)]
 # What a search costs each node in messages, and in its share of the coordination.
 FAN_OUT_MS = 0.17
-# With the least memory, a search reads each shard's files this often, and the shard keeps this share of its rate.
-READS = 3.1
-UNCACHED_RATE = 0.77
+# How often a search reads a shard's files if they don't fit in memory, and the CPU of each read.
+READS = 1.5
+READ_MS = 0.026
 # The nodes' share of their machines at the highest rate. Bursts, the network and the slowest machine take the rest.
-USABLE = 0.59
+USABLE = 0.45
 # The share of the highest rate to plan for, which leaves room for a machine to fail.
 PLANNED = 0.7
 
@@ -31,6 +32,12 @@ LEAST_MEMORY_BYTES = 1_074
 # Merges and the log of recent writes need room beside the files.
 DISK_HEADROOM = 1.5
 GIB = 1 << 30
+
+
+def scan_ms(documents: float) -> float:
+    lines = list(pairwise(SCAN_MS))
+    (small, small_ms), (large, large_ms) = next((line for line in lines if documents <= line[1][0]), lines[-1])
+    return small_ms + (documents - small) * (large_ms - small_ms) / (large - small)
 
 
 @dataclass
@@ -44,12 +51,12 @@ class Node:
     def held_gib(self, bytes_each: int) -> float:
         return self.documents * REPLICAS * bytes_each / GIB
 
-    def is_cached(self) -> bool:
-        return self.memory_gib >= self.held_gib(FILE_BYTES + LEAST_MEMORY_BYTES)
+    def reads(self) -> float:
+        is_cached = self.memory_gib >= self.held_gib(FILE_BYTES + LEAST_MEMORY_BYTES)
+        return 0 if is_cached else self.shards * READS
 
     def search_ms(self) -> float:
-        scan_ms = self.shards * SHARD_MS + self.documents / 1e6 * MILLION_MS
-        return FAN_OUT_MS + scan_ms / (1 if self.is_cached() else UNCACHED_RATE)
+        return FAN_OUT_MS + self.shards * scan_ms(self.documents / self.shards) + self.reads() * READ_MS
 
     def highest_rate_per_core(self) -> float:
         return 1000 * USABLE / self.search_ms()
@@ -71,7 +78,7 @@ def main() -> None:
     print(f"  cores   {rate / PLANNED / per_core:.1f}")
     print(f"  memory  at least {node.held_gib(LEAST_MEMORY_BYTES):.1f} GiB")
     print(f"  disk    {node.held_gib(FILE_BYTES) * DISK_HEADROOM:.0f} GiB")
-    print(f"  reads   up to {0 if node.is_cached() else rate * node.shards * READS:,.0f} a second")
+    print(f"  reads   {rate * node.reads():,.0f} a second, once its cache is warm")
 
 
 if __name__ == "__main__":

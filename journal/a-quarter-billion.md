@@ -1,7 +1,20 @@
 # A quarter of a billion documents
 
-We refitted the capacity model from parts that were measured on one machine. This entry holds its predictions, and the questions that only separate machines can answer.
-The runs have yet to be made.
+On 200 machines of four cores, 400 shards held 1,500 searches a second on 120 million documents, which is twice the last run's corpus. On 250 million they served 974, where the target was 1,500 and we had predicted 1,680.
+The model was near on CPU and wrong about how much of it a cluster can use, so it now plans 17 cores a node for 2 billion documents.
+
+[Scale](../docs/explanation/scale.md) has the results. Each figure is from one run.
+
+| | before | target | measured | |
+|---|---|---|---|---|
+| Documents at 1,500 a second, on 800 cores | 60 million | 250 million | 120 million | **missed** |
+| Highest rate | | 3,000 | 2,087; 974 on 250 million | **missed** |
+| Five minutes | p99 377 ms, none missed | under 1 s; 0.1% | 755 ms; 0.07% | met |
+| Median keyword search | 116 and 135 ms | 60 ms | 100 ms, and then 82 | **missed** |
+| Nine faults | 2 of 338,000 | 0.1%; every 10 s under 1 s | 87 of 374,582; 792 ms | met in all, but the cut-off machine's 20 s had 0.11% |
+| A zone, after its first 3 s | | the same | 3.9% | **missed** |
+| A power cut, two machines down | an operator | no operator, no loss | 20 s, no loss | met |
+| Every cutoff lost | no cost | the same answers | 10% more CPU, and 1.3% missed | |
 
 ## The parts
 
@@ -40,3 +53,63 @@ The 27 machines served 4,444 searches a second with shards of 100,000 documents,
 That gives 1.11 ms and **2,120** a second for shards of 300,000, which is the test of the new fit. One shard of 400 costs 0.81 of that, so we now expect 1,400 a second on 250 million documents, and 2,100 on 150 million.
 
 That size served 2,410 a second at 1.01 ms, so the prediction is met. 250 million documents are 18.5 GB on each of 200 machines, and their merges need most of the rest of a disk of 32 GB. So the second question gets 200.
+
+## The runs
+
+The predictions were committed in b3ef6c10 and 4a8d2e9c. The programs differ, since the work went on meanwhile.
+
+| machines | documents | program | what it ran |
+|---|---|---|---|
+| 27 | 5.4 million | a94a512f, without LTO | The highest rate |
+| 27 | 33.75 million | b4b2c4eb | The highest rate in 16 GiB and in 5 |
+| 27 | 2.7 and 16.2 million | d8820afd | A power cut; a lost zone and the highest rate |
+| 200 | 250 million | d8820afd | A load that we gave up |
+| 200 | 250 million | a94a512f, without LTO | 40 s at 1,500 a second, of which 38% missed; the highest rate |
+| 200 | 120 million | 70054087 | The highest rate, five minutes, a lost zone, and the power cut |
+| 200 | the same | that with f478eb11 | The start after the cut, 40 s, the faults, the highest rate and the lost cutoffs |
+
+On the 27 machines 486 answers were checked, on 250 million documents 112, and on 120 million 755. All were right. The small runs took 63 core-hours, and the large ones 590.
+
+## What only the large cluster showed
+
+**The scopes' chains made the load collapse.** 400 loaders kept 3,200 writes in flight, and each voter compared each commit's ids with those of all its rivals. Commits that had waited too long were refused and sent again, so the queue
+fed itself. The log took 151,000 entries for about 9,000 writes, a leader lasted 3 s, and 200,000 documents a second were loaded. On 27 machines nothing had shown but a large log.
+Since 70054087 only writes to the same shard are rivals, and the same machines loaded 800,000 a second. Loads that are not sorted by shard can still have that many rivals, and were not tried.
+
+**Hubs passed most frames on one by one.** Only requests and final replies waited for an epoch. A long vector scan also has reports, cutoffs and probes, so a hub sent 80,000 packets a second and another node 18,000.
+Now all of those wait (f478eb11), and a long scan's replies wait longer.
+
+| the same machines and data, at 1,500 a second | before, 300 s | after, 40 s | after, 250 s with faults |
+|---|---|---|---|
+| Median keyword search | 100 ms | 82 ms | 85 ms |
+| p99 | 755 ms | 668 ms | 686 ms |
+| Mean time in the network | 129 ms | 112 ms | 112 ms |
+| Highest rate | 1,987 | 2,087 | |
+
+We had expected a quarter of the packets, but most hubs still sent 60,000 to 80,000, and we don't know which they were. The two programs did not take turns, and the nodes were restarted in between, so the gain is likely and not proven.
+Two of the 15 hubs lost 24% and 40% of their cores to their hosts. The next things to try are hubs that are chosen by their speed, and hubs that scan less.
+
+**The cores were not the limit.** On 250 million documents the median machine was 38% idle near the highest rate, with 150 scans waiting. The second prediction had the CPU almost right, at 1.66 ms against 1.69. It assumed that 59% of the cores could be
+used, and 41% were. Searches were [held for fuller passes](fuller-passes.md) for up to 250 ms. That hold has since been shortened (7a4d9433), which no cluster has tried.
+
+## Where the CPU went
+
+This is one of the 27 machines, with shards of 625,000, at 1,100 searches a second.
+
+| | share of the machine |
+|---|---|
+| Scan threads | 44%, of which the kernels have a third |
+| Async threads | 18% |
+| Reads, and the kernel's workers | 8% |
+| The network's tunnel | 7% |
+| Idle | 20% |
+
+It switched threads 50,000 times a second, and 31% of its time was the kernel's. Our first guess had taken a shard's cost from a closed loop at 6,000 a second, where passes are far fuller than at 1,000.
+
+## Our own mistakes
+
+- The first power cut emptied every node's configuration, which our script had copied without a sync. That run showed nothing.
+- One start of 32 nodes did not found its cluster in 125 s, and the next power cut took its logs. It did not happen again in six starts on machines, or in 200 on one. A seed that died at its start would explain it.
+- 1,000 processes on one machine were to come first. We gave those runs too little time, so they left no figure before the machines started.
+- The 40 s after the restart without cutoffs had cold nodes, and 3% missed. The table's row is from 20 s that we added afterwards, whose answers were not sampled.
+- We ended the first timetable before its faults, to run them once with the newer program. So the five minutes and the zone were not repeated with it.

@@ -4,7 +4,7 @@ The large run loaded 60 million documents, since forty machines showed that more
 second. We made it twice, and both runs met every target but the median of keyword searches, which was 116 and then 135 ms against 60. The capacity model is now one
 power law, and its prediction of the first run's highest rate was 4% low.
 
-[Scale](../docs/explanation/scale.md) has the second run's results, and `benchmarks/results/large-run` the tables of both.
+[A plot](plots/sixty-million.png) shows the second run, and `benchmarks/results/large-run` has the tables of both.
 
 | | target | first run, eb5cdf7 | second run, 3b5b829 | |
 |---|---|---|---|---|
