@@ -37,3 +37,12 @@ def test_a_purge_that_races_with_a_hold_on_another_matter_succeeds(cluster):
             purge.result()
             case.ok("DELETE", "/holds/other")
             assert case.found() == []
+
+
+def test_cancelling_a_split_that_ends_meanwhile_succeeds(cluster):
+    case = Case(cluster, **SETTINGS)
+    with ThreadPoolExecutor(6) as pool:
+        for _ in range(4):
+            case.ok("PUT", "/shards", {"shards": 2 * case.ok("GET", "")["shards"]})
+            answers = pool.map(lambda _: case.ok("DELETE", "/split"), range(6))
+            assert not any(answer["splitting"] for answer in answers)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tideline_model::{Result, Version};
-use tideline_state::{Collection, Command, SplitStep};
+use tideline_state::{Collection, Command, Refusal, SplitStep};
 
 use crate::Node;
 
@@ -26,7 +26,12 @@ impl Node {
         let cluster_state = self.log.read_index().await?;
         let (collection, seen) = (cluster_state.collection(name)?, cluster_state.position());
         if collection.splitting_into().is_some() {
-            self.commit(Command::Split(SplitStep::Cancel { collection: collection.id, seen })).await?;
+            let cancel = Command::Split(SplitStep::Cancel { collection: collection.id, seen });
+            match self.log.commit(cancel).await? {
+                // If it is outdated, the split has ended meanwhile, and there is nothing to cancel.
+                Ok(_) | Err(Refusal::Outdated) => {}
+                Err(refusal) => return Err(refusal.into()),
+            }
         }
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }
