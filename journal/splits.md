@@ -69,8 +69,26 @@ reports that don't imply the step that gave the chain.
 
 ## Measurements
 
-**The target is missed at full size:** no failed request, a p99 under 1 s, and less time than loading. There was one run of `benchmarks/split.py`, in a release build on a quiet
-AMD EPYC. A million documents of 768 dimensions, with three replicas, went from 4 shards to 16 on four nodes of four cores that shared one disk.
+The target is no failed request at half the highest rate, a p99 under 1 s, and less time than loading. **The first two are met, and the time is missed.**
+That rests on one run of `benchmarks/split.py`, in a release build on an AMD EPYC (Zen 3 or 4). A million documents of 768 dimensions, with three replicas, went from 4 shards to 16
+on four nodes of four cores that shared one disk. Four other cores ran other benchmarks, in memory. Beside 200 writes a second the highest rate was 2,248 searches, so the load was 1,124.
+
+| | searches | p50, ms | p99, ms | busy cores of 16 |
+|---|---|---|---|---|
+| The control, 30 s without a split | 33,659 | 43 | 449 | 10.8 |
+| The 10 s before the split | 11,106 | 40 | 230 | 10.8 |
+| During the split, which took 68.2 s | 76,807 | 57 | 327 | 12.7 to 13.7 |
+| After it | 58,107 | 39 | 249 | 11.6 to 12.3 |
+
+No search was late, and none failed. All 32,023 writes succeeded and were read back, and all 184 sampled answers equalled the reference. The writes' p99 was 1.9 s in the control, and 0.9 s in the run with the split.
+The slowest sync of a file beside the nodes took 163 ms.
+
+Loading took 40.6 s, but with all 16 cores to itself, and 619 s of CPU with its merges. The split added about 2.5 cores, or 170 s of CPU. While there are searches, bulk work keeps to a quarter of a node's cores,
+which is probably what limits it. That was left so, since searches come first.
+
+### A run that failed
+
+An earlier run, on another quiet AMD EPYC, took half of the highest rate *without* writes. It had no control, and checked no answer.
 
 | | |
 |---|---|
@@ -79,9 +97,13 @@ AMD EPYC. A million documents of 768 dimensions, with three replicas, went from 
 | Searches | 3,631 of 188,517 missed, of which 2,755 were `overloaded`; the median was 283 ms |
 | Writes | 84 were `overloaded`, and 2,011 had no answer in 10 s |
 
-The cause is not known. The rate is half of the highest that was found *without* writes, and no run had this load without a split. So the load alone may be too much, or the split's
-copies may hold up the syncs of writes on the shared disk. The script stopped before it printed each phase or checked the answers, since the split outlasted the load.
-The next run needs `--seconds 150`, whose row `before` tells the two apart.
+That rate is 93% of the highest that was later found with writes, so the cluster probably had no cores to spare. The run was not repeated, and its disk was not watched.
+I suspected a replica that stops taking parts, and found none in the code: one that copies or replays still stores parts and notes, and a full queue refuses at once.
+Why writes waited for 10 s, where they should have been refused, is not known. One untested guess is that a backlog of over 1 MiB of small parts is appended at a low priority, on the core that divides.
+
+A third run was planned, in a series whose whole output was lost to a time limit.
+
+### Short documents
 
 A smaller run had the script changed to one replica and texts of 30 words: a million documents of 64 dimensions went from 4 shards to 16, on four nodes of two cores.
 It was the dev profile, on an AMD EPYC (Zen 5) that other work had overloaded threefold. The load was 213 searches a second, half of the highest rate there, and 20 writes.
