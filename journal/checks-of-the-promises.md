@@ -108,3 +108,21 @@ details, what was not tried, and the earlier checks.
 | Recovery with no operator | All 14 runs | none |
 
 The simulation passed 100,000 new seeds on `3b5b829`.
+
+## With splits, scopes' chains and the second archive format
+
+Someone who had written none of it extended the recorded check to splits, zones, `disclose` and restores, and ran it on one overloaded machine. No run lost a write or gave a wrong answer. It found five breaches.
+
+| breach | state |
+|---|---|
+| A filtered key's rerun was told of a purge when the cause was a hidden document | Cured in 1b82d13f |
+| Cancelling a split stalled the writes in flight for 5 s, and then failed them | Cured in 96a2bcc1 |
+| A purge that raced a hold on one matter was refused as `overloaded` | Cured in 96a2bcc1 |
+| So was a cancellation that raced the end of its split | Cured in e5e12a32 |
+| A resumed backup had not ended after 120 s (small thresholds, seed 8890811) | [Open](../docs/known-issues.md#a-resumed-backup-can-stall-after-a-split) |
+
+In the last, the draft had kept a gap for the one old shard, which was then read from 54 in tiny pages. That took about 90 s, and a node's errand is given up after 91 and begun anew.
+That cause is from logs and reading. We have not tried the cures, which are to end a run at a time limit, or to divide old gaps by the present shards.
+
+The runs after the cures used development builds. Tokens, encrypted archives and the restore of one shard were not checked under faults. One rule was loosened after it had failed:
+a search that a purge cuts off no longer counts against the promise that a split fails no request.
