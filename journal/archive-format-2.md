@@ -92,8 +92,23 @@ The content's digest is computed twice, once to check the replica and once for t
 | A run's files stay in pieces until they are stored | Not isolated. The nodes' CPU fell from 68 to 44 µs between two development builds, on different clusters. |
 | Replicas encode the pages that go through the command | From 24,000 to 34,000 a second, on six nodes, to 53,000 to 65,000 in a less optimised build. I had guessed that one node would do for this path. |
 
+### Twelve nodes with cores of their own
+
+**Twelve nodes miss the target of three times the rate of three.** Each had two cores of a quiet AMD EPYC (Zen 3), and all shared one disk with the archive. The build was optimised without LTO.
+These are all runs, in thousands of documents a second. A time limit cut the fourth turn short.
+
+| nodes | documents | load | backup | restore |
+|---|---|---|---|---|
+| 3 | 30,000 | 18.0, 21.1, 20.1, 19.1 | 98, 131, 108, 113 | 23.8, 26.7, 23.7, 18.4 |
+| 12 | 30,000 | 32.6, 36.5, 32.8, 32.1 | 147, 175, 169, 156 | 44.6, 51.2, 45.4, 46.0 |
+| 3 | 300,000 | 15.8, 20.2, 18.6, 18.5 | 140, 166, 153, 144 | 20.5, 19.5, 20.2 |
+| 12 | 300,000 | 42.8, 40.7, 39.0 | 289, 310, 320 | 51.3, 49.1, 51.0 |
+
+At 300,000 documents a backup gains 2.1 times, a restore 2.5 and a load 2.2. At 30,000 they gain 1.5, 1.9 and 1.7. The restore beat its load in 12 of 14 runs, and a receipt reran alike after each.
+The largest backup took one second, wrote about 1.1 GB and kept only 12 of 24 cores busy. So the one disk or the fixed costs may be the limit; neither was isolated.
+
 ## Left undone
 
 - Small runs are never merged. Daily backups of 400 shards add up to 292,000 files a year, and 65 MB of manifest.
-- Nothing was measured on a real S3 or a real network, and 12 nodes only with shared cores. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
+- Nothing was measured on a real S3 or a real network, or with a disk for each node. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
 - A restore of one shard is tested on real processes, but is not in the simulation, and nor are batches that are stored side by side.
