@@ -110,6 +110,6 @@ It switched threads 50,000 times a second, and 31% of its time was the kernel's.
 
 - The first power cut emptied every node's configuration, which our script had copied without a sync. That run showed nothing.
 - One start of 32 nodes did not found its cluster in 125 s, and the next power cut took its logs. It did not happen again in six starts on machines, or in 200 on one. A seed that died at its start would explain it.
-- 1,000 processes on one machine were to come first. We gave those runs too little time, so they left no figure before the machines started.
+- 1,000 processes on one machine were to come first. We gave those runs too little time, so they left no figure before the machines started. One run of c46ee1a4 passed afterwards.
 - The 40 s after the restart without cutoffs had cold nodes, and 3% missed. The table's row is from 20 s that we added afterwards, whose answers were not sampled.
 - We ended the first timetable before its faults, to run them once with the newer program. So the five minutes and the zone were not repeated with it.
