@@ -18,6 +18,7 @@ import httpx
 import numpy as np
 
 import tideline
+from tideline._http1 import Http1Transport
 
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = os.environ.get("TIDELINE_PROGRAM", str(ROOT / "target/debug/tideline"))
@@ -102,7 +103,9 @@ class Cluster:
         self.env = {"TIDELINE_URL": ",".join(self.urls), "TIDELINE_KEY": self.key, "TIDELINE_CA": self.ca}
         self.trust = ssl.create_default_context(cafile=self.ca)
         headers = {"Authorization": f"Bearer {self.key}"}
-        self.http = httpx.Client(headers=headers, verify=self.trust, trust_env=False, timeout=TIMEOUT_S)
+        self.http = httpx.Client(
+            headers=headers, transport=Http1Transport(self.trust), trust_env=False, timeout=TIMEOUT_S
+        )
 
     def __enter__(self):
         return self

@@ -8,8 +8,10 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -52,6 +54,27 @@ def test_threads_share_one_connection_of_http2(cluster, cases):
     assert [len(answer.hits) for answer in answers] == [1, 2, 3, 4] * 100
     assert [version for version, _ in seen] == ["HTTP/2"]
     client.close()
+
+
+def test_threads_that_share_a_client_never_use_one_pool_of_connections_at_once(cluster, cases, monkeypatch):
+    send, in_use, used, all_are_sending = httpx.HTTPTransport.handle_request, [], set(), threading.Event()
+
+    def watched(pool, request):
+        in_use.append(pool)
+        used.add(pool)
+        if len(in_use) == 4:
+            all_are_sending.set()
+        assert all_are_sending.wait(TIMEOUT_S) and in_use.count(pool) == 1
+        response = send(pool, request)
+        in_use.remove(pool)
+        return response
+
+    with cluster.client() as client, ThreadPoolExecutor(4) as threads:
+        shared = client.collection(cases.name)
+        monkeypatch.setattr(httpx.HTTPTransport, "handle_request", watched)
+        answers = list(threads.map(lambda k: shared.search(k=k), [1, 2, 3, 4] * 10))
+    assert [len(answer.hits) for answer in answers] == [1, 2, 3, 4] * 10
+    assert len(used) == 4
 
 
 def test_each_error_code_of_the_program_has_an_exception():

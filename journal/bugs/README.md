@@ -439,3 +439,4 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A search with a short deadline didn't say that its node had no quorum](memory-and-time/bug-f-deadline-hides-no-quorum.md)
 - [The backlog of a short stall was shed](memory-and-time/bug-f-short-stall-is-shed.md)
 - [Writes are refused for a moment of lag](memory-and-time/bug-f-writes-refused-for-a-moment-of-lag.md)
+- [Threads that shared a Python client closed each other's connections](memory-and-time/bug-threads-share-a-pool.md)

@@ -7,12 +7,13 @@ and never suspends, so `finish` can run such a coroutine to its end without an e
 import os
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol, TypeVar, cast
 
 import httpx
 
+from ._http1 import Http1Transport
 from ._http2 import Http2Client
 from .errors import NoAnswer, NotSent
 
@@ -43,9 +44,13 @@ class Io(Protocol):
 
 class BlockingIo:
     def __init__(self, trust: ssl.SSLContext, *, http2: bool) -> None:
-        kind = Http2Client if http2 else httpx.Client
-        self._new_pool: Callable[[], Http2Client | httpx.Client] = lambda: kind(verify=trust, trust_env=False)
+        self._trust, self._uses_http2 = trust, http2
         self._pools = {os.getpid(): self._new_pool()}
+
+    def _new_pool(self) -> Http2Client | httpx.Client:
+        if self._uses_http2:
+            return Http2Client(verify=self._trust, trust_env=False)
+        return httpx.Client(transport=Http1Transport(self._trust), trust_env=False)
 
     @property
     def _http(self) -> Http2Client | httpx.Client:

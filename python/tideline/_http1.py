@@ -1,0 +1,34 @@
+"""HTTP/1.1 for a client that threads share."""
+
+import ssl
+from collections import deque
+
+import httpx
+
+
+class Http1Transport(httpx.BaseTransport):
+    """Lends each request a pool of connections that no other thread uses meanwhile.
+
+    If threads share one of httpx's pools, one of them may close a connection that another has just been given.
+    That request then fails, or goes on with a file descriptor that has since become another connection's.
+    """
+
+    def __init__(self, trust: ssl.SSLContext) -> None:
+        self._trust = trust
+        self._free: deque[httpx.HTTPTransport] = deque()
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        try:
+            pool = self._free.pop()
+        except IndexError:
+            pool = httpx.HTTPTransport(verify=self._trust, trust_env=False)
+        try:
+            response = pool.handle_request(request)
+            response.read()
+            return response
+        finally:
+            self._free.append(pool)
+
+    def close(self) -> None:
+        for pool in self._free.copy():
+            pool.close()
