@@ -9,7 +9,7 @@ import httpx
 class Http1Transport(httpx.BaseTransport):
     """Lends each request a pool of connections that no other thread uses meanwhile.
 
-    If threads share one of httpx's pools, one of them may close a connection that another has just been given.
+    If threads share one of httpx's pools, one may close a connection that another has just been given.
     That request then fails, or goes on with a file descriptor that has since become another connection's.
     """
 
