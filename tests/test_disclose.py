@@ -25,6 +25,7 @@ ATTRIBUTES = {
     "volume": "keyword",
 }
 WORDS = "price fixing bid rigging draft memo gas pipeline audit lunch".split()
+UNMARKED = {"not": {"eq": {"privileged": True}}}
 VECTOR = [1, 0.5, -0.25, 0]
 #: The example key of the age format's specification.
 SECRET_KEY = "AGE-SECRET-KEY-1GFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPQ4EGAEX"
@@ -65,12 +66,18 @@ def document(id, matter, **more):
 class Firm:
     """A collection with the matters acme and globex."""
 
-    def __init__(self, cluster, name=None):
-        self.cluster, self.name = cluster, name or uuid.uuid4().hex
+    def __init__(self, cluster, name=None, headers=None):
+        self.cluster, self.name, self.headers = cluster, name or uuid.uuid4().hex, headers
+
+    def reviewer(self, **grant):
+        """The same collection, as a key sees it that has a filter."""
+        grant = {"role": "read", "collections": [self.name], "filter": UNMARKED} | grant
+        made = self.cluster.http.put(f"{self.cluster.urls[0]}/v1/keys/{uuid.uuid4().hex}", json=grant)
+        return Firm(self.cluster, self.name, {"Authorization": f"Bearer {made.json()['secret']}"})
 
     def call(self, method, path="", body=None, node=0):
         url = f"{self.cluster.urls[node]}/v1/collections/{self.name}{path}"
-        response = self.cluster.http.request(method, url, json=body)
+        response = self.cluster.http.request(method, url, json=body, headers=self.headers)
         assert response.is_success, response.text
         return response.json()
 

@@ -10,8 +10,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from archive_reader import H, compact
 from packages import Package
-from support import PROGRAM, TIMEOUT_S, Proxy
-from test_disclose import VECTOR, Firm, all_bytes, assert_verdict, document
+from support import PROGRAM, ROOT, TIMEOUT_S, Proxy
+from test_disclose import REQUESTS, VECTOR, Firm, all_bytes, assert_verdict, document
 
 
 @pytest.fixture
@@ -90,10 +90,61 @@ def test_a_package_is_whole_although_a_split_ends_while_it_is_made(firm):
     assert_verdict(output, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_the_list_of_signers_confirms_no_guess_at_the_name_of_a_withheld_attribute(own_cluster):
-    guess = H("tideline setting", Firm(own_cluster).fill().name, compact(["globex_code", "keyword"]))
-    assert guess.hex() not in own_cluster.run("signers", "--rotate")
+def guesses(digest):
+    """All that someone without a key could look for, once they have guessed what the digest is of."""
+    forms = [digest.hex(), H("tideline mask", "", digest).hex()]
+    return forms + [H("tideline chain", form).hex()[:32] for form in forms]
+
+
+def guessed(text, digests):
+    return [guess for digest in digests for guess in guesses(digest) if guess in text]
+
+
+def digests_in(seal):
+    """Those of its attributes, and its hash chain."""
+    attributes = seal["settings"]["attributes"].items()
+    named = [H("tideline setting", seal["collection"], compact(attribute)) for attribute in attributes]
+    return [*named, bytes.fromhex(seal["chain"])]
+
+
+def test_the_list_of_signers_confirms_no_guess_at_an_attribute_or_a_write(own_cluster, cluster):
+    firm = Firm(own_cluster).fill()
+    Path("receipt.json").write_text(json.dumps(firm.receipts(REQUESTS[:1])[0]))
+    own_cluster.run("backup", firm.name, "--archive", "archive")
+    digests = digests_in(firm.call("GET", "/seal"))
+    firm.write(delete=["GLOBEX3"])
+    digests += digests_in(firm.call("GET", "/seal"))
+    cluster.run("restore", firm.name, "--archive", "archive")
+    for signers in (own_cluster.run("signers", "--rotate"), cluster.run("signers")):
+        assert guessed(signers, digests) == []
+        Path("signers.json").write_text(signers)
+        assert_verdict("receipt.json", 0, "The list confirms", ["--archive", "archive"])
+    confined = own_cluster.http.get(f"{own_cluster.urls[0]}/v1/signers", headers=firm.reviewer().headers)
+    assert confined.json()["histories"][0]["writes"] and guessed(confined.text, digests) == []
+
+
+def test_nor_does_it_for_an_archive_from_before_collections_had_secrets(own_cluster):
+    fixture = ROOT / "crates/bin/tideline/tests/fixtures/0.6"
+    seal = json.loads((fixture / "archive/cases/manifest.json").read_text())["seal"]
+    own_cluster.run("restore", "cases", "--archive", fixture / "archive", "--signer", seal["signer"])
+    Path("signers.json").write_text(own_cluster.run("signers"))
+    assert guessed(Path("signers.json").read_text(), digests_in(seal)) == []
+    Path("reply.json").write_text((fixture / "replies.jsonl").read_text().splitlines()[-1])
+    assert_verdict("reply.json", 0, "The list confirms", ["--archive", fixture / "archive"])
+
+
+def test_a_receipt_for_part_of_a_collection_confirms_no_guess_at_a_write_to_another(firm):
+    before = firm.call("GET", "/seal")
+    firm.write(delete=["GLOBEX3"])
+    chains = [bytes.fromhex(seal["chain"]) for seal in (before, firm.call("GET", "/seal"))]
+    old_page = {"scope": None, "snapshot": before["last_write"], "skip_hidden": True}
+    receipts = firm.receipts() + firm.reviewer().receipts(REQUESTS[:1], **old_page)
+    assert "hidden" in receipts[-1] and guessed(json.dumps(receipts), chains) == []
+    Path("receipts.jsonl").write_text("\n".join(map(json.dumps, receipts)))
+    firm.cluster.run("rerun", "receipts.jsonl")
+    firm.cluster.run("backup", firm.name, "--archive", "archive")
+    Path("signers.json").write_text(firm.cluster.run("signers"))
+    assert_verdict("receipts.jsonl", 0, flags=["--archive", "archive"])
 
 
 def signed_with_a_stolen_key(package, entry):

@@ -13,7 +13,7 @@ use crate::{FilterBody, parse};
 pub struct HiddenBody {
     #[schema(value_type = u64)]
     pub as_of: Snapshot,
-    /// A digest of the collection's hash chain at that snapshot.
+    /// The collection's hash chain at that snapshot, masked.
     pub history: String,
     /// The caller's filter, as a string of JSON.
     pub filter: String,

@@ -1,14 +1,17 @@
 //! What a cluster says of a collection's past, so that an old backup need not be taken on the word
 //! of a retired key.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::{ChainMask, ScopeKeys};
 use tideline_model::{Digest, Schema, Snapshot};
 use utoipa::ToSchema;
 
-use crate::{Receipt, Seal};
+use crate::Seal;
 
 /// A collection's settings, and its hash chain at each snapshot from `since` up to `through`. All of
-/// it is in digests, because the list goes to the other side of one case.
+/// it is in digests, because the list goes to the other side of one case. Those of attributes and chains are masked.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KnownHistory {
     pub collection: String,
@@ -31,20 +34,39 @@ pub struct KnownHistory {
     pub gap: Option<(Snapshot, Snapshot)>,
 }
 
-impl KnownHistory {
-    /// A history without any write.
-    pub fn new(
-        collection: &str,
-        schema: &Schema,
-        through: Snapshot,
-        lost: Vec<(Snapshot, Snapshot)>,
-    ) -> Self {
-        let (settings, collection) = (settings_digests(collection, schema), name_digest(collection));
-        Self { collection, settings, since: Snapshot(0), through, lost, writes: Vec::new(), gap: None }
-    }
+/// What an archive shows of a collection's past, once its writes have been found to lead to its seal.
+#[derive(Clone, Copy)]
+pub struct ArchivedPast<'a> {
+    pub seal: &'a Seal,
+    pub mask: ChainMask,
+    /// The hash chain at the receipts' snapshots, and at the [`crate::SignerList::listed_writes`].
+    pub chains: &'a BTreeMap<Snapshot, Digest>,
+}
 
-    pub fn add_write(&mut self, number: Snapshot, chain: Digest) {
-        self.writes.push((number, chain_digest(&chain.to_string())));
+impl KnownHistory {
+    /// A history with the `listed` writes, on which `mask` must be anchored.
+    pub fn new(
+        (name, schema, keys): (&str, &Schema, Option<&ScopeKeys>),
+        through: Snapshot,
+        listed: BTreeMap<Snapshot, Digest>,
+        mask: ChainMask,
+    ) -> Self {
+        let attributes = schema.attributes.iter().filter_map(|attribute| {
+            let added = keys.and_then(|keys| keys.added_at(attribute.0)).unwrap_or_default();
+            Some(mask.apply(mask.anchor()?.max(added), setting_digest(name, attribute)))
+        });
+        let settings = [fixed_settings_digest(name, schema)].into_iter().chain(attributes);
+        let writes =
+            listed.into_iter().map(|(number, chain)| (number, chain_digest(mask.apply(number, chain))));
+        Self {
+            collection: name_digest(name),
+            settings: settings.map(|digest| digest.to_string()).collect(),
+            since: Snapshot(0),
+            through,
+            lost: Vec::new(),
+            writes: writes.collect(),
+            gap: None,
+        }
     }
 
     pub(crate) fn is_of(&self, collection: &str) -> bool {
@@ -53,31 +75,37 @@ impl KnownHistory {
 
     /// Fails unless the seal has the collection's settings and ends at one of its writes. The end counts
     /// even for an earlier receipt, since an invented purge could take a hit away.
-    pub(crate) fn confirm_seal(&self, seal: &Seal) -> Result<(), Doubt> {
-        self.confirm(seal.last_write, &seal.chain)?;
-        let settings = settings_digests(&seal.collection, &seal.settings.clone().into_schema());
-        if !settings.iter().all(|digest| self.settings.contains(digest)) {
+    pub(crate) fn confirm_seal(&self, ArchivedPast { seal, mask, .. }: ArchivedPast) -> Result<(), Doubt> {
+        let chain = seal.chain.parse().map_err(|_| Doubt::Contradicted("it sealed no hash chain"))?;
+        self.confirm(seal.last_write, chain, mask)?;
+        let schema = seal.settings.clone().into_schema();
+        // Without a write there is no key to mask attributes with, and no answer that depends on them.
+        let attributes = schema.attributes.iter().filter(|_| chain != Digest::default());
+        let mut settings = attributes
+            .map(|attribute| setting_digest(&seal.collection, attribute))
+            .chain([fixed_settings_digest(&seal.collection, &schema)]);
+        if !settings.all(|digest| mask.forms(digest).any(|form| self.settings.contains(&form.to_string()))) {
             self.require_kept(seal.through)?;
             return Err(Doubt::Contradicted("it sealed settings that the cluster doesn't have"));
         }
         Ok(())
     }
 
-    /// Fails unless the receipt has the chain that its snapshot had.
-    pub(crate) fn confirm_receipt(&self, receipt: &Receipt, seal: &Seal) -> Result<(), Doubt> {
-        self.require_kept(receipt.snapshot)?;
-        // The archive leads from the receipt's chain to the seal's, so it is enough that the seal is confirmed.
-        if self.leaves_out(receipt.snapshot) && receipt.snapshot <= seal.last_write {
+    /// Fails unless the archive has the chain that a receipt's snapshot had.
+    pub(crate) fn confirm_snapshot(&self, snapshot: Snapshot, past: ArchivedPast) -> Result<(), Doubt> {
+        self.require_kept(snapshot)?;
+        // The archive leads from that chain to the seal's, so it is enough that the seal is confirmed.
+        if self.leaves_out(snapshot) && snapshot <= past.seal.last_write {
             return Ok(());
         }
-        self.confirm(receipt.snapshot, &receipt.chain)
+        self.confirm(snapshot, past.chains[&snapshot], past.mask)
     }
 
     fn leaves_out(&self, at: Snapshot) -> bool {
         is_among(at, self.gap.as_slice()) && self.writes.iter().all(|(number, _)| *number != at)
     }
 
-    fn confirm(&self, at: Snapshot, chain: &str) -> Result<(), Doubt> {
+    fn confirm(&self, at: Snapshot, chain: Digest, mask: ChainMask) -> Result<(), Doubt> {
         if self.leaves_out(at) {
             return Err(Doubt::Unknown(
                 "the cluster has no record of a backup at that snapshot. Ask for a new backup",
@@ -88,9 +116,11 @@ impl KnownHistory {
                 "the list doesn't reach back that far. Ask for a newer list, or for a new backup",
             ));
         }
-        let before_any = chain_digest(&Digest::default().to_string());
-        let last = self.writes.iter().rfind(|(number, _)| *number <= at);
-        if at > self.through || chain_digest(chain) != *last.map_or(&before_any, |(_, digest)| digest) {
+        let is_listed = match self.writes.iter().rfind(|(number, _)| *number <= at) {
+            Some((_, listed)) => mask.forms(chain).any(|form| chain_digest(form) == *listed),
+            None => chain == Digest::default(),
+        };
+        if at > self.through || !is_listed {
             self.require_kept(at)?;
             return Err(Doubt::Contradicted("it vouches for a history that the cluster doesn't have"));
         }
@@ -125,18 +155,22 @@ pub fn name_digest(collection: &str) -> String {
 }
 
 /// A forger would have to match a given digest, so 128 bits are enough.
-fn chain_digest(chain: &str) -> String {
-    format!("{:.32}", Digest::of_fields(["tideline chain", chain].map(str::as_bytes)).to_string())
+fn chain_digest(chain: Digest) -> String {
+    format!(
+        "{:.32}",
+        Digest::of_fields(["tideline chain", &chain.to_string()].map(str::as_bytes)).to_string()
+    )
 }
 
-/// Attributes can be added, so an old seal may have only some of these.
-fn settings_digests(collection: &str, schema: &Schema) -> Vec<String> {
-    let Schema { dimensions, metric, attributes, cluster_by, model, token_rule } = schema;
-    let fixed = match token_rule.unless_first() {
-        None => serde_json::json!([dimensions, metric, cluster_by, model]),
-        Some(rule) => serde_json::json!([dimensions, metric, cluster_by, model, rule]),
-    };
-    let all = [fixed].into_iter().chain(attributes.iter().map(|attribute| serde_json::json!(attribute)));
-    let digest = |json: &str| Digest::of_fields(["tideline setting", collection, json].map(str::as_bytes));
-    all.map(|setting| digest(&setting.to_string()).to_string()).collect()
+fn fixed_settings_digest(collection: &str, schema: &Schema) -> Digest {
+    let Schema { dimensions, metric, attributes: _, cluster_by, model, token_rule } = schema;
+    match token_rule.unless_first() {
+        None => setting_digest(collection, (dimensions, metric, cluster_by, model)),
+        Some(rule) => setting_digest(collection, (dimensions, metric, cluster_by, model, rule)),
+    }
+}
+
+fn setting_digest(collection: &str, setting: impl Serialize) -> Digest {
+    let json = serde_json::json!(setting).to_string();
+    Digest::of_fields(["tideline setting", collection, &json].map(str::as_bytes))
 }

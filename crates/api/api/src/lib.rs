@@ -71,7 +71,7 @@ pub use hold::HoldSettings;
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use key_ends::{KeyEndBody, SealedKeyEnds};
-pub use known_history::{KnownHistory, name_digest};
+pub use known_history::{ArchivedPast, KnownHistory, name_digest};
 pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
 pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};

@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::scope_chain::ScopeRoot;
+use tideline_model::scope_chain::{ChainMask, ScopeRoot};
 use tideline_model::{
     Answer, Details, Digest, Error, Filter, RankKey, Report, ReportResult, Result, Search, Snapshot,
     StatedStatistics, Subject, Syntax, TokenRule,
@@ -23,8 +23,8 @@ use crate::report::ReceiptKind;
 use crate::{FilterBody, Findings, HiddenBody, ReportRequest, SearchRequest, parse};
 
 const VERSION: u32 = 1;
-/// The version of a receipt that has a `scope_root`.
-const WITH_SCOPE_ROOT: u32 = 2;
+/// The version of a receipt whose `chain` is masked. Only it can have a `scope_root`.
+const MASKED: u32 = 2;
 /// The version of the `match` syntax in which new searches are read.
 const SYNTAX: u32 = 2;
 /// The same syntax, except that a `like` takes only `*` and `?` themselves for wildcards. A receipt
@@ -45,7 +45,7 @@ pub struct Receipt {
     pub request: String,
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
-    /// The hash chain of all the collection's writes up to the snapshot.
+    /// The hash chain of all the collection's writes up to the snapshot. In version 2 it is masked.
     pub chain: String,
     /// Present if the request had a scope whose hash chains cover the snapshot. With it, the receipt can be checked
     /// against a package of that scope alone.
@@ -93,7 +93,7 @@ pub struct ScopeRootBody {
     #[schema(value_type = u64)]
     pub as_of: Snapshot,
     /// What is signed in place of `chain` is its digest with this salt. A package leaves the salt out, and has that
-    /// digest as the `chain`, which could otherwise confirm a guess at another scope's writes.
+    /// digest as the `chain`. That matters for a snapshot from before the collection had a secret to mask it with.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub salt: Option<String>,
 }
@@ -181,14 +181,15 @@ impl Receipt {
         }
     }
 
-    pub fn with_scope_root(self, root: Option<ScopeRoot>) -> Self {
-        let Some(ScopeRoot { root, as_of, salt }) = root else { return self };
-        let salt = Some(format!("{:032x}", u128::from_be_bytes(salt.0)));
-        Self {
-            version: WITH_SCOPE_ROOT,
-            scope_root: Some(ScopeRootBody { root: root.to_string(), as_of, salt }),
-            ..self
-        }
+    /// Turns a new receipt into one of version 2. `last_write` is the collection's.
+    pub fn masked(self, mask: ChainMask, last_write: Snapshot, root: Option<ScopeRoot>) -> Self {
+        let chain = self.chain.parse().expect("a new receipt has a hash chain");
+        let chain = mask.apply(self.snapshot.min(last_write), chain).to_string();
+        let scope_root = root.map(|ScopeRoot { root, as_of, salt }| {
+            let salt = Some(format!("{:032x}", u128::from_be_bytes(salt.0)));
+            ScopeRootBody { root: root.to_string(), as_of, salt }
+        });
+        Self { version: MASKED, chain, scope_root, ..self }
     }
 
     /// The receipt as a package holds it, which has the same signature. See [`ScopeRootBody::salt`].
@@ -223,8 +224,8 @@ impl Receipt {
     pub fn check(&self) -> Result<PublicKey> {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
-        let version = if self.scope_root.is_some() { WITH_SCOPE_ROOT } else { VERSION };
-        match (self.version == version, TokenRule::try_from(self.scoring), self.syntax) {
+        let is_known = self.version == MASKED || self.version == VERSION && self.scope_root.is_none();
+        match (is_known, TokenRule::try_from(self.scoring), self.syntax) {
             (true, Ok(_), None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::ChainMask;
 use tideline_model::{Digest, Error, Result, Snapshot};
 use utoipa::ToSchema;
 
 use crate::known_history::{Doubt, GONE, is_among, name_digest};
-use crate::{KnownHistory, ProductionPage, Receipt, Seal};
+use crate::{ArchivedPast, KnownHistory, ProductionPage, Receipt, Seal};
 
 /// The public keys that sign this cluster's receipts, or that once did.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -17,7 +18,7 @@ pub struct SignerList {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub rotated_at: Option<Snapshot>,
-    /// The collections that have not changed since the last rotation.
+    /// The collections that have not changed since the last rotation. Only lists up to 0.6.0 have this.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unchanged: Vec<HistoryEnd>,
     /// The nodes that have no key in use yet, because they are down. A later list will have theirs.
@@ -64,6 +65,7 @@ pub struct HistoryEnd {
     pub collection: String,
     #[schema(value_type = u64)]
     pub since: Snapshot,
+    /// It is masked, except in lists up to 0.6.0.
     pub chain: String,
     /// For a key's archive: the key is known not to have been retired before this snapshot.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -94,8 +96,8 @@ impl KeyUse {
 }
 
 impl HistoryEnd {
-    pub fn new(collection: &str, since: Snapshot, chain: Digest) -> Self {
-        let (collection, chain) = (name_digest(collection), chain.to_string());
+    pub fn new(collection: &str, since: Snapshot, chain: Digest, mask: ChainMask) -> Self {
+        let (collection, chain) = (name_digest(collection), mask.apply(since, chain).to_string());
         Self { collection, since, chain, in_use_through: None, retired_at: None }
     }
 
@@ -107,10 +109,15 @@ impl HistoryEnd {
         self.collection == name_digest(collection)
     }
 
-    fn contradicts(&self, collection: &str, at: Snapshot, chain: &str) -> bool {
-        self.is_of(collection) && at >= self.since && chain != self.chain
+    /// A chain that is unknown can only be this one at the very snapshot of its write.
+    fn contradicts(&self, collection: &str, at: Snapshot, chain: ArchivedChain) -> bool {
+        let is_same = || chain.map_or(at == self.since, |(chain, mask)| mask.recognises(&self.chain, chain));
+        self.is_of(collection) && at >= self.since && !is_same()
     }
 }
+
+/// A hash chain, and the mask by which to recognise it in a list. Without an archive, neither is known.
+type ArchivedChain = Option<(Digest, ChainMask)>;
 
 /// What a list says of the part of a receipt and a seal that rests on a retired key alone.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -126,9 +133,23 @@ pub enum Confirmation {
 impl SignerList {
     /// Fails unless the receipt's key could sign for its collection and snapshot, and says whether the key
     /// is known to have been in use then.
-    pub fn check_receipt(&self, receipt: &Receipt) -> Result<KeyUse> {
-        let Receipt { signer, collection, snapshot, chain, .. } = receipt;
+    pub fn check_receipt(&self, receipt: &Receipt, past: Option<ArchivedPast>) -> Result<KeyUse> {
+        let Receipt { signer, collection, snapshot, .. } = receipt;
+        let chain = past.map(|past| (past.chains[snapshot], self.mask_for(past)));
         Ok(self.signer("receipt", signer, collection, *snapshot, chain)?.1)
+    }
+
+    /// The numbers of the collection's writes that the list has a digest for, in ascending order.
+    pub fn listed_writes(&self, collection: &str) -> impl Iterator<Item = Snapshot> {
+        self.history_of(collection).into_iter().flat_map(|history| &history.writes).map(|(number, _)| *number)
+    }
+
+    fn history_of(&self, collection: &str) -> Option<&KnownHistory> {
+        self.histories.iter().flatten().find(|history| history.is_of(collection))
+    }
+
+    fn mask_for(&self, ArchivedPast { seal, mask, chains }: ArchivedPast) -> ChainMask {
+        mask.anchored(self.listed_writes(&seal.collection).map(|number| (number, chains[&number])))
     }
 
     pub fn is_in_use(&self, key: &str) -> bool {
@@ -137,28 +158,34 @@ impl SignerList {
 
     /// Fails unless the page's key could have signed it, and returns that key's entry.
     pub fn check_production(&self, page: &ProductionPage) -> Result<&SignerBody> {
-        Ok(self.signer("list", &page.signer, &page.collection, page.snapshot, "")?.0)
+        Ok(self.signer("list", &page.signer, &page.collection, page.snapshot, None)?.0)
     }
 
     /// Fails unless the seal's key could have made it, and returns that key's entry.
     pub fn check_seal(&self, seal: &Seal) -> Result<&SignerBody> {
-        let (signer, _) =
-            self.signer("archive", &seal.signer, &seal.collection, seal.through, &seal.chain)?;
+        Ok(self.signer("archive", &seal.signer, &seal.collection, seal.through, None)?.0)
+    }
+
+    /// Like [`Self::check_seal`], but it also fails if the archive has writes that its key can't have seen.
+    pub fn check_archive(&self, past @ ArchivedPast { seal, .. }: ArchivedPast) -> Result<&SignerBody> {
+        let chain = Some((seal.chain.parse()?, self.mask_for(past)));
+        let (signer, _) = self.signer("archive", &seal.signer, &seal.collection, seal.through, chain)?;
         let ends = match signer {
             SignerBody { node: None, came_with, .. } => &came_with[..],
             SignerBody { retired: true, .. } => &self.unchanged,
             SignerBody { retired: false, .. } => &[],
         };
-        if ends.iter().any(|end| end.contradicts(&seal.collection, seal.through, &seal.chain)) {
+        if ends.iter().any(|end| end.contradicts(&seal.collection, seal.through, chain)) {
             return Err(untrusted("archive", &seal.signer, "it sealed writes that the cluster doesn't have"));
         }
         Ok(signer)
     }
 
     /// Compares all that rests on a retired key alone with the cluster's past, since the key may have been
-    /// stolen. It fails if the two contradict each other.
-    pub fn check_history(&self, receipt: &Receipt, seal: &Seal) -> Result<Confirmation> {
-        let inherited = self.check_inherited(receipt)?;
+    /// stolen. It fails if the two contradict each other. The receipt must have the archive's hash chain.
+    pub fn check_history(&self, receipt: &Receipt, past: ArchivedPast) -> Result<Confirmation> {
+        let past @ ArchivedPast { seal, .. } = ArchivedPast { mask: self.mask_for(past), ..past };
+        let inherited = self.check_inherited(receipt, past)?;
         let is_retired = |key: &str| self.signers.iter().any(|signer| signer.key == key && signer.retired);
         let doubts_seal = is_retired(&seal.signer);
         let is_sealed = receipt.snapshot <= seal.through && !is_among(receipt.snapshot, &seal.lost);
@@ -166,13 +193,18 @@ impl SignerList {
         if !doubts_seal && !doubts_receipt {
             return Ok(inherited);
         }
-        let Some(histories) = &self.histories else { return Ok(Confirmation::ListTooOld) };
-        let history =
-            histories.iter().find(|history| history.is_of(&seal.collection)).ok_or(Doubt::Unknown(GONE));
+        if self.histories.is_none() {
+            return Ok(Confirmation::ListTooOld);
+        }
+        let history = self.history_of(&seal.collection).ok_or(Doubt::Unknown(GONE));
         let checks = [
-            doubts_seal.then(|| ("archive", &seal.signer, history.and_then(|it| it.confirm_seal(seal)))),
+            doubts_seal.then(|| ("archive", &seal.signer, history.and_then(|it| it.confirm_seal(past)))),
             doubts_receipt.then(|| {
-                ("receipt", &receipt.signer, history.and_then(|it| it.confirm_receipt(receipt, seal)))
+                (
+                    "receipt",
+                    &receipt.signer,
+                    history.and_then(|it| it.confirm_snapshot(receipt.snapshot, past)),
+                )
             }),
         ];
         let mut confirmation = inherited;
@@ -189,15 +221,16 @@ impl SignerList {
     /// Fails if the receipt's key came with an archive, and the receipt is for writes after its restore.
     fn check_inherited(
         &self,
-        Receipt { signer: key, collection, snapshot, chain, .. }: &Receipt,
+        Receipt { signer: key, collection, snapshot, .. }: &Receipt,
+        past: ArchivedPast,
     ) -> Result<Confirmation> {
+        let chain = Some((past.chains[snapshot], past.mask));
         let mut ends = self.signers.iter().filter(|signer| signer.key == *key).flat_map(|it| &it.came_with);
         if !ends.any(|end| end.contradicts(collection, *snapshot, chain)) {
             return Ok(Confirmation::Confirmed);
         }
         // A later archive of the same key may have been restored before, and then dropped.
-        let mut histories = self.histories.iter().flatten();
-        if histories.any(|history| history.is_of(collection) && is_among(*snapshot, &history.lost)) {
+        if self.history_of(collection).is_some_and(|history| is_among(*snapshot, &history.lost)) {
             return Ok(Confirmation::Undecided(GONE));
         }
         Err(untrusted("receipt", key, "it came with an archive, and signed for writes after that archive"))
@@ -209,7 +242,7 @@ impl SignerList {
         key: &str,
         collection: &str,
         at: Snapshot,
-        chain: &str,
+        chain: ArchivedChain,
     ) -> Result<(&SignerBody, KeyUse)> {
         let refuse = |reason: &str| Err(untrusted(what, key, reason));
         let Some(signer) = self.signers.iter().find(|signer| signer.key == key) else {
@@ -235,7 +268,13 @@ impl SignerList {
         }
     }
 
-    fn use_of_own(&self, signer: &SignerBody, collection: &str, at: Snapshot, chain: &str) -> KeyUse {
+    fn use_of_own(
+        &self,
+        signer: &SignerBody,
+        collection: &str,
+        at: Snapshot,
+        chain: ArchivedChain,
+    ) -> KeyUse {
         let Some(retired_at) = signer.retired_at.or(self.rotated_at).filter(|_| signer.retired) else {
             return if signer.retired { KeyUse::Unknown } else { KeyUse::InUse };
         };

@@ -6,7 +6,7 @@ use std::pin::pin;
 
 use anyhow::{Result, anyhow};
 use futures::TryStreamExt;
-use tideline_api::SignerList;
+use tideline_api::{Seal, SignerList};
 use tideline_model::{Digest, Snapshot};
 use tideline_verify::{CheckedArchive, SavedAnswer, Verdict};
 
@@ -52,10 +52,13 @@ async fn verify_collection(
 ) -> Result<Vec<Result<Verdict>>> {
     let has_unsigned_keys = has_keys && !reader.signs_files();
     reader.require_files().await?;
-    reader.scope_chains().await?;
+    let scope_chains = reader.scope_chains().await?.map(String::from_utf8).transpose()?;
+    let scope_chains = Seal { scope_chains, ..reader.seal().clone() }.decode_scope_chains()?;
     let second = answers.iter().filter_map(|answer| Some(answer.receipt.hidden.as_ref()?.as_of));
-    let snapshots = BTreeSet::from_iter(answers.iter().map(|answer| answer.receipt.snapshot).chain(second));
+    let mut snapshots =
+        BTreeSet::from_iter(answers.iter().map(|answer| answer.receipt.snapshot).chain(second));
     let through = snapshots.last().copied().unwrap_or_default();
+    snapshots.extend(trusted.iter().flat_map(|list| list.listed_writes(&reader.seal().collection)));
     let (chains, trusted) = (chains_at(&reader, snapshots).await?, trusted.cloned());
     let verify = move || {
         let versions = &Versions::new(&reader, through, ids_in_memory)?;
@@ -63,6 +66,7 @@ async fn verify_collection(
             seal: reader.seal(),
             location: reader.location(),
             has_unsigned_keys,
+            scope_chains,
             chains,
             versions,
         };

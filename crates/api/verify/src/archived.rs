@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use tideline_api::{Receipt, Seal, SignerList};
-use tideline_model::{Digest, Hiding, Schema, Snapshot};
+use tideline_api::{ArchivedPast, Receipt, Seal, SignerList};
+use tideline_model::scope_chain::{ChainMask, ScopeChains};
+use tideline_model::{Digest, Schema, Snapshot};
 
 use crate::hidden::HiddenCollector;
 use crate::passes::{Corpus, DocumentCounts, Selection, Source};
@@ -19,7 +20,8 @@ pub struct CheckedArchive<'a> {
     pub location: &'a str,
     /// Whether it is an older one, with idempotency keys that no signature covers.
     pub has_unsigned_keys: bool,
-    /// The hash chain at each of the receipts' snapshots, the second ones too.
+    pub scope_chains: Option<ScopeChains>,
+    /// The hash chain at each of the receipts' snapshots, the second ones too, and at the [`SignerList::listed_writes`].
     pub chains: BTreeMap<Snapshot, Digest>,
     /// It must check each document against the hash chain.
     pub versions: &'a dyn Source,
@@ -74,6 +76,14 @@ impl CheckedArchive<'_> {
         Ok(answers.iter().zip(admitted).map(verdict).collect())
     }
 
+    fn past(&self) -> ArchivedPast<'_> {
+        ArchivedPast {
+            seal: self.seal,
+            mask: ChainMask::new(self.scope_chains.as_ref()),
+            chains: &self.chains,
+        }
+    }
+
     fn admit_second_snapshot(&self, receipt: &Receipt, schema: &Schema) -> Result<Option<HiddenCollector>> {
         let Some(hidden) = &receipt.hidden else { return Ok(None) };
         let (hiding, as_of, through) = (hidden.hiding()?, hidden.as_of, self.seal.through);
@@ -82,7 +92,7 @@ impl CheckedArchive<'_> {
             "the archive ends at snapshot {through}, before the receipt's second one, {as_of}"
         );
         ensure!(
-            Hiding::digest_of(self.chains[&as_of]) == hiding.history,
+            self.past().mask.recognises(&hidden.history, self.chains[&as_of]),
             "the archive's hash chain at snapshot {as_of} is not the receipt's"
         );
         HiddenCollector::new(receipt.snapshot, &hiding, schema).map(Some)
@@ -112,14 +122,15 @@ impl CheckedArchive<'_> {
             self.seal.signers.contains(&receipt.signer),
             "the archive does not know the receipt's key, which may be newer"
         );
-        let keys = trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, self.seal))?;
         let (task, snapshot, through) = (Task::of(receipt, schema)?, receipt.snapshot, self.seal.through);
-        let is_same = self.chains[&snapshot].to_string() == receipt.chain;
+        let is_same = self.past().mask.recognises(&receipt.chain, self.chains[&snapshot]);
         ensure!(
             is_same || snapshot <= through,
             "the archive ends at snapshot {through}, before the receipt's {snapshot}"
         );
         ensure!(is_same, "the archive's hash chain at snapshot {snapshot} is not the receipt's");
+        let keys =
+            trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, self.past()))?;
         Ok((task, keys))
     }
 }

@@ -1,7 +1,7 @@
 //! Decides how far a list of signers vouches for the keys behind a verdict.
 
 use anyhow::Result;
-use tideline_api::{Confirmation, KeyUse, Receipt, Seal, SignerList};
+use tideline_api::{ArchivedPast, Confirmation, KeyUse, Receipt, SignerList};
 
 /// What is known of the keys that signed the receipt and the archive.
 #[derive(Clone, Copy)]
@@ -21,11 +21,11 @@ pub(crate) enum KeyTrust {
 pub(crate) fn trust_in(
     list: &SignerList,
     receipt: &Receipt,
-    seal: &Seal,
+    past: ArchivedPast,
 ) -> Result<Result<KeyTrust, &'static str>> {
-    let key_use = list.check_receipt(receipt)?;
-    let is_retired = list.check_seal(seal)?.retired;
-    Ok(match list.check_history(receipt, seal)? {
+    let key_use = list.check_receipt(receipt, Some(past))?;
+    let is_retired = list.check_archive(past)?.retired;
+    Ok(match list.check_history(receipt, past)? {
         Confirmation::Undecided(reason) => Err(reason),
         Confirmation::ListTooOld => Ok(KeyTrust::Unconfirmed),
         Confirmation::Confirmed if key_use != KeyUse::InUse => Ok(KeyTrust::PerhapsRetired),
@@ -42,7 +42,7 @@ pub(crate) fn trust_in_package(
     seal: Option<&Receipt>,
 ) -> Result<KeyTrust> {
     let is_in_use = |receipt: &Receipt| list.is_in_use(&receipt.signer);
-    Ok(match list.check_receipt(receipt)? {
+    Ok(match list.check_receipt(receipt, None)? {
         KeyUse::InUse if is_in_use(receipt) => KeyTrust::Listed,
         KeyUse::InUse if seal.is_some_and(is_in_use) => KeyTrust::RetiredSeal,
         KeyUse::InUse => KeyTrust::Unconfirmed,

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
-use tideline_model::scope_chain::{ScopeChains, ScopeRoot};
+use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{
-    Author, Change, CollectionId, DocId, Error, ErrorCode, Result, Snapshot, Value, Version, Write,
+    Author, Change, CollectionId, DocId, Error, ErrorCode, Result, Snapshot, Version, Write,
 };
 use tideline_signature::SecretKey;
 use tideline_state::{
@@ -106,18 +106,6 @@ impl Node {
                 tracing::warn!(collection = %collection.name, "a seal could not be recorded for the list of signers");
             }
         }
-    }
-
-    /// The root for the receipt of a request that this node has just answered.
-    pub fn scope_root(
-        &self,
-        collection: &str,
-        scope: Option<Value>,
-        snapshot: Snapshot,
-    ) -> Option<ScopeRoot> {
-        let (scope, cluster_state) = (scope?, self.log.cluster_state());
-        let collection = cluster_state.collection(collection).ok().filter(|it| !it.is_restoring)?;
-        collection.scope_chains.as_ref()?.root(&scope, snapshot, collection.last_write)
     }
 
     /// Retires all signing keys. Every node makes a new one before it signs another receipt. This waits for the

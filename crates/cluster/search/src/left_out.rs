@@ -43,7 +43,7 @@ impl Searcher {
             } else {
                 LeftOut::default()
             };
-            let history = Hiding::digest_of(now.collection.chain);
+            let history = now.collection.chain_mask().apply(now.snapshot, now.collection.chain);
             Ok(Some((Hiding { as_of: now.snapshot, history, filter }, left_out)))
         };
         self.supervise(&trace, options, Box::pin(work)).await
@@ -61,7 +61,7 @@ impl Searcher {
             let _permit = self.admission.admit(Demand::Read).await?;
             let then = Coordinator::begin(self, &trace, old.collection, Some(hiding.as_of)).await?;
             then.require_version_5(Some("a receipt with a second snapshot")).await?;
-            if Hiding::digest_of(then.chain().await?) != hiding.history {
+            if then.collection.chain_mask().forms(then.chain().await?).all(|form| form != hiding.history) {
                 let message = format!(
                     "snapshot {} of {} has another history here than in the receipt",
                     hiding.as_of, old.collection

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::scope_chain::ScopeChains;
+use tideline_model::scope_chain::{ChainMask, ScopeChains};
 use tideline_model::{CollectionId, Digest, ShardId, Snapshot, Version};
 
 use crate::recent_ids::RecentIds;
@@ -115,6 +115,10 @@ impl ClusterState {
 }
 
 impl Collection {
+    pub fn chain_mask(&self) -> ChainMask {
+        ChainMask::new(self.scope_chains.as_deref())
+    }
+
     pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit) {
         if let Some((chains, scopes)) = self.scope_chains.as_mut().zip(commit.scopes.as_ref()) {
             Arc::make_mut(chains).extend(at, &scopes.links);

@@ -12,7 +12,7 @@ use crate::{AccessFilter, Digest, DocId, Filter, Report, Search, Snapshot, Subje
 #[derive(Clone, Debug, PartialEq)]
 pub struct Hiding {
     pub as_of: Snapshot,
-    /// The [`Self::digest_of`] the collection's hash chain at `as_of`.
+    /// The collection's hash chain at `as_of`, under its [`crate::scope_chain::ChainMask`].
     pub history: Digest,
     pub filter: AccessFilter,
 }
@@ -20,11 +20,6 @@ pub struct Hiding {
 impl Hiding {
     /// The most documents that one answer leaves out. Their ids are sent to every shard.
     pub const MAX_DOCUMENTS: usize = 100_000;
-
-    /// The chain itself is not given out, since two of them would confirm a guess at the write in between.
-    pub fn digest_of(chain: Digest) -> Digest {
-        Digest::of_fields([&b"hidden"[..], &chain.0])
-    }
 }
 
 /// The documents that an answer leaves out. They still count in its statistics, as with any filter.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tideline_api::KnownHistory;
-use tideline_model::{AccessRole, Digest, Snapshot};
+use tideline_model::scope_chain::ChainMask;
+use tideline_model::{AccessRole, CollectionId, Digest, Snapshot};
 use tideline_runtime::Charge;
 use tideline_state::{ClusterState, Collection};
 use tokio::time::{Instant, timeout_at};
@@ -18,37 +19,45 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// The list has every write of this many snapshots before the last rotation, since that is when a theft is likeliest.
 const LISTED_SNAPSHOTS: u64 = 1024;
 
-/// The history of each of the caller's collections, as far as a retired key may have signed for it, and
-/// the memory that these take.
-pub async fn known_histories(
-    app: &App,
-    caller: &Caller,
-    cluster_state: &ClusterState,
-) -> (Vec<KnownHistory>, Vec<Charge>) {
-    let deadline = Instant::now() + PATIENCE;
-    let (mut histories, mut memory) = (Vec::new(), Vec::new());
+/// The history of each of the caller's collections, as far as a retired key may have signed for it.
+#[derive(Default)]
+pub struct KnownHistories {
+    pub histories: Vec<KnownHistory>,
+    /// The masks of their digests. The rest of the list must use the same.
+    pub masks: BTreeMap<CollectionId, ChainMask>,
+    pub memory: Vec<Charge>,
+}
+
+pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &ClusterState) -> KnownHistories {
+    let (deadline, mut known) = (Instant::now() + PATIENCE, KnownHistories::default());
     for collection in cluster_state.collections() {
         let Ok(caller) = &caller.for_collection(&collection.name) else { continue };
         let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
-        let lost = cluster_state.lost_snapshots(collection);
-        let mut history = KnownHistory::new(&collection.name, &collection.schema, through, lost);
         let early = collection.unrecorded_seals_through().min(through);
         let late = Snapshot(through.min(collection.last_write).0.saturating_sub(LISTED_SNAPSHOTS)).max(early);
         let listed = timeout_at(deadline, chains_for(app, caller, collection, [early, late, through])).await;
-        if let Ok(Some((chains, charges))) = listed {
+        let (since, gap, chains) = if let Ok(Some((chains, charges))) = listed {
+            known.memory.extend(charges);
             let first_late = chains.keys().find(|&&number| number > late);
-            history.gap = (early < late).then(|| (Snapshot(early.0 + 1), *first_late.unwrap_or(&through)));
-            chains.into_iter().for_each(|(number, chain)| history.add_write(number, chain));
-            memory.extend(charges);
+            let gap = (early < late).then(|| (Snapshot(early.0 + 1), *first_late.unwrap_or(&through)));
+            (Snapshot(0), gap, chains)
         } else {
-            history.since = collection.last_write;
-            if collection.last_write <= through {
-                history.add_write(collection.last_write, collection.chain);
-            }
-        }
-        histories.push(history);
+            let last =
+                (collection.last_write <= through).then_some((collection.last_write, collection.chain));
+            (collection.last_write, None, last.into_iter().collect())
+        };
+        let mask = collection.chain_mask().anchored(chains.iter().map(|(&number, &chain)| (number, chain)));
+        let keys = collection.scope_chains.as_ref().map(|chains| &*chains.keys);
+        let history = KnownHistory::new((&collection.name, &collection.schema, keys), through, chains, mask);
+        known.histories.push(KnownHistory {
+            since,
+            gap,
+            lost: cluster_state.lost_snapshots(collection),
+            ..history
+        });
+        known.masks.insert(collection.id, mask);
     }
-    (histories, memory)
+    known
 }
 
 /// The newest snapshot of the collection for which a key that is no longer in use may have signed.
@@ -65,7 +74,7 @@ async fn chains_for(
     collection: &Collection,
     [early, late, through]: [Snapshot; 3],
 ) -> Option<(BTreeMap<Snapshot, Digest>, Vec<Charge>)> {
-    // The chains would confirm a guess at what a write held, so they are for those who may read it.
+    // The numbers tell when each write was made, so they are for those who may read all writes.
     if caller.grant().role < AccessRole::Read || caller.grant().is_confined() {
         return None;
     }

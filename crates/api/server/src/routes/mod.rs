@@ -17,6 +17,7 @@ mod keys;
 mod known_histories;
 mod load;
 mod production;
+mod receipts;
 mod report;
 mod rerun;
 mod retention;

@@ -13,6 +13,7 @@ use tideline_search::Options;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
+use super::receipts::issued_to;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
@@ -86,10 +87,9 @@ async fn report(
         Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
     let key = deadline.cover(app.node.signer.key()).await?;
-    let root = app.node.scope_root(name, report.scope.clone().map(|scope| scope.value), reported.snapshot);
-    let mut receipt = Receipt::for_report(name, &request, &reported, asked_at).with_scope_root(root);
+    let receipt = Receipt::for_report(name, &request, &reported, asked_at);
+    let receipt = issued_to(&caller, &app.node, report.scope.clone().map(|scope| scope.value), receipt);
     let findings = request.findings(&report.read_under(reported.token_rule)?, reported.figures);
-    receipt.asked_by = caller.name().map(str::to_owned);
     send(app, findings, receipt, move |receipt, findings| {
         Receipt { digest: findings.digest().to_string(), ..receipt }.signed(&key)
     })

@@ -10,9 +10,10 @@ use tideline_api::{
     Done, Findings, HistoryEnd, MAX_RERUN_BYTES, Receipt, ReportRequest, RerunRequest, RerunResponse,
     SearchResponse, SignerBody, SignerList, check_timeout, name_digest, parse,
 };
+use tideline_model::scope_chain::ChainMask;
 use tideline_model::{
-    AccessRole, Answer, Digest, Error, ErrorCode, Grant, LeftOut, Query, Report, Result, Scope, Search,
-    Snapshot,
+    AccessRole, Answer, CollectionId, Digest, Error, ErrorCode, Grant, LeftOut, Query, Report, Result, Scope,
+    Search,
 };
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
@@ -20,7 +21,7 @@ use tideline_state::{ClusterState, Collection, KeyEnd};
 use tokio::time::Instant;
 
 use super::Shared;
-use super::known_histories::known_histories;
+use super::known_histories::{KnownHistories, known_histories};
 use super::search::with_window;
 use super::second_snapshot::SecondSnapshot;
 use crate::App;
@@ -174,7 +175,7 @@ async fn answer_again(
         |options| node.searcher.salvage(name, search.clone(), options, &salvage),
     )
     .await?;
-    check_chain(receipt, answer.chain)?;
+    check_chain(node, receipt, answer.chain)?;
     receipt.check_token_rule(answer.token_rule)?;
     receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
 }
@@ -194,7 +195,7 @@ async fn findings_again(
         |options| node.searcher.salvage_report(name, report.clone(), options),
     )
     .await?;
-    check_chain(receipt, reported.chain)?;
+    check_chain(node, receipt, reported.chain)?;
     receipt.check_token_rule(reported.token_rule)?;
     let findings = request.findings(&report.clone().read_under(reported.token_rule)?, reported.figures);
     receipt.is_for_findings(&findings).then_some(findings).ok_or(mismatch)
@@ -232,8 +233,12 @@ fn another_answer() -> Error {
     Error::corrupt("the answer is not the one that the receipt was issued for")
 }
 
-fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Digest) -> Result<()> {
-    if found.to_string() != *chain {
+fn check_chain(
+    node: &Node,
+    Receipt { collection, snapshot, chain, .. }: &Receipt,
+    found: Digest,
+) -> Result<()> {
+    if !node.log.cluster_state().collection(collection)?.chain_mask().recognises(chain, found) {
         let message =
             format!("snapshot {snapshot} of {collection} has another history here than in the receipt");
         return Err(Error::new(ErrorCode::Conflict, message));
@@ -248,9 +253,10 @@ fn check_chain(Receipt { collection, snapshot, chain, .. }: &Receipt, found: Dig
 pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
     let collections = || cluster_state.collections().filter(|it| caller.names(&it.name));
-    let mut all = inherited_signers(collections());
+    let KnownHistories { histories, masks, memory } = known_histories(&app, &caller, &cluster_state).await;
+    let mut all = inherited_signers(collections(), &masks);
     let restored: Vec<_> = collections().filter(|it| it.origin.is_some()).collect();
-    let mut in_lost_logs = ends_in_lost_logs(&cluster_state, collections());
+    let mut in_lost_logs = ends_in_lost_logs(&cluster_state, collections(), &masks);
     for (key, signer) in cluster_state.signers() {
         let came_later = restored.iter().filter(|it| cluster_state.was_retired_before(it, key));
         let body = SignerBody {
@@ -265,17 +271,11 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
         };
         all.insert(key.to_string(), body);
     }
-    let rotated_at = cluster_state.rotated_at();
-    let unchanged = collections().filter(|it| !it.is_restoring).filter_map(|collection| {
-        let since = collection.last_write.max(Snapshot(collection.id.0));
-        (Some(since) < rotated_at).then(|| HistoryEnd::new(&collection.name, since, collection.chain))
-    });
-    let (histories, memory) = known_histories(&app, &caller, &cluster_state).await;
     let bytes = histories.iter().map(|history| history.writes.len() * JSON_BYTES_PER_WRITE).sum();
     let list = SignerList {
         signers: all.into_values().collect(),
-        rotated_at,
-        unchanged: unchanged.collect(),
+        rotated_at: cluster_state.rotated_at(),
+        unchanged: Vec::new(),
         awaited: cluster_state.nodes_without_signer().map(|node| node.spec.name.clone()).collect(),
         histories: Some(histories),
     };
@@ -291,28 +291,33 @@ pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -
 fn ends_in_lost_logs<'a>(
     cluster_state: &ClusterState,
     collections: impl Iterator<Item = &'a Arc<Collection>>,
+    masks: &Masks,
 ) -> BTreeMap<String, Vec<HistoryEnd>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
     for collection in collections {
         for (key, end) in collection.inherited_ends() {
             if cluster_state.signer(key).is_some_and(|it| cluster_state.is_of_lost_log(collection, it, &end))
             {
-                all.entry(key.to_string()).or_default().push(listed_end(collection, end));
+                all.entry(key.to_string()).or_default().push(listed_end(collection, end, masks));
             }
         }
     }
     all
 }
 
-fn listed_end(collection: &Collection, end: KeyEnd) -> HistoryEnd {
+type Masks = BTreeMap<CollectionId, ChainMask>;
+
+fn listed_end(collection: &Collection, end: KeyEnd, masks: &Masks) -> HistoryEnd {
+    let mask = masks.get(&collection.id).copied().unwrap_or_else(|| collection.chain_mask());
     let KeyEnd { last_write, chain, in_use_through, retired_at } = end;
     let in_use_through = Some(in_use_through);
-    HistoryEnd { in_use_through, retired_at, ..HistoryEnd::new(&collection.name, last_write, chain) }
+    HistoryEnd { in_use_through, retired_at, ..HistoryEnd::new(&collection.name, last_write, chain, mask) }
 }
 
 /// The keys that came with the archives from which these collections were restored.
 fn inherited_signers<'a>(
     collections: impl Iterator<Item = &'a Arc<Collection>>,
+    masks: &Masks,
 ) -> BTreeMap<String, SignerBody> {
     let mut all = BTreeMap::new();
     for collection in collections {
@@ -327,7 +332,7 @@ fn inherited_signers<'a>(
                 in_lost_logs: Vec::new(),
                 came_with: Vec::new(),
             };
-            all.entry(key.to_string()).or_insert_with(new).came_with.push(listed_end(collection, end));
+            all.entry(key.to_string()).or_insert_with(new).came_with.push(listed_end(collection, end, masks));
         }
     }
     all

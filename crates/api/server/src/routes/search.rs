@@ -17,6 +17,7 @@ use tideline_signature::SecretKey;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
+use super::receipts::issued_to;
 use super::second_snapshot::SecondSnapshot;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
@@ -76,10 +77,9 @@ impl ReplyForm {
         asked_at: SystemTime,
         (node, key): (&Node, &SecretKey),
     ) -> Vec<u8> {
-        let root = node.scope_root(collection, self.request.scope.clone().map(Into::into), answer.snapshot);
-        let mut receipt = Receipt::new(collection, &self.request, &answer, asked_at).with_scope_root(root);
-        receipt.hidden = self.hidden;
-        receipt.asked_by = caller.name().map(str::to_owned);
+        let receipt =
+            Receipt { hidden: self.hidden, ..Receipt::new(collection, &self.request, &answer, asked_at) };
+        let receipt = issued_to(caller, node, self.request.scope.map(Into::into), receipt);
         SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile)
     }
 }

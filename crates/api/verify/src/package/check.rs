@@ -170,7 +170,7 @@ impl Files<'_> {
         let Some(seal) = &self.manifest.seal else { return Ok(()) };
         self.check_root(seal)?;
         let Some(list) = trusted else { return Ok(()) };
-        list.check_receipt(&seal.receipt)?;
+        list.check_receipt(&seal.receipt, None)?;
         // Otherwise the thief of a retired key could seal records of their own, and no verdict would mention that key.
         let is_in_use = |entry: &Entry| list.is_in_use(&entry.receipt.signer);
         ensure!(

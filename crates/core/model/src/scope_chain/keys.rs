@@ -32,6 +32,11 @@ impl ScopeKeys {
         self.attributes.iter().take_while(move |(_, added)| *added <= position).map(|(name, _)| name.as_str())
     }
 
+    /// The position at which the collection gained the attribute, or 0 if it had it when the chains began.
+    pub fn added_at(&self, attribute: &str) -> Option<Snapshot> {
+        self.attributes.iter().find(|(name, _)| name == attribute).map(|(_, added)| *added)
+    }
+
     pub fn attribute_count(&self) -> usize {
         self.attributes.len()
     }

@@ -11,12 +11,14 @@ mod base;
 mod chains;
 mod event;
 mod keys;
+mod mask;
 
 pub use answers::{Homes, ScopePage};
 pub use base::BaseSum;
 pub use chains::{Link, ScopeChains, ScopeRoot};
 pub use event::{Event, EventKind, Step, WriteEvents, events_of_document};
 pub use keys::{ScopeKeys, Tracer, operation_bytes};
+pub use mask::ChainMask;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 

@@ -1,10 +1,10 @@
 //! Checks what `verify` trusts each key for, and that it reads all of a saved answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tideline_api::{Confirmation, Receipt, Seal, SignerList};
+use tideline_api::{ArchivedPast, Confirmation, Receipt, Seal, SignerList};
 use tideline_model::{Change, DocId, Document, Schema, Snapshot, Write};
 use tideline_signature::SecretKey;
 
@@ -378,13 +378,16 @@ async fn the_list_confirms_every_old_write_of_a_cluster() {
     }
     assert!(seals.iter().map(|seal| &seal.chain).collect::<BTreeSet<_>>().len() > 30);
     with_retries(|| clients[0].rotate_signers()).await.unwrap();
+    let chains_of = |seal: &Seal| [seal.last_write, seal.through].map(|at| (at, seal.chain.parse().unwrap()));
+    let chains = &BTreeMap::from_iter(seals.iter().flat_map(chains_of));
     for client in &clients {
         let is_whole = |list: &SignerList| list.histories.iter().flatten().all(|it| it.since == Snapshot(0));
         let list = eventually("a whole list", async || client.signers().await.ok().filter(is_whole)).await;
         for seal in &seals {
             let Seal { signer, chain, through: snapshot, .. } = seal.clone();
             let receipt = Receipt { signer, chain, snapshot, ..Receipt::default() };
-            assert_eq!(list.check_history(&receipt, seal).unwrap(), Confirmation::Confirmed);
+            let past = ArchivedPast { seal, mask: Default::default(), chains };
+            assert_eq!(list.check_history(&receipt, past).unwrap(), Confirmation::Confirmed);
         }
     }
 }
