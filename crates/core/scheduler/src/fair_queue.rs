@@ -79,8 +79,15 @@ impl<T> FairQueue<T> {
 
     /// The item whose turn it is.
     pub fn peek(&self) -> Option<(Account, Place)> {
-        let (&place, &(account, _)) = self.keys.next()?.next()?.next()?.first_key_value()?;
-        Some((account, place))
+        self.first().map(|(&place, &(account, _))| (account, place))
+    }
+
+    pub fn peek_item(&self) -> Option<(Place, &T)> {
+        self.first().map(|(&place, (_, item))| (place, item))
+    }
+
+    fn first(&self) -> Option<(&Place, &(Account, T))> {
+        self.keys.next()?.next()?.next()?.first_key_value()
     }
 
     pub fn pop(&mut self) -> Option<T> {

@@ -9,6 +9,7 @@ mod load;
 mod model;
 mod occupancy;
 mod policy;
+mod small_writes;
 mod threads;
 mod usage;
 
@@ -157,6 +158,9 @@ impl Admission {
     }
 
     fn refuse(&self, request: Request) -> Error {
+        if request.is_small_write() {
+            self.policy.lock().small_writes.note_refused(Instant::now());
+        }
         if request.demand != Demand::Read {
             return Error::new(ErrorCode::Overloaded, "too many writes are waiting on this node");
         }
@@ -195,7 +199,8 @@ impl Drop for Permit {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::advance;
+    use tokio::task::JoinSet;
+    use tokio::time::{advance, sleep_until};
 
     use super::*;
     use crate::Account;
@@ -226,6 +231,74 @@ mod tests {
         advance(10 * GOAL).await;
         assert!(is_admitted_at_once(&admission, "loader", large).await.is_some());
         assert_eq!(admission.waiting(large), 0);
+    }
+
+    /// How long each request takes in a cluster that is nearly full.
+    const SLOW: Duration = Duration::from_millis(400);
+    const SMALL: Demand = Demand::Write { bytes: 100 };
+
+    /// Sends requests for 40 s, whatever becomes of them, and none ends during the `stall`, which is in seconds.
+    /// Returns how long each waited, and whether it was admitted.
+    async fn offer(
+        admission: &Arc<Admission>,
+        demand: Demand,
+        per_second: u32,
+        stall: [u32; 2],
+    ) -> Vec<(Duration, bool)> {
+        let (start, mut requests) = (Instant::now(), JoinSet::new());
+        for number in 0..40 * per_second {
+            let (admission, [from, to]) = (admission.clone(), stall.map(|it| start + GOAL * it));
+            requests.spawn(RequestContext::new(Account::default()).scope(async move {
+                let due = start + GOAL * number / per_second;
+                sleep_until(due).await;
+                let Ok(permit) = admission.admit(demand).await else { return (due.elapsed(), false) };
+                let (waited, took) = (due.elapsed(), if number == 0 { Duration::ZERO } else { SLOW });
+                let end = Instant::now() + took;
+                sleep_until(if (from..to).contains(&end) { to } else { end }).await;
+                if demand == Demand::Read {
+                    permit.report(&RequestContext::current(), took, true);
+                }
+                (waited, true)
+            }));
+        }
+        requests.join_all().await
+    }
+
+    async fn writes_beside_searches(
+        demand: Demand,
+        [writes, searches]: [u32; 2],
+        stall: [u32; 2],
+    ) -> Vec<(Duration, bool)> {
+        let admission = Admission::new(GOAL);
+        tokio::join!(biased; offer(&admission, demand, writes, stall), offer(&admission, Demand::Read, searches, [0, 0])).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_small_writes_keep_their_rate_beside_many_slow_searches() {
+        let writes = writes_beside_searches(SMALL, [50, 500], [0, 0]).await;
+        assert!(writes.iter().all(|&(waited, is_admitted)| is_admitted && waited < GOAL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_excess_of_small_writes_is_refused_promptly_and_the_rest_are_served() {
+        let writes = writes_beside_searches(SMALL, [80, 50], [0, 0]).await;
+        assert!(writes.iter().all(|&(waited, _)| waited < 5 * GOAL));
+        let later = &writes[writes.len() / 4..];
+        assert!(later.iter().all(|&(waited, _)| waited < GOAL / 2));
+        // Sixteen at a time are 40 a second, which is half of them.
+        assert!(later.iter().filter(|it| it.1).count() > later.len() * 45 / 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_small_writes_that_a_stall_has_left_are_all_served() {
+        let writes = writes_beside_searches(SMALL, [12, 50], [10, 18]).await;
+        assert!(writes.iter().all(|it| it.1) && writes.iter().any(|it| it.0 > 5 * GOAL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_writes_wait_in_a_queue_that_stays() {
+        let writes = writes_beside_searches(Demand::Write { bytes: 8 << 20 }, [3, 50], [0, 0]).await;
+        assert!(writes.iter().all(|it| it.1) && writes.iter().any(|it| it.0 > 5 * GOAL));
     }
 
     #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::load::{LEAST_TAIL_FACTOR, Load};
 use super::occupancy::Occupancy;
+use super::small_writes::SmallWrites;
 use super::threads::Threads;
 use super::usage::Usage;
 use crate::Account;
@@ -68,9 +69,12 @@ const HEAVY_SEARCHES: u32 = 3;
 const WRITES_AT_THE_TARGET: f64 = 2.3;
 const LEAST_WRITES: f64 = 16.0;
 const MOST_WRITES: f64 = 2048.0;
+/// Small writes may always have this share of the number of searches that run. They wait in the same queues, so under
+/// a fixed limit their rate would fall just as the waits rise, although the cluster still serves every search.
+const SMALL_WRITES_PER_SEARCH: f64 = 0.25;
 /// A write counts as one more small write for each of these.
 const SMALL_WRITE_BYTES: u64 = 64 << 10;
-/// A write has no deadline, and a client that is kept waiting sends less than one that is refused.
+/// A write has no deadline, and a loader that is kept waiting sends less than one that is refused.
 const WRITE_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each may hold a connection, and some must be left for searches.
 const MAX_WAITING_WRITES: f64 = 1024.0;
@@ -104,6 +108,7 @@ pub(super) struct Policy<W> {
     pub load: Load,
     pub usage: Usage,
     pub threads: Threads,
+    pub small_writes: SmallWrites,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
     goal: Duration,
@@ -146,6 +151,10 @@ struct Queue<W> {
 }
 
 impl Request {
+    pub fn is_small_write(self) -> bool {
+        self.demand != Demand::Read && self.size() == 1
+    }
+
     /// How much it counts against its concurrency limit.
     fn size(self) -> u32 {
         match self.demand {
@@ -159,9 +168,9 @@ impl Request {
 
 impl<W> Queue<W> {
     /// The waiters who could go next, in the order of their claims, each with whether it is overdue.
-    fn foremost(&self, passed_for: Duration, now: Instant) -> impl Iterator<Item = (Account, Place, bool)> {
-        let fresh = self.waiters.peek().map(|(account, place)| (account, place, false));
-        let overdue = self.overdue.peek().map(|(account, place)| (account, place, true));
+    fn foremost(&self, passed_for: Duration, now: Instant) -> impl Iterator<Item = (Request, Place, bool)> {
+        let fresh = self.waiters.peek_item().map(|(place, it)| (it.0, place, false));
+        let overdue = self.overdue.peek_item().map(|(place, it)| (it.0, place, true));
         let has_waited_enough = overdue.is_some_and(|(_, place, _)| now > place.since + passed_for);
         if has_waited_enough { [overdue, fresh] } else { [fresh, overdue] }.into_iter().flatten()
     }
@@ -190,6 +199,7 @@ impl<W> Policy<W> {
             load: Load::new(goal, now),
             usage: Usage::new(goal, now),
             threads: Threads::new(goal, now),
+            small_writes: SmallWrites::new(goal, now),
             coordinators: 1,
             goal,
             reads: queue(),
@@ -224,13 +234,15 @@ impl<W> Policy<W> {
         }
     }
 
-    fn may_run(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
+    fn may_run(&self, request @ Request { account, demand, .. }: Request, now: Instant) -> bool {
         let limit = match demand {
             Demand::Read => self.search_limit(account, now),
             // Much of a write's cost is outside any scheduler, so writes give way sooner than searches.
             Demand::Write { .. } => {
                 let headroom = self.load.headroom(self.load.mean_wait(now), QUEUEING_TARGET);
-                (WRITES_AT_THE_TARGET * headroom).clamp(LEAST_WRITES, MOST_WRITES)
+                let searches = if request.is_small_write() { self.reads.running.total() } else { 0 };
+                let share = f64::from(searches) * SMALL_WRITES_PER_SEARCH;
+                (WRITES_AT_THE_TARGET * headroom).max(share).clamp(LEAST_WRITES, MOST_WRITES)
             }
         };
         self.queue(demand).running.has_room(account, limit)
@@ -320,10 +332,17 @@ impl<W> Policy<W> {
     }
 
     /// After this long, a request that still waits is refused.
-    pub fn queue_timeout(&self, Request { account, demand, .. }: Request, now: Instant) -> Duration {
+    pub fn queue_timeout(
+        &self,
+        request @ Request { account, demand, .. }: Request,
+        now: Instant,
+    ) -> Duration {
         match demand {
             Demand::Read if self.is_shedding(account, now) => self.goal.mul_f64(OVERDUE_GOALS),
             Demand::Read => self.goal.mul_f64(QUEUE_TIMEOUT_GOALS),
+            _ if request.is_small_write() && self.small_writes.are_shed(now) => {
+                self.goal.mul_f64(OVERDUE_GOALS)
+            }
             Demand::Write { .. } => WRITE_QUEUE_TIMEOUT,
         }
     }
@@ -362,6 +381,9 @@ impl<W> Policy<W> {
             pressure.backlogged_since.get_or_insert(now);
             pressure.waiting.insert(request.number);
         }
+        if request.is_small_write() {
+            self.small_writes.note_enqueued();
+        }
         let queue = self.queue_mut(request.demand);
         queue.waiting.add(request.account, 1);
         queue.waiters.push(request.account, Length::Short, now, (request, waker))
@@ -373,6 +395,9 @@ impl<W> Policy<W> {
         let queue = self.queue_mut(request.demand);
         let waiter = queue.waiters.remove(account, place).or_else(|| queue.overdue.remove(account, place))?;
         queue.waiting.remove(account, 1);
+        if request.is_small_write() {
+            self.small_writes.note_dequeued();
+        }
         for pressure in [&mut self.of_all, &mut self.of_ordinary] {
             pressure.waiting.remove(&waiter.0.number);
             pressure.backlogged_since.take_if(|_| pressure.waiting.is_empty());
@@ -388,12 +413,7 @@ impl<W> Policy<W> {
         }
         self.reads.set_overdue_aside(self.goal.mul_f64(OVERDUE_GOALS), now);
         let passed_for = self.time_to_be_passed(now);
-        let candidates = [Demand::Read, Demand::Write { bytes: 0 }].into_iter().flat_map(|demand| {
-            let foremost = self.queue(demand).foremost(passed_for, now);
-            foremost.map(move |(account, place, is_overdue)| {
-                (Request { account, demand, number: 0 }, place, is_overdue)
-            })
-        });
+        let candidates = self.reads.foremost(passed_for, now).chain(self.writes.foremost(passed_for, now));
         let (next, place, was_overdue) = { candidates }.find(|&(next, ..)| self.may_run(next, now))?;
         if was_overdue && now > place.since + passed_for {
             self.in_order_until = now + self.goal * IN_ORDER_GOALS;
@@ -402,6 +422,9 @@ impl<W> Policy<W> {
         let Queue { waiters, overdue, .. } = self.queue_mut(request.demand);
         let came_from = if was_overdue { overdue } else { waiters };
         came_from.charge(request.account, Length::Short, MAX_LEAD * request.size());
+        if request.is_small_write() {
+            self.small_writes.note_admitted(now - place.since, now);
+        }
         self.begin(request, now);
         Some(waker)
     }
