@@ -17,14 +17,16 @@ const WORDS_PER_COMPARED_POSTING: usize = 8;
 /// A term is repetitive if it has this many occurrences in all, and this many for each of its documents.
 const MANY_OCCURRENCES: usize = 1 << 18;
 const REPETITIVE_FREQUENCY: usize = 32;
+/// A pause reads the clock, which takes about as long as merging a rare term.
+const POSTINGS_BETWEEN_PAUSES: usize = 1024;
 
 /// Used instead of a new ordinal for a document that is left out of the merged index.
 pub const DROPPED: u32 = u32::MAX;
 
 /// Merges indexes. Each input comes with the new ordinal of each of its documents, and together
 /// those must be `0..n` in any order. The result is, byte for byte, what [`build`](crate::build)
-/// gives for the same texts. `pause` is called before each term, so that the caller can let other
-/// work go first.
+/// gives for the same texts. `pause` is called often, between terms, so that the caller can let
+/// other work go first.
 pub fn merge(inputs: &[(&Postings, &[u32])], pause: fn()) -> Result<Vec<u8>> {
     let mut index = Vec::new();
     merge_in_pieces(inputs, Layout::Sparse, pause, |piece| {
@@ -77,8 +79,13 @@ fn merge_terms(inputs: &[(&Postings, &[u32])], lengths: Vec<u32>, pause: fn()) -
         inputs.iter().map(|&(it, new)| Input::new(it, new)).collect::<Result<_>>()?;
     let mut gathered = UnpackedPostings::default();
     let mut sorted = UnpackedPostings::default();
+    let mut since_pause = POSTINGS_BETWEEN_PAUSES;
     while let Some(key) = inputs.iter().filter_map(|input| Some(input.head.as_ref()?.key)).min() {
-        pause();
+        since_pause += gathered.ordinals.len();
+        if since_pause >= POSTINGS_BETWEEN_PAUSES {
+            pause();
+            since_pause = 0;
+        }
         gathered.clear();
         if is_repetitive(&inputs, key) {
             stream_term(&mut inputs, key, &mut gathered, &mut writer);
@@ -199,6 +206,7 @@ struct Sorter {
     /// For each posting, its ordinal in the high 32 bits and its index before sorting in the low 32
     /// bits.
     order: Vec<u64>,
+    unsorted: Vec<u64>,
     first_gaps: Vec<usize>,
     /// A bit for each ordinal, and the number of bits that are set before each word. The bits are
     /// all clear between terms.
@@ -210,6 +218,7 @@ impl Sorter {
     fn new(documents: usize) -> Self {
         Self {
             order: Vec::new(),
+            unsorted: Vec::new(),
             first_gaps: Vec::new(),
             words: vec![0; documents.div_ceil(64)],
             ranks: Vec::new(),
@@ -217,21 +226,12 @@ impl Sorter {
     }
 
     fn sort(&mut self, from: &UnpackedPostings, to: &mut UnpackedPostings) {
-        let kept = from.ordinals.iter().zip(0..).filter(|(ordinal, _)| **ordinal != DROPPED);
-        let kept = kept.map(|(&ordinal, place)| u64::from(ordinal) << 32 | place);
-        self.order.clear();
-        if from.ordinals.len() * WORDS_PER_COMPARED_POSTING < self.words.len() {
-            self.order.extend(kept);
+        self.list_kept(from);
+        if self.order.len() * WORDS_PER_COMPARED_POSTING < self.words.len() {
             self.order.sort_unstable();
-        } else {
-            self.order_by_rank(kept);
+        } else if !self.order.is_sorted() {
+            self.order_by_rank();
         }
-        let mut end = 0;
-        self.first_gaps.clear();
-        self.first_gaps.extend(from.frequencies.iter().map(|&frequency| {
-            end += frequency as usize;
-            end - frequency as usize
-        }));
         to.clear();
         to.ordinals.extend(self.order.iter().map(|&key| (key >> 32) as u32));
         to.frequencies.extend(self.order.iter().map(|&key| from.frequencies[key as u32 as usize]));
@@ -240,9 +240,27 @@ impl Sorter {
         }
     }
 
+    /// Fills `order`, still unsorted, and `first_gaps`. A split drops most documents, at random, so a branch on
+    /// that would often be mispredicted.
+    fn list_kept(&mut self, from: &UnpackedPostings) {
+        self.order.resize(from.ordinals.len(), 0);
+        self.first_gaps.resize(from.ordinals.len(), 0);
+        let (order, mut kept, mut gaps) = (&mut self.order[..], 0, 0);
+        let postings = from.ordinals.iter().zip(&from.frequencies).zip(&mut self.first_gaps);
+        for (place, ((&ordinal, &frequency), first_gap)) in postings.enumerate() {
+            order[kept] = u64::from(ordinal) << 32 | place as u64;
+            kept += usize::from(ordinal != DROPPED);
+            *first_gap = gaps;
+            gaps += frequency as usize;
+        }
+        self.order.truncate(kept);
+    }
+
     /// Sorts without comparisons. Ordinals are distinct, so a posting's sorted index is the number
     /// of bits that are set before its own.
-    fn order_by_rank(&mut self, keys: impl Iterator<Item = u64> + Clone) {
+    fn order_by_rank(&mut self) {
+        std::mem::swap(&mut self.order, &mut self.unsorted);
+        let keys = self.unsorted.iter().copied();
         let locate = |key: u64| ((key >> 32) as usize / 64, 1u64 << ((key >> 32) % 64));
         keys.clone().map(locate).for_each(|(word, bit)| self.words[word] |= bit);
         let mut count = 0;
