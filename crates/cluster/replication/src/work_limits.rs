@@ -35,7 +35,7 @@ impl WorkLimits {
             large_parts: Semaphore::new(history::shards_at_once(settings).min(settings.cores)),
             merges: Semaphore::new(settings.cores.div_ceil(4)),
             copies: Semaphore::new(settings::COPIES_AT_ONCE),
-            divisions: Semaphore::new(settings.cores.div_ceil(4)),
+            divisions: Semaphore::new(settings.cores.div_ceil(2)),
             copies_of_children: Semaphore::new(settings::COPIES_AT_ONCE - 1),
             history_pages: Semaphore::new(1),
             history_reads: Semaphore::new(history::shards_at_once(settings)),

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tideline_scheduler::lower_thread_priority;
+use tideline_scheduler::{give_way, lower_thread_priority};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -53,16 +53,26 @@ pub fn expect_searches() {
     SEARCHING_UNTIL.store(STARTED.elapsed().as_secs() + SEARCHING_SECONDS, Relaxed);
 }
 
-/// Keeps the current thread to a quarter of the process's cores while there are searches.
-///
-/// A low priority alone is not enough. Linux regards a core that runs a low-priority thread as busy, and
-/// would queue searches behind each other on the remaining cores.
+/// Which of the process's cores some bulk work may use while there are searches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cores {
+    /// Linux regards a core that runs a low-priority thread as busy, and would queue searches behind each other on
+    /// the remaining cores. So this is for work that may come on many threads, or that can't pause.
+    Quarter,
+    Any,
+}
+
+#[cfg(not(target_os = "linux"))]
+fn choose_cores(_: Cores) -> std::io::Result<()> {
+    Ok(())
+}
+
 #[cfg(target_os = "linux")]
-fn choose_cores() -> std::io::Result<()> {
+fn choose_cores(allowed: Cores) -> std::io::Result<()> {
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
     let mut cores = sched_getaffinity(Some(rustix::process::getpid()))?;
-    if STARTED.elapsed().as_secs() < SEARCHING_UNTIL.load(Relaxed) {
+    if allowed == Cores::Quarter && STARTED.elapsed().as_secs() < SEARCHING_UNTIL.load(Relaxed) {
         let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
         let quarter = all.len().div_ceil(4);
         // Several nodes may share a machine, so the process id decides which quarter this one takes.
@@ -78,12 +88,33 @@ pub fn spawn_sized<T: Send + 'static>(
     bytes: u64,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
+    spawn_on(Cores::Quarter, bytes, work)
+}
+
+/// See [`crate::Env::in_spare_time`].
+pub(crate) fn spawn_in_spare_time<T: Send + 'static>(
+    bytes: u64,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    spawn_on(Cores::Any, bytes, || {
+        // Without this first call, the time for which the thread has been idle would count as the work's pause.
+        give_way();
+        let outcome = work();
+        give_way();
+        outcome
+    })
+}
+
+fn spawn_on<T: Send + 'static>(
+    cores: Cores,
+    bytes: u64,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
     if bytes < BULK_BYTES {
         return tokio::task::spawn_blocking(work);
     }
-    POOL.spawn_blocking(|| {
-        #[cfg(target_os = "linux")]
-        let _ = choose_cores();
+    POOL.spawn_blocking(move || {
+        let _ = choose_cores(cores);
         work()
     })
 }
@@ -118,6 +149,7 @@ mod tests {
         SEARCHING_UNTIL.store(u64::MAX, Relaxed);
         assert_eq!(spawn_sized(BULK_BYTES, count).await.unwrap(), count().div_ceil(4));
         assert_eq!(spawn_sized(BULK_BYTES - 1, count).await.unwrap(), count());
+        assert_eq!(spawn_in_spare_time(BULK_BYTES, count).await.unwrap(), count());
         SEARCHING_UNTIL.store(0, Relaxed);
         assert_eq!(spawn_sized(BULK_BYTES, count).await.unwrap(), count());
     }

@@ -158,6 +158,17 @@ impl Env {
         if self.simulated { work() } else { joined(spawn_sized(bytes, work)).await }
     }
 
+    /// Like [`Self::blocking_on`], for work that should take the time that requests leave, and hardly more. Large work
+    /// may use any core, and has a tenth of one while requests wait. It must be short, or call [`give_way`] often.
+    pub async fn in_spare_time<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.simulate_thread_delay().await;
+        if self.simulated { work() } else { joined(bulk::spawn_in_spare_time(bytes, work)).await }
+    }
+
     /// Makes simulated work start promptly most of the time and late now and then, as on a real thread pool.
     /// That gives other tasks, and crashes, the chance to come in between.
     async fn simulate_thread_delay(&self) {
