@@ -90,3 +90,23 @@ async fn a_split_that_cannot_end_leaves_the_nodes_ready_and_can_be_cancelled() {
     cluster.work_until(6).await;
     cluster.check_many(10).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_split_for_which_a_node_has_no_room_is_refused_with_its_name_and_runs_once_there_is_some() {
+    const LIMIT_BYTES: u64 = 1 << 30;
+    let mut cluster = Cluster::with_shards(2, 3, 4, 3).await;
+    let full = cluster.nodes[2].clone();
+    full.env.memory.set_limit(LIMIT_BYTES);
+    let documents = full.env.memory.charge(LIMIT_BYTES / 10 * 7);
+
+    let refusal = cluster.nodes[0].split(CASES, 4).await.unwrap_err();
+    let name = full.log.cluster_state().node(NodeId(3)).unwrap().spec.name.clone();
+    assert_eq!(refusal.code, ErrorCode::MemoryFull);
+    assert!(refusal.to_string().contains(&format!("on node {name},")), "{refusal}");
+    cluster.write().await;
+    assert_eq!(cluster.replicas(), 2 * 3);
+
+    drop(documents);
+    cluster.nodes[0].split(CASES, 4).await.unwrap();
+    cluster.work_until(4).await;
+}
