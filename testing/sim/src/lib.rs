@@ -110,6 +110,8 @@ pub enum Scenario {
     Splits,
     /// The same, while the log is lost.
     SplitsAndLostLog,
+    /// A split is under way at each power cut, or at each loss of a zone.
+    SplitsAndOutages,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -135,8 +137,10 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::LateWitness => incidents::late_witness(seed),
         Scenario::LostLog => incidents::lost_log(seed, None),
         Scenario::SplitsAndLostLog => incidents::lost_log(seed, Some(Splitter::new(rng))),
-        Scenario::PowerCut => incidents::power_cut(seed),
-        Scenario::LostZones => incidents::lost_zones(seed),
+        Scenario::PowerCut => incidents::power_cut(seed, incidents::nothing),
+        Scenario::LostZones => incidents::lost_zones(seed, incidents::nothing),
+        Scenario::SplitsAndOutages if rng.percent(50) => incidents::power_cut(seed, incidents::begin_split),
+        Scenario::SplitsAndOutages => incidents::lost_zones(seed, incidents::begin_split),
         Scenario::Splits => {
             simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::new(rng)))
         }

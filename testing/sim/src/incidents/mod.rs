@@ -15,5 +15,5 @@ pub use disks::{absent_witness, foreign_disks};
 pub use forced::{found_disks, late_witness};
 pub use founding::founding;
 pub use lost_log::lost_log;
-pub use outages::{lost_zones, power_cut};
+pub use outages::{begin_split, lost_zones, nothing, power_cut};
 pub use voters::{former_voters, shrinking};

@@ -13,25 +13,54 @@ use super::disks::put_all;
 use super::lost_log::put_log_back;
 use super::run::{Folders, MARKING_MS, Outcome, Run, Shape};
 use crate::Summary;
+use crate::clients::COLLECTION;
 use crate::cluster::STEP_MS;
 
 /// Several times the grace of a roll call.
 const REFUSAL_MS: u64 = 12_000;
 
+/// Longer than a split takes, so that an outage can come at any of its steps.
+const SPLIT_MS: u64 = 6_000;
+
+/// What happens just before each outage.
+pub type Prelude = fn(&mut Run) -> Outcome;
+
+pub fn nothing(_: &mut Run) -> Outcome {
+    Ok(())
+}
+
+/// Begins to double the shards, and lets that go on for a while. Every node then knows where the children are.
+pub fn begin_split(run: &mut Run) -> Outcome {
+    run.await_end_of_split()?;
+    run.has_split = true;
+    let aim = |node: &Node| {
+        let collection = node.log.cluster_state().collection(COLLECTION).ok()?.clone();
+        collection.splitting_into().or(Some(collection.shard_count()))
+    };
+    let shards = 2 * run.ask_ready(aim).max().flatten().ok_or("no node is ready")?;
+    let has_begun = |node: &Node| aim(node) == Some(shards);
+    let split = |node: Arc<Node>| async move { node.split(COLLECTION, shards).await };
+    run.command("the split doesn't begin", split, has_begun)?;
+    run.until("a node doesn't learn of the split", |run| run.ask_ready(has_begun).all(|it| it))?;
+    let longest_ms = *run.rng.pick(&[SPLIT_MS / 30, SPLIT_MS / 5, SPLIT_MS]);
+    run.pass_up_to(longest_ms)
+}
+
 /// Large clusters go on by themselves, and small ones after one command. None goes on with a log that lacks a write.
-pub fn power_cut(seed: u64) -> Outcome<Summary> {
+pub fn power_cut(seed: u64, prelude: Prelude) -> Outcome<Summary> {
     let (nodes, seeds) = *SeededRng::new(&[seed, 0]).pick(&[(12, 5), (12, 3), (13, 5), (6, 5), (7, 5)]);
     let mut run = Run::begin(seed, Shape { nodes, seeds, replicas: 3 })?;
-    go_on_without_some(&mut run, nodes >= 12)?;
-    refuse_old_logs(&mut run)?;
+    go_on_without_some(&mut run, nodes >= 12, prelude)?;
+    refuse_old_logs(&mut run, prelude)?;
     run.end()
 }
 
 /// A voter stays down, and so may another node. A third may have gone back whole, or be a new machine.
-fn go_on_without_some(run: &mut Run, is_large: bool) -> Outcome {
+fn go_on_without_some(run: &mut Run, is_large: bool, prelude: Prelude) -> Outcome {
     let old = run.all_folders();
     run.stir(8_000);
     await_spread(run)?;
+    prelude(run)?;
     let victims = victims_without_a_common_shard(run)?;
     let (absent, others) = victims.split_at(victims.len().min(1 + run.rng.below(2) as usize));
     old.keys().for_each(|&id| run.take_away(id));
@@ -65,8 +94,10 @@ fn go_on_without_some(run: &mut Run, is_large: bool) -> Outcome {
 }
 
 /// All logs and marks go back, so that only the replicas know better. No node may have a leader, even for a moment.
-fn refuse_old_logs(run: &mut Run) -> Outcome {
-    let (old, victims) = (run.all_folders(), victims_without_a_common_shard(run)?);
+fn refuse_old_logs(run: &mut Run, prelude: Prelude) -> Outcome {
+    let old = run.all_folders();
+    prelude(run)?;
+    let victims = victims_without_a_common_shard(run)?;
     let log_end = run.ask_ready(|node| node.log.last_entry()).max().flatten();
     // A patch that matches no document touches no shard, and so leaves no note.
     run.until("nothing is written", |run| {
@@ -113,12 +144,13 @@ fn victims_without_a_common_shard(run: &mut Run) -> Outcome<Vec<NodeId>> {
 }
 
 /// One zone after another is away, perhaps until it has been rebuilt in the others. Each loss must stop nothing.
-pub fn lost_zones(seed: u64) -> Outcome<Summary> {
+pub fn lost_zones(seed: u64, prelude: Prelude) -> Outcome<Summary> {
     let (nodes, seeds) = *SeededRng::new(&[seed, 0]).pick(&[(6, 3), (7, 5), (9, 5), (10, 3)]);
     let mut run = Run::begin(seed, Shape { nodes, seeds, replicas: 3 })?;
     for member in run.shuffled((1..=3).map(NodeId)).into_iter().take(2) {
         run.stir(6_000);
         await_spread(&mut run)?;
+        prelude(&mut run)?;
         let zone_of = |id: &NodeId| &run.cluster.machines[id].spec.zone;
         let zone = Vec::from_iter(run.cluster.ids().into_iter().filter(|id| zone_of(id) == zone_of(&member)));
         zone.iter().for_each(|&id| run.take_away(id));

@@ -13,6 +13,7 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::network::SimulatedNetwork;
+use crate::splits::Splitter;
 use crate::{RECOVERY_MS, Summary};
 
 /// Long enough for every node to hear of the last change, and to write its mark.
@@ -53,6 +54,7 @@ pub struct Run {
     pub cluster: Cluster,
     pub clients: Clients,
     pub rng: SeededRng,
+    pub has_split: bool,
     faults: Faults,
     /// When the ordinary faults end, if they are going on.
     faulty_until_ms: Option<u64>,
@@ -79,7 +81,7 @@ impl Run {
         faults.spare_the_disks();
         faults.spare_the_shape();
         let clients = Clients::new(seed, shape.replicas);
-        let mut run = Self { cluster, clients, rng: rng(9), faults, faulty_until_ms: None };
+        let mut run = Self { cluster, clients, rng: rng(9), has_split: false, faults, faulty_until_ms: None };
         run.cluster.machines.values_mut().for_each(|machine| machine.voters = shape.voters());
         run.restart_all();
         run
@@ -103,8 +105,18 @@ impl Run {
     /// Requires that the cluster recovers, and checks all that the clients have seen.
     pub fn end(mut self) -> Outcome<Summary> {
         self.audit()?;
+        if self.has_split {
+            self.await_end_of_split()?;
+            self.clients.resume();
+            self.audit()?;
+        }
         let (faults, trace) = (self.faults.injected, self.cluster.network.trace);
-        Ok(Summary { faults, trace, ..self.clients.record.summary() })
+        let split = Splitter::count_split(&self.cluster);
+        Ok(Summary { faults, trace, split, ..self.clients.record.summary() })
+    }
+
+    pub fn await_end_of_split(&mut self) -> Outcome {
+        self.wait(|run| Splitter::unsettled(&run.cluster).or_else(|| run.cluster.unsettled()))
     }
 
     fn step(&mut self) -> Outcome {
