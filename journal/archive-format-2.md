@@ -47,11 +47,13 @@ A gap names a partition and not a shard. The node joins whichever shards overlap
 
 The draft is saved with a digest keyed by the cluster's id, the lineage, the collection's number, the old manifest and the recipients. One comparison thus says that it may be resumed, and that nobody who has only the archive planted it.
 
-Before it signs, the command reads the new heads back and checks the chain. With only a public key it couldn't, so it adds a key of its own to the recipients, and forgets it.
-**An encrypted backup that was resumed skips that check.** `check-archive --identity` makes it.
+Before it signs, the command reads the new heads back and checks the chain. With only a public key it couldn't, so it adds a key of its own to the recipients of the heads.
+At first that key was only in memory, so a resumed backup skipped the check, and signed a damaged file in a test. The key now stays in the user's state folder until the backup ends, and its public half is in the draft's digest.
+Without it the backup begins anew. A key derived from the cluster's id or from the API key would need no file, but would open the heads for ever to whoever learns those.
 
 **Purges.** A run that is copied again may lack content that a still newer purge has erased. The archive then needs that purge, which may touch the run again. So only the first three seals replace runs.
 Later ones mark them, the command says so, and the next backup replaces them. A purge that was acknowledged before the backup began is always erased.
+One that comes after its document was read shows in no page. So the command asks for the collection's last purge before it signs, which leads to a newer seal, and again at the end, which leads to a warning.
 
 ## A restore
 
@@ -109,6 +111,14 @@ The largest backup took one second, wrote about 1.1 GB and kept only 12 of 24 co
 
 ## Left undone
 
-- Small runs are never merged. Daily backups of 400 shards add up to 292,000 files a year, and 65 MB of manifest.
+- Small runs are never merged. Daily backups of 400 shards add up to 292,000 files a year, and 65 MB of manifest. The table below has the cost. Merging needs no new format, since small runs could simply become one gap.
+  But a run that is copied again is checked only by its count of changes, so every backup would swap checked files for less checked ones. A bucket with Object Lock would keep both. A backup into a new archive does the same safely.
 - Nothing was measured on a real S3 or a real network, or with a disk for each node. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
 - A restore of one shard is tested on real processes, but is not in the simulation, and nor are batches that are stored side by side.
+
+These are 20,000 documents on four shards, in a folder, on the Zen 5 at a load of about 70. Each range is of three runs. The CPU of `verify` goes mostly into passing each small file between threads.
+
+| archive | files | MB | manifest | `verify` | `restore` | the next backup |
+|---|---|---|---|---|---|---|
+| of one backup | 10 | 71.0 | 3 KB | 0.17 to 0.28 s | 1.8 to 2.0 s | |
+| of 1,000 backups | 7,976 | 73.2 | 1.8 MB | 3.4 to 3.8 s | 2.3 to 2.8 s | 0.21 to 0.27 s, and 0.10 to 0.17 at first |

@@ -1,12 +1,19 @@
 """An archive is what its reference says, and every damage to one is named."""
 
+import json
+import os
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
 import archive_reader
-from test_archives import Case
+from support import Proxy
+from test_archives import Case, refuse_to_sign
 
+#: This is the curve's base point, as a public key.
+RECIPIENT = "age1pyqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqq8r66x"
 KINDS = {
     "matter": "keyword",
     "pages": "integer",
@@ -114,9 +121,7 @@ def test_no_plain_document_gets_into_an_encrypted_archive_and_a_lost_manifest_is
     first, second = Case(cluster), Case(cluster)
     for case in (first, second):
         case.write("a", "secret")
-    # This is the curve's base point, as a public key.
-    recipient = "age1pyqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqq8r66x"
-    cluster.run("backup", first.name, "--archive", "archive", "--recipient", recipient)
+    cluster.run("backup", first.name, "--archive", "archive", "--recipient", RECIPIENT)
     assert ": encrypted" in second.backup() and second.runs() and "secret" not in second.archived_text()
 
     (second.folder / "manifest.json").unlink()
@@ -125,3 +130,54 @@ def test_no_plain_document_gets_into_an_encrypted_archive_and_a_lost_manifest_is
         assert f"{second.name}/manifest.json is missing" in cluster.refuse(command, "--archive", "archive")
     (first.folder / "manifest.json").unlink()
     assert "--recipient" in cluster.refuse("backup", second.name, "--archive", "archive")
+
+
+@pytest.mark.parametrize("kind", ["heads", "bodies"])
+def test_bytes_that_are_appended_to_a_file_are_noticed(cluster, kind):
+    case = Case(cluster, shards=1)
+    case.write("a")
+    Path("answer.json").write_text(json.dumps(case.ok("POST", "/search", {"text": "price"})))
+    case.backup()
+    Path("signers.json").write_text(cluster.run("signers"))
+    verify = ["verify", "answer.json", "--signers", "signers.json"]
+    cluster.run(*verify, "--archive", "archive")
+    [file] = case.folder.glob(f"*.{kind}")
+    file.write_bytes(file.read_bytes() + b"\0")
+    case.ok("DELETE", "")
+    for command in (verify, ["check-archive"], ["restore"]):
+        assert file.name in cluster.refuse(*command, "--archive", "archive")
+
+
+@pytest.mark.parametrize("mishap", [None, "damage", "lost key"])
+def test_an_encrypted_backup_that_is_resumed_signs_only_heads_that_it_has_read(cluster, monkeypatch, mishap):
+    monkeypatch.setenv("XDG_STATE_HOME", os.path.abspath("state"))
+    case = Case(cluster, shards=1)
+    case.write("a")
+    with Proxy(cluster, refuse_to_sign) as proxy:
+        assert "staged" in case.backup_through(proxy, "--recipient", RECIPIENT).stderr
+    backup = ["backup", case.name, "--archive", "archive", "--recipient", RECIPIENT]
+    keys = Path("state/tideline/unfinished-backups")
+    if mishap == "damage":
+        flip(*case.folder.glob("*.heads"), None)
+        assert "doesn't hold what was sealed" in cluster.refuse(*backup)
+    elif mishap == "lost key":
+        assert [key.stat().st_mode & 0o077 for key in keys.iterdir()] == [0]
+        shutil.rmtree(keys)
+    assert ("went on from" in cluster.run(*backup)) == (mishap is None)
+    assert not list(keys.iterdir())
+    cluster.run("check-archive", "--archive", "archive")
+
+
+@pytest.mark.skipif(not shutil.which("age"), reason="it needs the age command")
+def test_the_age_command_decrypts_every_file_to_that_of_a_plain_archive(cluster):
+    case = Case(cluster, shards=1)
+    case.write("a", os.urandom(100_000).hex(" ", 4), idempotency_key="a")
+    subprocess.run(["age-keygen", "-o", "key"], check=True, capture_output=True)
+    recipient = subprocess.check_output(["age-keygen", "-y", "key"], text=True).strip()
+    cluster.run("backup", case.name, "--archive", "archive", "--recipient", recipient)
+    cluster.run("check-archive", "--archive", "archive", "--identity", "key")
+    case.backup("plain")
+    decrypt = ["age", "--decrypt", "--identity", "key"]
+    decrypted = {subprocess.check_output([*decrypt, file]) for file in case.runs() + case.keys_files()}
+    assert len(decrypted) == 3
+    assert {file.read_bytes() for file in Path("plain", case.name).glob("[0-9]*")} < decrypted

@@ -51,8 +51,8 @@ class Case:
     def backup(self, archive="archive"):
         return self.cluster.run("backup", self.name, "--archive", archive)
 
-    def backup_through(self, proxy):
-        words = [PROGRAM, "backup", self.name, "--archive", "archive", "--url", proxy.url]
+    def backup_through(self, proxy, *flags):
+        words = [PROGRAM, "backup", self.name, "--archive", "archive", "--url", proxy.url, *flags]
         return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_S)
 
     def drop_and_restore(self, archive="archive"):
@@ -72,6 +72,10 @@ class Case:
 @pytest.fixture
 def case(cluster):
     return Case(cluster)
+
+
+def refuse_to_sign(path, _, answer):
+    return "forbidden" if "/seal/files" in path else answer
 
 
 def test_a_backup_deletes_the_draft_that_an_interrupted_one_left(case):
@@ -109,11 +113,40 @@ def test_a_backup_ends_although_a_purge_follows_each_of_its_seals(case):
     for _ in range(3):
         with Proxy(case.cluster, purge_after_seal) as proxy:
             done = case.backup_through(proxy)
-        assert done.returncode == 0, done.stderr
+        assert done.returncode == 0 and "a purge came after" in done.stderr, done.stderr
     last_purged = next(numbers) - 1
     assert f"secret{last_purged - 1:02}" not in case.archived_text()
     case.drop_and_restore()
     assert case.found() == [f"d{n:02}" for n in range(last_purged, 99)]
+
+
+@pytest.mark.parametrize("route", ["/backup/page", "/seal/files"])
+def test_what_is_purged_after_a_backup_has_read_it_is_erased_or_mentioned(cluster, route):
+    case, calls = Case(cluster, shards=1), itertools.count()
+    case.write("a", "secret")
+
+    def purge(path, _, answer):
+        if path.endswith(route) and not next(calls):
+            case.purge("a")
+        return answer
+
+    with Proxy(cluster, purge) as proxy:
+        assert (done := case.backup_through(proxy)).returncode == 0, done.stderr
+    is_too_late = route == "/seal/files"
+    assert ("secret" in case.archived_text()) == ("a purge came after" in done.stderr) == is_too_late
+
+
+def test_a_backup_that_is_resumed_after_a_split_reads_each_new_shard_by_itself(cluster):
+    case, ids = Case(cluster, shards=1), [f"d{number:02}" for number in range(60)]
+    case.ok("POST", "/write", {"upsert": [{"id": name, "text": f"secret {name}"} for name in ids]})
+    with Proxy(cluster, refuse_to_sign) as proxy:
+        assert "staged" in case.backup_through(proxy).stderr
+    case.ok("PUT", "/shards", {"shards": 3})
+    eventually("the split", lambda: case.ok("GET", "")["shards"] == 3)
+    case.purge("d00")
+    assert "went on from" in case.backup()
+    assert {run.name[:3] for run in case.runs()} == {"3-0", "3-1", "3-2"}
+    assert sorted(texts(case.folder)) == ids[1:]
 
 
 def test_a_backup_takes_its_files_back_if_its_collection_is_replaced(case):
@@ -138,9 +171,7 @@ def test_a_backup_takes_its_files_back_if_its_collection_is_replaced(case):
 def test_an_interrupted_backup_is_resumed_and_erases_what_was_purged_meanwhile(case):
     ids = [f"d{number:02}" for number in range(40)]
     case.ok("POST", "/write", {"upsert": [{"id": name, "text": f"secret {name}"} for name in ids]})
-    with Proxy(
-        case.cluster, lambda path, _, answer: "forbidden" if "/seal/files" in path else answer
-    ) as proxy:
+    with Proxy(case.cluster, refuse_to_sign) as proxy:
         assert "staged" in case.backup_through(proxy).stderr
     written = {(file.name, file.stat().st_mtime_ns) for file in case.runs()}
     assert "secret d00" in case.archived_text()

@@ -2,12 +2,16 @@
 
 import json
 import os
+import select
+import subprocess
+import threading
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 import archive_reader
-from support import Cluster, Proxy, eventually
+from support import PROGRAM, TIMEOUT_S, Cluster, Proxy, eventually
 from test_archives import Case
 from test_s3 import bucket, store  # noqa: F401
 
@@ -68,6 +72,62 @@ def test_a_node_writes_nothing_elsewhere_and_nothing_to_a_folder_that_is_not_sha
             refusal = case.send("POST", "/backup/run", request | {"location": f"{tmp_path}/{place}"})
             assert refusal.status_code == 400 and cause in refusal.text
             assert not list(Path(place).rglob("*.heads"))
+
+
+@contextmanager
+def node_behind(bucket, meddle, tmp_path, monkeypatch):  # noqa: F811
+    """Gives a collection on a node that reaches the bucket through `meddle`. Commands reach it directly."""
+    monkeypatch.setenv("TIDELINE_ARCHIVES", bucket.archive)
+    with bucket.behind(meddle) as url:
+        monkeypatch.setenv("AWS_ENDPOINT", url)
+        with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+            monkeypatch.setenv("AWS_ENDPOINT", bucket.store)
+            yield Case(cluster, shards=1)
+
+
+def test_a_node_stores_a_run_once_however_many_requests_that_outlasts(tmp_path, monkeypatch, bucket):  # noqa: F811
+    uploads, answers = [], []
+
+    def dawdle(request, forward):
+        if request.command == "PUT" and request.path.endswith(".bodies"):
+            uploads.append(request.path)
+            eventually("three answers to the command", lambda: len(answers) >= 3)
+        return forward()
+
+    def note(path, _, answer):
+        answers.extend([answer] if path.endswith("/backup/run") else [])
+        return answer
+
+    with node_behind(bucket, dawdle, tmp_path, monkeypatch) as case, Proxy(case.cluster, note) as proxy:
+        case.write("a")
+        words = [PROGRAM, "backup", "--archive", bucket.archive, "--url", proxy.url]
+        assert "directly" in subprocess.check_output(words, text=True, timeout=TIMEOUT_S)
+        assert len(uploads) == 1
+        case.cluster.run("check-archive", "--archive", bucket.archive)
+
+
+def test_a_killed_backup_brings_no_purged_content_back_after_the_next(tmp_path, monkeypatch, bucket):  # noqa: F811
+    is_held, may_go_on, has_ended = (threading.Event() for _ in range(3))
+
+    def hold(request, forward):
+        """Like a slow link, which delivers an upload unless its sender has hung up meanwhile."""
+        if request.command != "PUT" or not request.path.endswith(".bodies") or is_held.is_set():
+            return forward()
+        is_held.set()
+        may_go_on.wait(TIMEOUT_S)
+        answer = None if select.select([request.connection], [], [], 0)[0] else forward()
+        has_ended.set()
+        return answer
+
+    with node_behind(bucket, hold, tmp_path, monkeypatch) as case:
+        case.write("a", "secret")
+        with case.cluster.spawn("backup", "--archive", bucket.archive) as killed:
+            assert is_held.wait(TIMEOUT_S)
+            killed.kill()
+        case.purge("a")
+        case.backup(bucket.archive)
+        may_go_on.set()
+        assert has_ended.wait(TIMEOUT_S) and not bucket.runs()
 
 
 def test_one_lost_shard_is_restored_alone_but_not_from_an_archive_that_lacks_one_of_its_writes(

@@ -5,7 +5,7 @@
 //! is written anew beside its old files, since the cluster has all of its history.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::OnceLock;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,21 +14,21 @@ use futures::{TryFutureExt, TryStreamExt};
 use tideline_api::{Seal, SealFiles};
 use tideline_client::{Client, Failure};
 use tideline_model::{Digest, Error, ErrorCode, Snapshot};
-use tokio::sync::Semaphore;
 
 use crate::block::ChainHead;
-use crate::copy::RunWriter;
+use crate::copier::Copier;
+use crate::copy::{self, RunWriter};
 use crate::draft::{DRAFT, Draft, DraftKey};
 use crate::earlier::RUN_SUFFIX;
-use crate::encryption::{Identities, Recipients};
+use crate::encryption::Recipients;
 use crate::folder::drafted;
 use crate::keys;
 use crate::manifest::{BODIES, HEADS, KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
-use crate::plan::{Progress, ask, plan, with_retries};
+use crate::plan::{Progress, plan, with_retries};
 use crate::reader::Reader;
+use crate::reading_key::ReadingKey;
 use crate::sequel::{inherited_recipients, require_sequel};
 use crate::store::{Archive, Claim};
-use crate::wire::{CopiedRun, Message, PageEnd, PageRequest, Plan, RunRequest, Stretch};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal, or because the signing keys have changed since.
@@ -36,8 +36,6 @@ const MAX_SEALS: usize = 64;
 /// Runs are replaced only for the purges up to this many seals. Each replacement may bring the erasure of a still newer
 /// purge, so under a stream of purges there would be no end. The first seal has all that came before the backup.
 const SEALS_THAT_ERASE: usize = 3;
-/// After so many failures of the nodes, a run goes through the command.
-const ATTEMPTS_BY_NODES: usize = 6;
 /// The draft is saved no more often than this, and for no more than a twentieth of the time.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
@@ -47,6 +45,8 @@ pub struct BackupOptions {
     pub recipients: Recipients,
     /// Reads all old files, and replaces the damaged ones. Those that are missing or cut are replaced anyway.
     pub mends: bool,
+    /// A private folder outside the archive, without which an encrypted backup can't be resumed.
+    pub own_keys: Option<PathBuf>,
     pub progress: Progress,
 }
 
@@ -61,6 +61,8 @@ pub struct BackupSummary {
     pub replaced: u64,
     /// How many runs still hold something that was purged while the backup ran.
     pub unerased: u64,
+    /// Whether the collection has had a purge since the seal, whose content the archive may therefore hold.
+    pub lacks_a_purge: bool,
     /// How many files that are no longer needed, and hold nothing purged, the store would not delete.
     pub undeleted: u64,
     /// Whether the store keeps old versions of the files that were replaced, purged content included.
@@ -71,25 +73,13 @@ pub struct BackupSummary {
     pub by_nodes: Option<Result<(), String>>,
 }
 
-/// Copies runs from the cluster to the archive.
-struct Copier<'a> {
-    client: &'a Client,
-    writer: RunWriter<'a>,
-    plan: &'a Plan,
-    draft_key: DraftKey,
-    /// Limits the runs that pass through the command.
-    own_streams: Semaphore,
-    failure_of_nodes: OnceLock<String>,
-}
-
 struct Backup<'a> {
     copier: &'a Copier<'a>,
     claim: &'a Claim,
     options: BackupOptions,
     /// The manifest whose runs are kept.
     base: Option<&'a Manifest>,
-    /// The key with which this process can read back what it has encrypted.
-    own_identity: Identities,
+    reading_key: &'a ReadingKey,
     draft: Draft,
     save_at: Instant,
     summary: BackupSummary,
@@ -116,22 +106,22 @@ pub async fn backup(
     if options.recipients.is_empty() {
         options.recipients = inherited_recipients(archive, old.as_ref(), &seal).await?;
     }
-    let (recipients, own_identity) = options.recipients.with_ephemeral_key();
-    let settings = serde_json::to_vec(&(&plan.history, &options.recipients))?;
-    let copier = &Copier {
-        client,
-        writer: RunWriter {
-            archive,
-            collection,
-            recipients: &recipients,
-            run_bytes: plan.run_bytes,
-            draft: None,
-        },
-        plan,
-        draft_key: DraftKey(Digest::of_fields([&settings, claim.manifest.as_deref().unwrap_or_default()])),
-        own_streams: Semaphore::new(plan.pages),
-        failure_of_nodes: OnceLock::new(),
+    let recipients = &options.recipients.clone();
+    let reading_key =
+        &ReadingKey::new(recipients, options.own_keys.as_deref(), &archive.address()?, collection);
+    let recipients_of_heads = &reading_key.recipients;
+    // With the reading key in this digest, no backup is resumed whose heads can't be read back.
+    let settings = serde_json::to_vec(&(&plan.history, recipients_of_heads))?;
+    let draft_key = DraftKey(Digest::of_fields([&settings, claim.manifest.as_deref().unwrap_or_default()]));
+    let writer = RunWriter {
+        archive,
+        collection,
+        recipients,
+        recipients_of_heads,
+        run_bytes: plan.run_bytes,
+        draft: None,
     };
+    let copier = &Copier::new(client, writer, plan, draft_key);
     if let Some(old) = &old {
         require_sequel(old, &seal, |stretch| copier.page(copier.first_page(stretch, seal.last_write)))
             .await?;
@@ -139,7 +129,7 @@ pub async fn backup(
     let base = current.filter(|it| it.recipients == options.recipients);
     let (draft, summary) = Default::default();
     let save_at = Instant::now() + SAVE_EVERY;
-    let mut backup = Backup { copier, claim, options, base, own_identity, draft, save_at, summary };
+    let mut backup = Backup { copier, claim, options, base, reading_key, draft, save_at, summary };
     let files_before = archive.files(collection).await?;
     backup.begin(old.as_ref(), &seal, &files_before).await?;
     match backup.write_files(seal).await {
@@ -149,37 +139,6 @@ pub async fn backup(
             _ = backup.give_up(&error, &files_before).await;
             Err(error)
         }
-    }
-}
-
-impl Copier<'_> {
-    fn first_page(&self, stretch: Stretch, sealed: Snapshot) -> PageRequest {
-        PageRequest { history: self.plan.history.clone(), sealed, stretch, after_id: None }
-    }
-
-    async fn page(&self, request: PageRequest) -> Result<Message<PageEnd>> {
-        let reply = with_retries(|| ask(self.client, self.writer.collection, "page", &request)).await?;
-        Message::decode(&reply.into(), |_| 2)
-    }
-
-    async fn first_run(&self, gap: Stretch, sealed: Snapshot) -> Result<CopiedRun> {
-        let RunWriter { archive, collection, recipients, .. } = self.writer;
-        if self.plan.nodes > 0 {
-            let (location, draft) = (archive.address()?, self.draft_key.file_name());
-            let request = RunRequest {
-                first_page: self.first_page(gap, sealed),
-                location,
-                draft,
-                recipients: recipients.clone(),
-            };
-            let send = |_| ask(self.client, collection, "run", &request);
-            match tideline_client::retry(send, |failures, _| failures < ATTEMPTS_BY_NODES).await {
-                Ok(reply) => return Ok(serde_json::from_slice(&reply)?),
-                Err(failure) => _ = self.failure_of_nodes.set(failure.to_string()),
-            }
-        }
-        let _stream = self.own_streams.acquire().await?;
-        self.writer.copy(self.first_page(gap, sealed), |request| self.page(request)).await
     }
 }
 
@@ -199,6 +158,9 @@ impl Backup<'_> {
             false => None,
         };
         self.summary.was_resumed = saved.is_some();
+        if files.keys().any(|name| name.starts_with(DRAFT)) {
+            self.copier.note_strays();
+        }
         let end =
             |base: &Manifest| if base.seal.chain == seal.chain { seal.last_write } else { last_change(base) };
         self.draft =
@@ -228,6 +190,7 @@ impl Backup<'_> {
                 self.summary.replaced += self.draft.reopen(|run| run.owes_erasure);
                 is_overtaken |= self.fill_gaps(seal.last_write).await?;
             }
+            is_overtaken |= round + 1 < SEALS_THAT_ERASE && self.has_purge_after(&seal).await;
             if !is_overtaken {
                 if seal.last_write != keys_through {
                     (keys, keys_through) = (keys::fetch(client, &seal).await?, seal.last_write);
@@ -241,8 +204,16 @@ impl Backup<'_> {
         bail!("purges or rotations of the signing keys kept overtaking the backup of {}", seal.collection)
     }
 
+    /// A collection that has been dropped or doesn't answer has none, since the backup is worth finishing all the same.
+    async fn has_purge_after(&self, seal: &Seal) -> bool {
+        let Copier { client, writer, plan: first, .. } = self.copier;
+        let now = plan(client, writer.collection, writer.archive).await;
+        now.is_ok_and(|now| now.history == first.history && now.last_purge > seal.last_write)
+    }
+
     /// Copies all that the draft lacks, many runs at once. Returns whether a purge after the seal has erased some of it.
     async fn fill_gaps(&mut self, sealed: Snapshot) -> Result<bool> {
+        self.draft.divide_gaps(self.copier.plan.shards);
         let (copier, work) = (self.copier, self.draft.work_left());
         if copier.plan.nodes > 0 && !self.draft.gaps.is_empty() {
             self.save().await?;
@@ -303,13 +274,12 @@ impl Backup<'_> {
 
     async fn put_side_file(&self, prefix: &str, plain: Option<Vec<u8>>) -> Result<Option<ListedFile>> {
         let (writer, Some(plain)) = (&self.copier.writer, plain) else { return Ok(None) };
-        let (listed, file) = writer.finish(vec![plain.into()]).await?;
+        let (listed, file) = copy::finish(writer.recipients, vec![plain.into()]).await?;
         writer.archive.put(writer.collection, &listed.name(prefix, ""), file).await?;
         Ok(Some(listed))
     }
 
-    /// Checks that the new heads lead from the last backup's hash chain to the seal's. That is impossible only if an
-    /// earlier process has encrypted some of them.
+    /// Checks that the new heads lead from the last backup's hash chain to the seal's.
     async fn read_back(&self, manifest: &Manifest) -> Result<()> {
         let mut head = ChainHead::default();
         if let Some(base) = self.base {
@@ -322,10 +292,7 @@ impl Backup<'_> {
                 "a replaced run has other changes"
             );
         }
-        if self.summary.was_resumed && !manifest.recipients.is_empty() {
-            return Ok(());
-        }
-        let archive = self.copier.writer.archive.clone().with_identities(self.own_identity.clone());
+        let archive = self.copier.writer.archive.clone().with_identities(self.reading_key.identity.clone());
         Reader::of(&archive, manifest.clone()).writes_after(head).try_for_each(|_| async { Ok(()) }).await
     }
 
@@ -345,12 +312,16 @@ impl Backup<'_> {
     async fn finish(mut self, manifest: Manifest) -> Result<BackupSummary> {
         let Copier { writer: RunWriter { archive, collection, .. }, plan, failure_of_nodes, .. } =
             self.copier;
+        let is_newly_encrypted = self.base.is_none() && !manifest.recipients.is_empty();
+        let must_erase = plan.last_purge > Snapshot(0) || self.draft.has_met_purges || is_newly_encrypted;
+        if must_erase {
+            self.copier.outlast_strays().await;
+        }
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
         ensure!(are_all_there, "another backup is writing to this archive");
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
-        let is_newly_encrypted = self.base.is_none() && !manifest.recipients.is_empty();
-        let must_erase = plan.has_purges || self.draft.has_met_purges || is_newly_encrypted;
+        self.reading_key.forget();
         for name in files.keys() {
             let Some(has_documents) = holds_documents(name) else { continue };
             match archive.delete(collection, name).await {
@@ -360,6 +331,7 @@ impl Backup<'_> {
         }
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,
+            lacks_a_purge: self.has_purge_after(&manifest.seal).await,
             is_encrypted: !manifest.recipients.is_empty(),
             seal: manifest.seal,
             keeps_old_versions: self.claim.keeps_old_versions(),
@@ -376,6 +348,9 @@ impl Backup<'_> {
         if !error.is::<Unsound>() && !matches!(code, Some(ErrorCode::Conflict | ErrorCode::NotFound)) {
             return if self.summary.files > 0 { self.save().await } else { Ok(()) };
         }
+        self.copier.note_strays();
+        self.copier.outlast_strays().await;
+        self.reading_key.forget();
         let is_own = |name: &String| {
             self.claim.lock.is_some() && !files_before.contains_key(name) && holds_documents(name).is_some()
         };

@@ -1,13 +1,15 @@
 //! Puts pages of blocks together as a run, and stores that. The command and the nodes both do so.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::PutPayload;
+use tokio::time::timeout;
 
 use crate::block::Block;
 use crate::draft::DRAFT;
 use crate::encryption::Recipients;
 use crate::manifest::{ListedFile, Run};
+use crate::s3::time_to_store;
 use crate::store::Archive;
 use crate::wire::{CopiedRun, Message, PageEnd, PageRequest};
 
@@ -19,6 +21,8 @@ pub struct RunWriter<'a> {
     pub archive: &'a Archive,
     pub collection: &'a str,
     pub recipients: &'a Recipients,
+    /// The same, and the backup's own key.
+    pub recipients_of_heads: &'a Recipients,
     pub run_bytes: u64,
     /// A node stores nothing unless it finds the command's draft. Otherwise it has another folder under the same
     /// path, or was held up until the backup had ended.
@@ -61,7 +65,8 @@ impl RunWriter<'_> {
         }
         let Some((first_write, last_write)) = writes else { return Ok(CopiedRun { run: None, end }) };
         let has_bodies = bodies.iter().any(|piece| !piece.is_empty());
-        let (heads, bodies) = tokio::try_join!(self.finish(heads), self.finish(bodies))?;
+        let (heads, bodies) =
+            tokio::try_join!(finish(self.recipients_of_heads, heads), finish(self.recipients, bodies))?;
         let run = Run {
             partition: request.stretch.partition,
             first_write,
@@ -72,29 +77,37 @@ impl RunWriter<'_> {
             heads: heads.0,
             bodies: has_bodies.then_some(bodies.0),
         };
-        if let Some(draft) = self.draft {
-            let is_shared = draft.starts_with(DRAFT) && self.archive.has(self.collection, draft).await?;
-            ensure!(is_shared, "it sees other files at {} than the command does", self.archive.location);
-        }
-        let put =
-            async |((name, _), file): ((String, _), _)| self.archive.put(self.collection, &name, file).await;
-        futures::future::try_join_all(Vec::from_iter(run.files().zip([heads.1, bodies.1]).map(put))).await?;
+        self.store(&run, [heads.1, bodies.1]).await?;
         Ok(CopiedRun { run: Some(run), end })
     }
 
-    /// Encrypts a file, if that is wanted, and hashes it.
-    pub(crate) async fn finish(&self, plain: Vec<Bytes>) -> Result<(ListedFile, PutPayload)> {
-        let recipients = self.recipients.clone();
-        let finish = move || {
-            let pieces =
-                if recipients.is_empty() { plain } else { vec![recipients.encrypt_pieces(&plain)?.into()] };
-            let mut hasher = blake3::Hasher::new();
-            pieces.iter().for_each(|piece| _ = hasher.update(piece));
-            Ok((
-                ListedFile { bytes: hasher.count(), digest: hasher.finalize().to_string() },
-                PutPayload::from_iter(pieces),
-            ))
-        };
-        tokio::task::spawn_blocking(finish).await?
+    async fn store(&self, run: &Run, files: [PutPayload; 2]) -> Result<()> {
+        let put =
+            async |((name, _), file): ((String, _), _)| self.archive.put(self.collection, &name, file).await;
+        let puts = futures::future::try_join_all(Vec::from_iter(run.files().zip(files).map(put)));
+        let Some(draft) = self.draft else { return puts.await.map(drop) };
+        // A node whose mount hangs must say so, since another node or the command can write the run.
+        let stuck = || format!("{} doesn't answer", self.archive.location);
+        let look = timeout(time_to_store(0), self.archive.has(self.collection, draft));
+        let is_shared = draft.starts_with(DRAFT) && look.await.with_context(stuck)??;
+        ensure!(is_shared, "it sees other files at {} than the command does", self.archive.location);
+        let bytes = run.files().map(|(_, file)| file.bytes).sum();
+        timeout(time_to_store(bytes), puts).await.with_context(stuck)?.map(drop)
     }
+}
+
+/// Encrypts a file, if that is wanted, and hashes it.
+pub(crate) async fn finish(recipients: &Recipients, plain: Vec<Bytes>) -> Result<(ListedFile, PutPayload)> {
+    let recipients = recipients.clone();
+    let finish = move || {
+        let pieces =
+            if recipients.is_empty() { plain } else { vec![recipients.encrypt_pieces(&plain)?.into()] };
+        let mut hasher = blake3::Hasher::new();
+        pieces.iter().for_each(|piece| _ = hasher.update(piece));
+        Ok((
+            ListedFile { bytes: hasher.count(), digest: hasher.finalize().to_string() },
+            PutPayload::from_iter(pieces),
+        ))
+    };
+    tokio::task::spawn_blocking(finish).await?
 }

@@ -71,6 +71,15 @@ impl Draft {
         gaps.len() as u64
     }
 
+    /// Divides each gap of a shard that has since been split, so that one replica has all of each.
+    pub fn divide_gaps(&mut self, shards: u32) {
+        let is_split = |modulus| modulus < shards && shards.is_multiple_of(modulus);
+        for gap in Vec::from_iter(self.gaps.extract_if(.., |gap| is_split(gap.partition.modulus))) {
+            let children = Partition::all(shards).filter(|child| child.overlaps(gap.partition));
+            self.gaps.extend(children.map(|partition| Stretch { partition, ..gap }));
+        }
+    }
+
     /// Takes the first run of a gap, and returns what is left of that. If that looks like several runs more and a
     /// stream `is_idle`, it is divided, so that a collection of few shards is copied as fast as one of many.
     pub fn fill(&mut self, gap: Stretch, CopiedRun { run, end }: CopiedRun, is_idle: bool) -> Vec<Stretch> {

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use age::secrecy::ExposeSecret;
 use age::{DecryptError, Decryptor, Encryptor, IdentityFile, pq, x25519};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -63,18 +64,32 @@ impl Recipients {
 
     /// Adds a new key, unless there is none. With it a writer can read back what it has written, until it ends.
     pub fn with_ephemeral_key(&self) -> (Self, Identities) {
-        let (key, identity): (_, Arc<dyn age::Identity + Send + Sync>) = match self.0.first() {
-            None => return Default::default(),
-            Some(key) if key.parse::<pq::Recipient>().is_ok() => {
-                let identity = pq::Identity::generate();
-                (identity.to_public().to_string(), Arc::new(identity))
-            }
-            Some(_) => {
-                let identity = x25519::Identity::generate();
-                (identity.to_public().to_string(), Arc::new(identity))
-            }
+        self.with_secret_key(&self.new_secret_key()).unwrap_or_default()
+    }
+
+    /// A file can't have keys of both kinds.
+    fn is_post_quantum(&self) -> bool {
+        self.0.first().is_some_and(|key| key.parse::<pq::Recipient>().is_ok())
+    }
+
+    pub(crate) fn new_secret_key(&self) -> String {
+        let secret = match self.is_post_quantum() {
+            true => pq::Identity::generate().to_string(),
+            false => x25519::Identity::generate().to_string(),
         };
-        (Self([&self.0[..], &[key]].concat()), Identities(vec![identity]))
+        secret.expose_secret().to_owned()
+    }
+
+    /// Adds the public half of a secret key. It returns `None` if there is no recipient, or the key is not of their kind.
+    pub(crate) fn with_secret_key(&self, secret: &str) -> Option<(Self, Identities)> {
+        let (key, identity): (_, Arc<dyn age::Identity + Send + Sync>) = if self.is_post_quantum() {
+            let identity: pq::Identity = secret.parse().ok()?;
+            (identity.to_public().to_string(), Arc::new(identity))
+        } else {
+            let identity: x25519::Identity = secret.parse().ok()?;
+            (identity.to_public().to_string(), Arc::new(identity))
+        };
+        (!self.is_empty()).then(|| (Self([&self.0[..], &[key]].concat()), Identities(vec![identity])))
     }
 
     /// The text is not repeated in the error, since it may be a secret key that was given by mistake.

@@ -10,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Result, bail};
+use tempfile::TempPath;
 
 /// A file is written under its name, this mark and a number, and is then renamed.
 const DRAFT_MARK: char = '#';
@@ -33,14 +34,19 @@ pub fn lock(folder: &Path) -> Result<Option<File>> {
     }
 }
 
-/// Replaces a file atomically, with one that only its owner can read.
-pub fn put(path: &Path, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
+/// Writes the draft of a file, which only its owner can read. It is deleted if it is dropped.
+pub fn draft(path: &Path, pieces: &[impl AsRef<[u8]>]) -> io::Result<TempPath> {
     // Two machines may write the same file at once, from processes with the same id.
     let draft = format!("{}{DRAFT_MARK}{}", path.display(), RandomState::new().hash_one(path));
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let draft = TempPath::try_from_path(draft)?;
     pieces.iter().try_for_each(|piece| file.write_all(piece.as_ref()))?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
+    file.sync_all().map(|()| draft)
+}
+
+/// Replaces a file atomically with its draft.
+pub fn publish(draft: TempPath, path: &Path) -> io::Result<()> {
+    draft.persist(path)?;
     sync_parent(path)
 }
 

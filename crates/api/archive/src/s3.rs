@@ -25,7 +25,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// For how long the store may say nothing before a request is sent again.
 const SILENCE: Duration = Duration::from_secs(60);
 /// A store is silent during an upload, whose progress the kernel's buffers hide. So an upload also gets
-/// the time that it would take at this rate. TCP notices a dead link much sooner.
+/// the time that it would take at this rate.
 const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 10;
 /// An address that has never answered is probably wrong, and is given up after these few seconds' tries.
 const TRIES_BEFORE_AN_ANSWER: u32 = 5;
@@ -51,6 +51,11 @@ pub fn open(location: &str) -> Result<Prefix> {
     let literal = Path::parse(parts.join("/")).with_context(|| format!("{prefix:?} can't be a prefix"))?;
     let escaped = Some(Path::from(prefix)).filter(|escaped| *escaped != literal);
     Ok(Prefix { store: under(literal), escaped: escaped.map(under) })
+}
+
+/// A store that takes longer than this for so many bytes counts as stuck.
+pub fn time_to_store(bytes: u64) -> Duration {
+    SILENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
 }
 
 /// The status of the store's last answer to a request that has failed.
@@ -101,10 +106,39 @@ struct Link {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let connector = ReqwestConnector::default();
-        let uploads = connector.connect(&options.clone().with_read_timeout_disabled())?;
-        Ok(HttpClient::new(Link::new(connector.connect(options)?, uploads)))
+        let downloads = ReqwestConnector::default().connect(options)?;
+        let uploads = client_for_uploads(options)
+            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        Ok(HttpClient::new(Link::new(downloads, HttpClient::new(uploads))))
     }
+}
+
+/// The library's client has the kernel end a connection that has had no room to send for 30 seconds, and has no option
+/// against that. It happens to some of the uploads that share a slow link, and each would then begin anew.
+fn client_for_uploads(options: &ClientOptions) -> Result<store_http::Client> {
+    use ClientConfigKey::*;
+    let option = |key| options.get_config_value(&key);
+    let is_on =
+        |key| option(key).is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&&*it.to_lowercase()));
+    let mut client = store_http::Client::builder()
+        .tcp_user_timeout(None)
+        .user_agent(option(UserAgent).unwrap_or_else(|| "tideline".into()))
+        .https_only(!is_on(AllowHttp))
+        .danger_accept_invalid_certs(is_on(AllowInvalidCertificates));
+    client = if is_on(Http2Only) { client.http2_prior_knowledge() } else { client.http1_only() };
+    if let Some(limit) = option(Timeout) {
+        client = client.timeout(humantime::parse_duration(&limit)?);
+    }
+    if let Some(limit) = option(ConnectTimeout) {
+        client = client.connect_timeout(humantime::parse_duration(&limit)?);
+    }
+    let Some(proxy) = option(ProxyUrl) else { return Ok(client.build()?) };
+    let excluded = option(ProxyExcludes).and_then(|hosts| store_http::NoProxy::from_string(&hosts));
+    let authority = option(ProxyCaCertificate).map(|pem| store_http::Certificate::from_pem(pem.as_bytes()));
+    Ok(client
+        .proxy(store_http::Proxy::all(proxy)?.no_proxy(excluded))
+        .tls_certs_merge(authority.transpose()?)
+        .build()?)
 }
 
 impl Link {
@@ -116,8 +150,7 @@ impl Link {
         let bytes @ 1.. = request.body().content_length() as u64 else {
             return self.downloads.execute(request).await;
         };
-        let limit = SILENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
-        let sent = tokio::time::timeout(limit, self.uploads.execute(request)).await;
+        let sent = tokio::time::timeout(time_to_store(bytes), self.uploads.execute(request)).await;
         sent.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
     }
 

@@ -206,9 +206,7 @@ impl Archive {
     pub(crate) async fn put(&self, collection: &str, name: &str, bytes: impl Into<PutPayload>) -> Result<()> {
         let bytes: PutPayload = bytes.into();
         let put = match self.folder_of(collection).map(|folder| folder.join(name)) {
-            Some(file) => {
-                tokio::task::spawn_blocking(move || Ok(folder::put(&file, bytes.as_ref())?)).await?
-            }
+            Some(file) => put_in_folder(file, bytes).await,
             None => self.upload(&path(collection, name), bytes).await,
         };
         put.with_context(|| format!("can't write {collection}/{name}"))
@@ -263,6 +261,13 @@ impl Archive {
             found => Ok(Some(found?.bytes().await?.into())),
         }
     }
+}
+
+/// This takes two steps, so that a put which is given up during a slow write leaves no file.
+async fn put_in_folder(file: PathBuf, bytes: PutPayload) -> Result<()> {
+    let write = move || folder::draft(&file, bytes.as_ref()).map(|draft| (draft, file));
+    let (draft, file) = tokio::task::spawn_blocking(write).await??;
+    Ok(tokio::task::spawn_blocking(move || folder::publish(draft, &file)).await??)
 }
 
 /// The folders that may be a collection's.

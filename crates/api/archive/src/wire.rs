@@ -1,17 +1,21 @@
 //! What the commands `backup` and `restore` say to a node. Nothing of it is stored in a finished archive.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_model::{DocId, Snapshot};
+use tideline_model::{DocId, NodeId, Snapshot};
 
 use crate::binary::{Input, Output};
 use crate::encryption::Recipients;
 use crate::manifest::Run;
 use crate::partition::Partition;
+
+/// A node stops writing a run if the command hasn't asked after it for so long.
+pub const JOB_LEASE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +30,8 @@ pub struct Plan {
     /// It stays the same for as long as the collection's history only grows. No archive holds it.
     pub history: String,
     pub shards: u32,
-    pub has_purges: bool,
+    /// It is 0 if there has been none.
+    pub last_purge: Snapshot,
     /// How many nodes may use the archive themselves. With none, everything goes through the command.
     pub nodes: usize,
     /// How many runs a node has the cores and the memory for at once, and how large they should be.
@@ -67,7 +72,7 @@ pub struct PageEnd {
     pub is_overtaken: bool,
 }
 
-/// Asks that a node write the first run of a stretch to the archive itself. The reply is a [`CopiedRun`].
+/// Asks that a node write the first run of a stretch to the archive itself. The reply is a [`RunReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RunRequest {
@@ -76,6 +81,25 @@ pub struct RunRequest {
     /// A node that doesn't find this file has another folder under the same path, and must write nothing.
     pub draft: String,
     pub recipients: Recipients,
+    pub recipients_of_heads: Recipients,
+    /// With this, the request only asks after a run that has been begun.
+    pub job: Option<JobId>,
+}
+
+/// A node's work on one run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobId {
+    pub node: NodeId,
+    pub number: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunReply {
+    Copied(Box<CopiedRun>),
+    /// The command must ask again within the [`JOB_LEASE`].
+    Unfinished(JobId),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

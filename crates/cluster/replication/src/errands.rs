@@ -24,6 +24,11 @@ impl Replication {
         self.settings.cores
     }
 
+    /// The address of this node for errands.
+    pub fn node_id(&self) -> NodeId {
+        self.me()
+    }
+
     pub fn take_errands(&self, handler: ErrandHandler) {
         assert!(self.errand_handler.set(handler).is_ok(), "a node has one server");
     }

@@ -1,12 +1,17 @@
 //! Turns a partition's history into an archive's blocks, for the command or straight into the archive.
 
+use std::sync::Arc;
+use std::task::Poll;
+
 use axum::body::Bytes;
 use futures::TryFutureExt;
-use tideline_archive::wire::{CopiedRun, Message, PageEnd, PageRequest, RunRequest, Stretch};
+use tideline_archive::wire::{
+    CopiedRun, JobId, Message, PageEnd, PageRequest, RunReply, RunRequest, Stretch,
+};
 use tideline_archive::{ChainHead, EncodedBlocks, Partition, RunWriter};
 use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Version};
 use tideline_replication::BackupPage;
-use tideline_scheduler::{Demand, Lane};
+use tideline_scheduler::{Demand, Lane, RequestContext};
 
 use super::{Archiving, COPIES_OF_A_RUN, Errand, refusal};
 
@@ -69,14 +74,35 @@ impl Archiving {
         Ok(Message { header: PageEnd { through, through_id, purged, is_overtaken }, attachments })
     }
 
-    /// Has a replica of the partition write a run to the archive.
-    pub async fn write_run(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
-        let holders = self.holders(name, request.first_page.stretch.partition).await?;
-        self.send(holders, name, Errand::WriteRun(request)).await
+    /// Has a replica of the partition write a run to the archive, or asks after the one that does.
+    pub async fn write_run(&self, name: &str, request: RunRequest) -> Result<RunReply> {
+        let candidates = match request.job {
+            Some(job) => vec![job.node],
+            None => self.holders(name, request.first_page.stretch.partition).await?,
+        };
+        self.send(candidates, name, Errand::WriteRun(request)).await
     }
 
-    pub(super) async fn write_run_here(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
-        let RunRequest { first_page, location, draft, recipients } = request;
+    pub(super) async fn write_run_here(
+        self: &Arc<Self>,
+        name: &str,
+        request: RunRequest,
+    ) -> Result<RunReply> {
+        let job = request.job.unwrap_or_else(|| {
+            let (archiving, name, number) = (self.clone(), name.to_owned(), self.node.env.random());
+            let work = async move { archiving.copy_run(&name, request).await };
+            self.runs.start(number, RequestContext::current().scope(work));
+            JobId { node: self.node.replication.node_id(), number }
+        });
+        let stopped = || self.on_node(Error::new(ErrorCode::ShardUnavailable, "it has given the run up"));
+        match self.runs.ask_after(job.number).await.ok_or_else(stopped)? {
+            Poll::Ready(copied) => Ok(RunReply::Copied(copied?.into())),
+            Poll::Pending => Ok(RunReply::Unfinished(job)),
+        }
+    }
+
+    async fn copy_run(&self, name: &str, request: RunRequest) -> Result<CopiedRun> {
+        let RunRequest { first_page, location, draft, recipients, recipients_of_heads, .. } = request;
         let archive = self.archives.open(&location).map_err(|error| self.on_node(refusal(error)))?;
         let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
         // This is never refused, so that a node which is full can still be backed up.
@@ -85,6 +111,7 @@ impl Archiving {
             archive: &archive,
             collection: name,
             recipients: &recipients,
+            recipients_of_heads: &recipients_of_heads,
             run_bytes: self.run_bytes,
             draft: Some(&draft),
         };

@@ -4,6 +4,7 @@
 //! of its shard, and a batch to whichever node has the least to do.
 
 mod backup;
+mod jobs;
 mod restore;
 
 use std::collections::BTreeMap;
@@ -14,13 +15,15 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_archive::AllowedArchives;
-use tideline_archive::wire::{PageRequest, Plan, RunRequest};
-use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot, Version};
+use tideline_archive::wire::{CopiedRun, PageRequest, Plan, RunRequest};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Version};
 use tideline_node::Node;
 use tideline_scheduler::{Account, RequestContext};
 use tideline_state::{ClusterState, Collection};
 use tideline_transport::{decode, encode};
 use tokio::sync::Semaphore;
+
+use self::jobs::Jobs;
 
 /// A run takes about this many times its size, as pages, as a file and encrypted.
 const COPIES_OF_A_RUN: u64 = 2;
@@ -41,6 +44,7 @@ pub struct Archiving {
     run_bytes: u64,
     /// Limits the pages, runs and batches that this node works on at once.
     streams: Semaphore,
+    runs: Jobs<Result<CopiedRun>>,
     relay_count: usize,
     /// Limits the pages that it passes from the replicas to commands.
     relays: Semaphore,
@@ -52,7 +56,7 @@ pub struct Archiving {
 enum Errand {
     /// The reply is a `Result<Bytes>`, with the page as the command takes it.
     ReadPage(PageRequest),
-    /// The reply is a `Result<CopiedRun>`.
+    /// The reply is a `Result<RunReply>`.
     WriteRun(RunRequest),
     /// These two have a batch as the command sent it. The reply is a `Result<StoredBatch>`.
     StoreBatch(Bytes),
@@ -77,6 +81,7 @@ impl Archiving {
             stream_count,
             run_bytes,
             streams,
+            runs: Jobs::new(),
             relay_count,
             relays,
             sent,
@@ -96,7 +101,7 @@ impl Archiving {
         Ok(Plan {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
-            has_purges: collection.shards.iter().any(|shard| shard.last_purge > Snapshot(0)),
+            last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
             nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
             streams: self.stream_count,
             run_bytes: self.run_bytes,
@@ -137,7 +142,7 @@ impl Archiving {
         error.within(format_args!("node {}", self.node_name))
     }
 
-    async fn run(&self, errand: Bytes) -> Option<Bytes> {
+    async fn run(self: Arc<Self>, errand: Bytes) -> Option<Bytes> {
         let (account, name, errand): (Account, String, Errand) = decode(&errand)?;
         let work = async {
             match errand {

@@ -95,6 +95,7 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
         let options = BackupOptions {
             recipients: recipients.clone(),
             mends: mend,
+            own_keys: backups_made::state_folder().map(|folder| folder.join("unfinished-backups")),
             progress: progress::shown_as(&name),
         };
         match tideline_archive::backup(&client, &name, &archive, options).await {
@@ -130,6 +131,12 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
     if unerased > 0 {
         eprintln!(
             "{name}: {unerased} runs hold content that was purged while this backup ran, and the next one erases it"
+        );
+    }
+    if summary.lacks_a_purge {
+        eprintln!(
+            "{name}: a purge came after write {}, so the archive may hold its content until the next backup",
+            seal.last_write
         );
     }
     if replaced > 0 && keeps_old_versions {

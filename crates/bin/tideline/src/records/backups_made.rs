@@ -8,9 +8,13 @@ use std::{env, fs};
 use anyhow::{Context, Result};
 use tideline_api::Seal;
 
-fn path() -> Option<PathBuf> {
+pub fn state_folder() -> Option<PathBuf> {
     let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
-    Some(given.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("tideline/backups"))
+    Some(given.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("tideline"))
+}
+
+fn path() -> Option<PathBuf> {
+    Some(state_folder()?.join("backups"))
 }
 
 pub fn note(Seal { signature, sealed_at, .. }: &Seal) -> Result<()> {
