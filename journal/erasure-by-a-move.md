@@ -23,5 +23,5 @@ A node that can't take writes counts as full, although it might just have room f
 
 ## What is left
 
-A cluster with as many nodes as replicas has nowhere to move to. That is what `a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs` stages, so it is still expected to fail.
+A cluster with as many nodes as replicas has nowhere to move to. That is what `a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs` stages. [Emptying the replica](erasure-by-emptying.md) cured that later.
 `a_replica_that_has_no_room_to_erase_a_purge_is_moved_to_a_node_that_has` covers one, two and three replicas beside a spare node.

@@ -123,7 +123,12 @@ impl Erasures {
         });
         let before = std::mem::replace(self, Self { looked_at: Instant::now(), owed: owed.collect() }).owed;
         let stalled = self.owed.iter().filter(|&(target, durable)| before.get(target) == Some(durable));
-        let stalled = Vec::from_iter(stalled.map(|(&target, _)| target));
+        let mut stalled = Vec::from_iter(stalled.map(|(&target, _)| target));
+        // A replica that has been emptied is moved too, but must not take the turn of one that still has purged content.
+        stalled.sort_by_key(|&(node, shard_ref)| {
+            let shard = cluster_state.shard(shard_ref);
+            (node, shard.and_then(|shard| Some(!shard.holder(node)?.may_keep_purged(shard))))
+        });
         stalled
             .chunk_by(|a, b| a.0 == b.0)
             .flat_map(|of_one| of_one.iter().take(MOST_STALLS_A_NODE))

@@ -150,13 +150,18 @@ impl Replication {
     /// Only a cluster state that has the noted commits may say that a part is garbage.
     async fn collect_garbage(&self) -> Result<()> {
         let Ok(cluster_state) = self.state_with_noted_commits().await else { return Ok(()) };
+        self.collect_parts(cluster_state).await
+    }
+
+    /// If this succeeds, no part is left of a purge that `cluster_state` has trimmed.
+    pub(crate) async fn collect_parts(&self, cluster_state: Arc<ClusterState>) -> Result<()> {
         let collected = self.parts().with_files(move |files| files.collect(&cluster_state)).await;
         collected.map_err(|error| Error::disk("collecting parts", &error))
     }
 
     /// Returns a cluster state that has every commit of which this disk has evidence. A note may arrive before its
     /// commit does, so only a read of the log can show that one is lost.
-    async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
+    pub(crate) async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
         let (evidence, known) = (self.evidence(), self.log.cluster_state());
         if !matches!(self.log.judge(evidence.clone(), &known), Verdict::Refuse(_)) {
             return Ok(known);

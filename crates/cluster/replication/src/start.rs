@@ -63,6 +63,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_scrubbing());
         tokio::spawn(self.clone().keep_pinning());
         tokio::spawn(self.clone().adopt_lowered_limit());
+        tokio::spawn(self.clone().keep_emptying_stuck_replicas());
         self.keep_replica_table(incarnation, on_disk).await;
     }
 

@@ -11,8 +11,8 @@ use tideline_model::{
 use tideline_signature::PublicKey;
 
 use crate::{
-    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, LeaderEpoch, NodeSpec, Origin,
-    ShardRef, Size,
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Emptying, Incarnation, KeyEnds, LeaderEpoch,
+    NodeSpec, Origin, ShardRef, Size,
 };
 
 /// One record of the log.
@@ -213,6 +213,17 @@ pub enum Command {
     ScopeChains(CollectionId, ScopeCommand),
     /// Records that a node has sealed the collection at this write.
     NoteSeal(CollectionId, ChainLink),
+    /// Lets a node delete its replica's files, which have no write after `through`, to be rid of purged documents.
+    /// It is refused unless [`crate::ClusterState::may_empty`]. This needs version 5.
+    EmptyReplica {
+        replica: Emptying,
+        through: Snapshot,
+    },
+    /// Tells that the node has done so. See [`crate::ReplicaAssignment::emptied_through`].
+    ReportEmptied {
+        replica: Emptying,
+        through: Snapshot,
+    },
 }
 
 impl Command {

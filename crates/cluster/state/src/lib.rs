@@ -18,6 +18,7 @@ mod collection;
 mod command;
 mod commit;
 mod credentials;
+mod emptying;
 mod holds;
 mod id_hashes;
 mod idempotency;
@@ -49,13 +50,14 @@ pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Orig
 pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket};
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies, ScopeLinks};
 pub use credentials::{ApiKey, SignerRecord};
+pub use emptying::Emptying;
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{Incarnation, NodeSpec, NodeState};
 pub use planner::{
-    Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, plan_moves,
-    plan_voters, spread_votes, zone_losses,
+    Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, can_move_to_erase,
+    plan_moves, plan_voters, spread_votes, zone_losses,
 };
 pub use recent_ids::Concern;
 pub use roll::{Roll, RollAnswers};

@@ -83,7 +83,7 @@ impl ClusterState {
         if shard.replicas.iter().any(|replica| replica.node == to) {
             return Err(Error::invalid(format!("{shard_ref} is on node {to} already")).into());
         }
-        let to = ReplicaAssignment { node: to, since: at, durable: None };
+        let to = ReplicaAssignment::new(to, at);
         Ok(self.set_move(at, shard_ref, Some(Move { from: None, to, through: shard.last_write() })))
     }
 

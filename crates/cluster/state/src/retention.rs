@@ -24,7 +24,7 @@ impl Collection {
         let purged = || self.all_shards().map(|it| it.1).filter(|shard| shard.last_purge > Snapshot(0));
         let former = purged().flat_map(|shard| shard.former_holders.keys().copied());
         let owing = purged().flat_map(|shard| {
-            shard.holders().filter(|it| it.durable < Some(shard.last_purge) || shard.has_purged_parts())
+            shard.holders().filter(|it| it.may_keep_purged(shard) || shard.has_purged_parts())
         });
         owing.map(|replica| replica.node).chain(former).chain(self.holders_beyond_purges()).collect()
     }

@@ -61,6 +61,8 @@ impl ClusterState {
             }
             Command::ReportDeleted { node, seen, shards } => Ok(self.forget_holder(at, *node, *seen, shards)),
             Command::TrimPurged(shards) => Ok(self.trim_purged(at, shards)),
+            Command::EmptyReplica { replica, through } => self.empty_replica(at, *replica, *through),
+            Command::ReportEmptied { replica, through } => self.note_emptied(at, *replica, *through),
             Command::MoveReplica { shard, placed_at, from, to } => {
                 self.start_move(at, *shard, *placed_at, *from, *to)
             }
@@ -192,7 +194,8 @@ impl ClusterState {
         // The node may have lost its disk, so what it reported about its checkpoints no longer counts.
         let held: Vec<ShardRef> = self.shards_on(id).map(|(shard_ref, _)| shard_ref).collect();
         for shard_ref in held {
-            self.shard_mut(shard_ref).holder_mut(id).expect("the node holds this shard").durable = None;
+            let replica = self.shard_mut(shard_ref).holder_mut(id).expect("the node holds this shard");
+            *replica = ReplicaAssignment::new(id, replica.since);
         }
         Ok(at)
     }
@@ -515,7 +518,7 @@ impl ClusterState {
                 Error::invalid(format!("{shard_ref} can't move from node {from} to node {to}")).into()
             );
         }
-        let to = ReplicaAssignment { node: to, since: at, durable: None };
+        let to = ReplicaAssignment::new(to, at);
         Ok(self.set_move(at, shard_ref, Some(Move { from: Some(from), to, through: shard.last_write() })))
     }
 
@@ -561,7 +564,7 @@ impl ClusterState {
         Arc::make_mut(self.collections.get_mut(&id).expect("the collection was looked up"))
     }
 
-    fn shard_mut(&mut self, shard_ref: ShardRef) -> &mut ShardState {
+    pub(crate) fn shard_mut(&mut self, shard_ref: ShardRef) -> &mut ShardState {
         self.collection_mut(shard_ref.collection).shard_mut(shard_ref.shard)
     }
 }

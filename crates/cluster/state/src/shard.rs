@@ -114,9 +114,26 @@ pub struct ReplicaAssignment {
     pub since: Snapshot,
     /// The last write in the replica's checkpoint, or `None` if the node has not reported since it last started.
     pub durable: Option<Snapshot>,
+    /// If the replica has been emptied since its node started, it has nothing that was purged up to this write, and
+    /// copies no peer that may have. Otherwise this is 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub emptied_through: Snapshot,
+}
+
+fn is_zero(write: &Snapshot) -> bool {
+    *write == Snapshot(0)
 }
 
 impl ReplicaAssignment {
+    pub(crate) fn new(node: NodeId, since: Snapshot) -> Self {
+        Self { node, since, durable: None, emptied_through: Snapshot(0) }
+    }
+
+    /// Whether the replica's files may still hold what the shard's last purge has erased.
+    pub fn may_keep_purged(&self, shard: &ShardState) -> bool {
+        self.owes_erasure(shard) && self.emptied_through < shard.last_purge
+    }
+
     /// Whether this replica of the shard has yet to report that it has erased the shard's last purge.
     pub fn owes_erasure(&self, shard: &ShardState) -> bool {
         self.durable.unwrap_or_default() < shard.last_purge
@@ -180,8 +197,7 @@ impl ShardState {
     pub const MAX_PENDING: usize = 16_384;
 
     pub(crate) fn new(nodes: Vec<NodeId>, at: Snapshot) -> Self {
-        let replicas =
-            nodes.into_iter().map(|node| ReplicaAssignment { node, since: at, durable: None }).collect();
+        let replicas = nodes.into_iter().map(|node| ReplicaAssignment::new(node, at)).collect();
         Self {
             replicas,
             moving: None,

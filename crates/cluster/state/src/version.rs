@@ -30,6 +30,7 @@ impl Command {
             Command::BeginRestore { origin, .. } if !origin.hold_scopes.is_empty() => Version::V5,
             Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
             Command::PauseRepairs { .. } => Version::V5,
+            Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
             Command::Split(_) => Version::V5,
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::AddNodes(_)

@@ -62,7 +62,7 @@ impl ReplicaDriver {
             .map_err(|error| error.within("waiting to copy"))?;
         tracing::info!(shard = %self.replica.shard_ref, %peer, write = %listing.durable, "copying");
         self.close().await;
-        self.replica.state.send_modify(|state| (state.loss, state.lacks_room) = (None, false));
+        self.replica.state.send_modify(|state| (state.loss, state.lack_of_room) = (None, None));
         let held_up = |error: Error| {
             let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
             let code = if is_shortage { error.code } else { ErrorCode::ShardRejoining };
@@ -89,12 +89,23 @@ impl ReplicaDriver {
             .ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))
     }
 
-    async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, FileListing)> {
+    /// Has the peer pin a checkpoint that includes the write `through`.
+    pub(super) async fn ask_for_checkpoint(&self, peer: NodeId, through: Snapshot) -> Supply<FileListing> {
         // The timeout is that of a large call, because the peer may have to write a checkpoint first.
-        let shard = self.replica.shard_ref;
         let bytes = self.node.settings.checkpoint_after.bytes / 8;
+        let request = Request::Export { shard: self.replica.shard_ref, through };
+        self.node.ask(peer, request, bytes).await.unwrap_or(Supply::Unknown)
+    }
+
+    async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, FileListing)> {
+        let shard = self.replica.shard_ref;
         let ask = |peer| async move {
-            self.node.ask(peer, Request::Export { shard, through }, bytes).await.unwrap_or(Supply::Unknown)
+            let erased_through = goal.shard.holder(peer).and_then(|it| it.durable).unwrap_or_default();
+            match self.ask_for_checkpoint(peer, through).await {
+                // It could bring back the documents that this replica was emptied of.
+                Supply::Here(_) if erased_through < self.emptied_through => Supply::Unknown,
+                supply => supply,
+            }
         };
         let mut supply = first_to_supply(&self.peers(goal), ask).await;
         if goal.shard.role.is_child() && !matches!(supply, Supply::Here(_)) {
@@ -158,7 +169,7 @@ impl ReplicaDriver {
 
     /// Proves that the peer's checkpoint is sound, by reading all of it without storing any. Until then the
     /// old files may be all that is left of the shard.
-    async fn prove_sound(&self, goal: &Goal, peer: NodeId, listing: &FileListing) -> Result<()> {
+    pub(super) async fn prove_sound(&self, goal: &Goal, peer: NodeId, listing: &FileListing) -> Result<()> {
         // Only a replica whose content has matched the hash chain reports to the log.
         if goal.shard.holder(peer).is_none_or(|holder| holder.durable.is_none()) {
             return Err(Error::new(ErrorCode::ShardRejoining, "it is rejoining too"));

@@ -52,6 +52,8 @@ pub(super) struct ReplicaDriver {
     pub refused_bytes: Option<[u64; 2]>,
     /// The last search for files to rebuild the replica from.
     pub last_search: Option<Search>,
+    /// The replica's [`tideline_state::ReplicaAssignment::emptied_through`], which the log may not have yet.
+    pub emptied_through: Snapshot,
     /// Whether the files have been open before, so that they are opened again only for a reason to doubt them.
     has_opened: bool,
 }
@@ -87,6 +89,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) -> ShardR
         recheck_at: None,
         refused_bytes: None,
         last_search: None,
+        emptied_through: Snapshot(0),
         has_opened: false,
     };
     let maintenance = [
@@ -135,7 +138,7 @@ impl ReplicaDriver {
                 Ok(()) if goal.is_none() => return,
                 Ok(()) => {
                     self.failures = 0;
-                    self.replica.set_lacks_room(false);
+                    self.replica.set_lack_of_room(None);
                     let _ = goals.changed().await;
                     self.replica.wait_for_batch(&self.node.settings).await;
                 }
@@ -149,6 +152,7 @@ impl ReplicaDriver {
         if goal.shard.role.is_unchained() {
             return Ok(());
         }
+        self.empty_if_told().await?;
         if self.replica.state.borrow().is_suspect {
             self.close().await;
         }
@@ -364,6 +368,11 @@ impl ReplicaDriver {
         if self.node.quarantine.holds(shard_ref) {
             return Ok(());
         }
+        self.delete_files().await
+    }
+
+    pub(super) async fn delete_files(&self) -> Result<()> {
+        assert!(self.replica.index().is_none(), "the files of an open index are deleted");
         let disk = self.node.env.disk.clone();
         let folder = self.replica.folder();
         let removed = self.node.env.blocking(move || disk.remove(&folder)).await;
@@ -377,6 +386,7 @@ impl ReplicaDriver {
             index = state.index.take();
             state.is_suspect = false;
             state.since = None;
+            state.erasure_failure = None;
             state.phase = ReplicaPhase::Rejoining;
         });
         if let Some(index) = index {
@@ -410,7 +420,7 @@ impl ReplicaDriver {
         // A job that is running, or the deletion of outdated files, may yet make room.
         let has_waited = self.failures > FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
         let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
-        self.replica.set_lacks_room(is_shortage && has_waited);
+        self.replica.set_lack_of_room((is_shortage && has_waited).then_some(error.code));
         // A part often reaches a peer a moment late, so the first few misses are not reported as failures.
         let is_routine = error.code == ErrorCode::ShardUnavailable && self.failures < FAILURES_BEFORE_COPY;
         if is_routine {

@@ -170,7 +170,12 @@ impl Replication {
     async fn erase(&self, replica: &Replica, index: Arc<Index>) {
         let space = self.space.clone();
         let erase = move || index.erase_once_within(|needs| space.reserve_to_erase(needs));
-        match self.run_limited(&self.work_limits.merges, 0, erase).await {
+        let erased = self.run_limited(&self.work_limits.merges, 0, erase).await;
+        let failure = erased.as_ref().err().map(|error| error.code);
+        replica
+            .state
+            .send_if_modified(|state| std::mem::replace(&mut state.erasure_failure, failure) != failure);
+        match erased {
             Ok(()) => self.reporter.wake(),
             Err(error) => self.recover_from(replica, "erase", error).await,
         }

@@ -2,10 +2,12 @@
 //!
 //! `driver` runs the replica's main task, which uses `replay` to apply writes and `copy` to fetch a peer's
 //! files, or else `rebuild` to read its quarantined ones. `maintenance` writes checkpoints, merges segments and scrubs files.
+//! `emptying` is the last resort of one that has no room to erase a purge.
 
 mod apply_batch;
 mod copy;
 mod driver;
+mod emptying;
 mod maintenance;
 mod rebuild;
 mod refill;
@@ -88,8 +90,12 @@ struct State {
     since: Option<Snapshot>,
     /// Why the last checkpoint failed, if it did.
     disk_error: Option<Error>,
-    /// For some seconds the replica has been unable to copy or replay, because the disk or the memory is too full.
-    lacks_room: bool,
+    /// Why the last erasure from the open index failed, if it did.
+    erasure_failure: Option<ErrorCode>,
+    /// Whether the disk or the memory is too full, if that has kept the replica from copying or replaying for some seconds.
+    lack_of_room: Option<ErrorCode>,
+    /// The replica has been told to empty itself, and that attempt has yet to end.
+    is_emptying: bool,
     /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,
     /// The last write that the replica took without having its part on the disk, and that may count on this node.
@@ -121,7 +127,9 @@ impl Replica {
             is_rebuilding: false,
             since: None,
             disk_error: None,
-            lacks_room: false,
+            erasure_failure: None,
+            lack_of_room: None,
+            is_emptying: false,
             sought: BTreeSet::new(),
             unstored: Snapshot(0),
         };
@@ -314,7 +322,7 @@ impl Replica {
     }
 
     pub fn lacks_room(&self) -> bool {
-        self.state.borrow().lacks_room
+        self.state.borrow().lack_of_room.is_some()
     }
 
     pub fn has_applied_last_purge(&self) -> bool {
@@ -359,9 +367,9 @@ impl Replica {
     }
 
     /// Nothing waits for this to change, so nobody is woken.
-    fn set_lacks_room(&self, lacks_room: bool) {
+    fn set_lack_of_room(&self, lack: Option<ErrorCode>) {
         self.state.send_if_modified(|state| {
-            state.lacks_room = lacks_room;
+            state.lack_of_room = lack;
             false
         });
     }

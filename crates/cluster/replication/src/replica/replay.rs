@@ -208,7 +208,7 @@ impl ReplicaDriver {
         }
         self.replica.state.send_modify(|state| {
             state.sought.retain(|&sought| sought > last);
-            state.lacks_room = false;
+            state.lack_of_room = None;
         });
         Ok(())
     }

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{Change, Digest, DocId, Document, Error, NodeId, Snapshot, Write};
+use tideline_model::{
+    Change, Digest, DocId, Document, Error, NodeId, Snapshot, Version, VersionRange, Write,
+};
 use tideline_replication::Settings;
 use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
@@ -80,7 +82,6 @@ async fn a_purge_does_not_take_the_room_of_its_own_small_erasure() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waited in vain until all have erased")]
 async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs() {
     let index = tideline_index::Settings::default();
     let mut cluster = Cluster::with(Settings { index, reserve_bytes: 100_000, ..Settings::small() }, 3).await;
@@ -96,6 +97,103 @@ async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_nee
     }
     cluster.try_write(purge(0), None).await.unwrap();
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+/// Node 3 has no room to erase a purge, and no node can take its replica. Returns the purged shard too.
+async fn purge_beside_a_full_disk(versions: VersionRange, replicas: u32) -> (Cluster, u32) {
+    let settings = Settings { index: Default::default(), reserve_bytes: 100_000, ..Settings::small() };
+    let mut cluster = Cluster::of_versions(versions, settings, replicas).await;
+    cluster.try_write(Write::new((0..40).flat_map(|id| upsert(id).changes).collect()), None).await.unwrap();
+    cluster.await_collection_of_parts().await;
+    let shard_of = |id| purge(id).changes[0].id().shard(2);
+    let cases = cluster.collection("cases");
+    let id = (0..40).find(|&id| cases.shard(shard_of(id)).unwrap().holder(NodeId(3)).is_some()).unwrap();
+    let disk = cluster.node(3).disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + 110_000));
+    cluster.try_write(purge(id), None).await.unwrap();
+    (cluster, shard_of(id).0)
+}
+
+fn has_files(cluster: &Cluster, node: u32, shard: u32) -> bool {
+    let folder = format!("shards/{}-{shard}/", cluster.collection("cases").id);
+    cluster.node(node).disk.files().iter().any(|(path, length)| path.starts_with(&folder) && *length > 1000)
+}
+
+/// A purge from the shard, of a document that [`purge_beside_a_full_disk`] has left.
+fn another_purge(shard: u32) -> Write {
+    (0..40).rev().map(purge).find(|it| it.changes[0].id().shard(2).0 == shard).unwrap()
+}
+
+async fn await_erasure(cluster: &Cluster) {
+    until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
+}
+
+async fn assert_has_every_write(cluster: &Cluster, node: u32, shard: u32) {
+    let chain = cluster.collection("cases").shards[shard as usize].head().chain;
+    assert_eq!(cluster.view(node, shard).await.unwrap().digest().unwrap(), chain);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_when_it_has_room() {
+    let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    await_erasure(&cluster).await;
+    assert!(!has_files(&cluster, 3, shard) && has_files(&cluster, 3, 1 - shard));
+    assert!(!cluster.node(3).replication.is_ready());
+    cluster.try_write(another_purge(shard), None).await.unwrap();
+    await_erasure(&cluster).await;
+
+    let disk = cluster.kill(3);
+    disk.set_capacity(Some(disk.used_bytes() + 110_000));
+    cluster.start(3, disk.clone());
+    until("node 3 may have an old disk", || !cluster.collection("cases").erasing().is_empty()).await;
+    await_erasure(&cluster).await;
+    assert!(!has_files(&cluster, 3, shard));
+
+    cluster.replace_disk(1, MemoryDisk::default()).await;
+    disk.set_capacity(None);
+    cluster.await_ready().await;
+    for node in 1..=3 {
+        assert_has_every_write(&cluster, node, shard).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_is_emptied_although_writes_keep_coming() {
+    let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let delete = Write::new(vec![Change::Delete(another_purge(shard).changes[0].id().clone())]);
+    for _ in 0..300 {
+        cluster.try_write(delete.clone(), None).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+    }
+    assert!(cluster.collection("cases").erasing().is_empty() && !has_files(&cluster, 3, shard));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_replica_is_emptied_while_the_others_are_damaged_or_one_is_down() {
+    let (cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    cluster.spoil_chunks(true);
+    sleep(Duration::from_secs(110)).await;
+    assert!(cluster.copied_bytes() > 0, "no copy was read");
+    assert_has_every_write(&cluster, 3, shard).await;
+
+    cluster.spoil_chunks(false);
+    let disk = cluster.kill(2);
+    sleep(Duration::from_secs(150)).await;
+    assert_eq!(cluster.collection("cases").erasing(), [NodeId(3)].into());
+    assert_has_every_write(&cluster, 3, shard).await;
+    cluster.start(2, disk);
+    await_erasure(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_replica_is_emptied_if_a_majority_needs_it_or_during_an_upgrade() {
+    let older = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };
+    for (versions, replicas) in [(VersionRange::SUPPORTED, 2), (older, 3)] {
+        let (cluster, shard) = purge_beside_a_full_disk(versions, replicas).await;
+        sleep(Duration::from_secs(150)).await;
+        assert!(cluster.collection("cases").erasing().contains(&NodeId(3)));
+        assert_has_every_write(&cluster, 3, shard).await;
+    }
 }
 
 /// The first pause lets the leader even out the load, so that it has no other reason for a move.

@@ -16,6 +16,7 @@ mod under_way;
 mod voters;
 
 pub use absences::{Absence, AbsenceJudge, Health, Silence};
+pub use needs::can_move_to_erase;
 pub use round::Conditions;
 pub use slots::MoveLimit;
 pub use spread::{ZoneLoss, spread_votes, zone_losses};

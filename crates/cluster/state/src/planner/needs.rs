@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 
 use tideline_model::NodeId;
 
-use super::round::{Round, replicas_besides};
+use super::round::{Conditions, Round, replicas_besides};
+use super::slots::MoveLimit;
 use super::spread::{crowded_pairs, fewest_crowded_pairs};
 use crate::placement::crowding;
-use crate::{ShardRef, ShardState};
+use crate::{ClusterState, ShardRef, ShardState, Size};
 
 /// Why a replica should move.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,6 +21,23 @@ enum Need {
     TooFew,
     /// It shares a machine or a zone with another replica, and need not.
     Crowded,
+}
+
+/// Whether some node could take the replica of `from`, which has no room to erase a purge. A node that is missing
+/// from `spare_room` is taken to have none.
+pub fn can_move_to_erase(
+    state: &ClusterState,
+    spare_room: &BTreeMap<NodeId, Size>,
+    shard_ref: ShardRef,
+    from: NodeId,
+) -> bool {
+    let room_of = |node| (node, spare_room.get(&node).copied().unwrap_or_default());
+    let spare_room = state.nodes().map(|node| room_of(node.spec.id)).collect();
+    let conditions = Conditions { spare_room, ..Conditions::default() };
+    let round = Round::new(state, &conditions, MoveLimit { bytes: 0, moves: 0 });
+    state
+        .shard(shard_ref)
+        .is_some_and(|shard| round.target(Need::Unerased, shard_ref, shard, Some(from)).is_some())
 }
 
 impl Round<'_> {

@@ -240,3 +240,43 @@ fn a_late_command_does_not_give_a_group_its_grant_back() {
     assert_eq!((story.log(&set), story.state.group_grant("m1")), (Err(Refusal::Outdated), None));
     assert!(story.state.has_had_api_keys());
 }
+
+#[test]
+fn a_replica_is_emptied_only_if_a_majority_without_it_have_saved_all_that_its_files_have() {
+    let mut story = Story::new();
+    let replica = |story: &Story| {
+        let (node, shard) = (NodeId(3), story.shard_ref());
+        let (incarnation, since) =
+            (story.state.incarnation(node).unwrap(), story.shard().holder(node).unwrap().since);
+        Emptying { shard, node, incarnation, since }
+    };
+    let first = story.write_on(&[1, 3]).unwrap();
+    let purge = story.log(&Command::Purge(Commit { purges: true, ..story.commit_on(&[1, 3]) })).unwrap();
+    let empty = Command::EmptyReplica { replica: replica(&story), through: purge };
+    let late_report = story.report_of(3, first, KEEP_ALL);
+    [(1, purge), (2, first), (3, first)].into_iter().for_each(|(node, write)| story.report(node, write));
+    assert_eq!(story.log(&empty), Err(Refusal::Outdated));
+    story.report(2, purge);
+    story.restart(2);
+    assert_eq!(story.log(&empty), Err(Refusal::Outdated));
+    story.report(2, purge);
+    story.log(&story.move_from_1_to_4()).unwrap();
+    story.report(4, first);
+    assert_eq!(story.log(&empty), Err(Refusal::Outdated));
+    story.log(&Command::CancelMove { shard: story.shard_ref(), placed_at: story.shard().placed_at }).unwrap();
+    story.log(&Command::TrimPurged(vec![story.shard_ref()])).unwrap();
+
+    story.log(&empty).unwrap();
+    assert_eq!(story.log(&empty), Err(Refusal::Outdated));
+    story.log(&late_report).unwrap();
+    assert_eq!(story.shard().holder(NodeId(3)).unwrap().durable, None);
+    assert_eq!(story.cases().erasing(), [NodeId(3)].into());
+    let emptied = Command::ReportEmptied { replica: replica(&story), through: purge };
+    story.log(&emptied).unwrap();
+    assert!(story.cases().erasing().is_empty());
+
+    // The node may be back with an old disk.
+    story.restart(3);
+    assert_eq!(story.log(&emptied), Err(Refusal::Outdated));
+    assert_eq!(story.cases().erasing(), [NodeId(3)].into());
+}

@@ -1,0 +1,161 @@
+//! Empties a replica whose disk has no room to erase a purge, if no other node can take it. Deleting needs no room.
+//!
+//! 1. The replica is closed, so that its files get no further writes.
+//! 2. A majority of the shard's replicas, not counting this one, report checkpoints with every write so far.
+//! 3. This node reads those checkpoints against their checksums, since a report may be older than some damage.
+//! 4. The log checks the reports once more, and allows the deletion.
+//! 5. The node deletes the files, and tells the log so. The replica then rejoins like one whose files were lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
+use tideline_state::{Command, Emptying, ShardRef, can_move_to_erase};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::driver::ReplicaDriver;
+use super::{FOLDER, Goal, Replica};
+use crate::Replication;
+use crate::messages::Supply;
+
+/// At most one replica is emptied in this time, so that the others can first try the room that it has left.
+const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+/// Emptying costs the shard a replica for a while, so a disk that is full only for a moment is waited for.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+impl Replication {
+    /// Tells the replica that has been stuck the longest to empty itself, unless the leader can move it.
+    pub(crate) async fn keep_emptying_stuck_replicas(self: Arc<Self>) {
+        let mut stuck_since = BTreeMap::<ShardRef, Instant>::new();
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            let replicas = self.replicas();
+            let stuck = replicas.iter().filter(|it| self.is_worth_emptying(it)).map(|it| it.shard_ref);
+            stuck_since =
+                stuck.map(|it| (it, stuck_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+            let longest = stuck_since.iter().map(|(&shard_ref, &since)| (since, shard_ref)).min();
+            let Some((_, shard_ref)) = longest.filter(|(since, _)| since.elapsed() >= PATIENCE) else {
+                continue;
+            };
+            // A job that is running may yet make room.
+            if self.space.is_in_use() || replicas.iter().any(|it| it.state.borrow().is_emptying) {
+                continue;
+            }
+            stuck_since.remove(&shard_ref);
+            let spare_room = self.spare_room_everywhere().await;
+            if !can_move_to_erase(&self.log.cluster_state(), &spare_room, shard_ref, self.me())
+                && let Some(replica) = self.replica(shard_ref)
+            {
+                replica.state.send_modify(|state| state.is_emptying = true);
+                replica.goal.send_modify(|_| {});
+            }
+        }
+    }
+
+    /// Whether only a full disk keeps the replica from erasing the last purge, which enough live peers have erased.
+    fn is_worth_emptying(&self, replica: &Replica) -> bool {
+        if !replica.lacks_disk_to_erase() || self.quarantine.holds(replica.shard_ref) {
+            return false;
+        }
+        let (state, me) = (self.log.cluster_state(), self.me());
+        let Some(shard) = state.shard(replica.shard_ref) else { return false };
+        state.version() >= Version::V5
+            && !shard.has_purged_parts()
+            && shard.holder(me).is_some_and(|it| it.may_keep_purged(shard))
+            && state.may_empty(replica.shard_ref, me, shard.last_purge)
+            && shard.is_saved_without(me, shard.last_purge, |peer| self.log.seems_alive(peer))
+    }
+}
+
+impl Replica {
+    /// Whether the next step towards erasing the last purge has failed with `disk_full`. The steps are to catch up
+    /// with the purge, to save it, and to rewrite the files.
+    fn lacks_disk_to_erase(&self) -> bool {
+        let last_purge = self.goal.borrow().as_ref().map(|goal| goal.shard.last_purge);
+        let has_saved_purge = self.serving_index().map(|index| Some(index.durable()) >= last_purge);
+        let state = self.state.borrow();
+        let failure = match has_saved_purge {
+            Some(true) => state.erasure_failure,
+            Some(false) => state.disk_error.as_ref().map(|error| error.code),
+            None => None,
+        };
+        [state.lack_of_room, failure].contains(&Some(ErrorCode::DiskFull))
+    }
+}
+
+impl ReplicaDriver {
+    /// Makes one attempt if the replica has been told to. After a failure it opens whatever files it still has.
+    pub(super) async fn empty_if_told(&mut self) -> Result<()> {
+        if !self.replica.state.borrow().is_emptying {
+            return Ok(());
+        }
+        let is_needed = self.node.is_worth_emptying(&self.replica);
+        let outcome = if is_needed { Box::pin(self.empty()).await } else { Ok(()) };
+        self.replica.state.send_modify(|state| state.is_emptying = false);
+        outcome.map_err(|error| {
+            Error::new(ErrorCode::ShardRejoining, format!("emptying the replica, to erase a purge: {error}"))
+        })
+    }
+
+    async fn empty(&mut self) -> Result<()> {
+        let (node, shard) = (self.node.clone(), self.replica.shard_ref);
+        let has_no_write = self.replica.index().is_some_and(|index| index.applied() == Snapshot(0));
+        self.close().await;
+        let through = if has_no_write { Snapshot(0) } else { self.prove_peers_have_all().await? };
+        let goal = self.replica.goal().ok_or_else(unwanted)?;
+        let incarnation = node.await_incarnation().await?;
+        let replica = Emptying { shard, node: node.me(), incarnation, since: goal.since };
+        let since = node.log.commit(Command::EmptyReplica { replica, through }).await??;
+
+        tracing::warn!(%shard, "no room to erase a purge: deleting the replica's files, to copy a peer once there is");
+        self.erase_all().await?;
+        self.emptied_through = goal.shard.trimmed.number;
+        let replica = Emptying { since, ..replica };
+        node.log.commit(Command::ReportEmptied { replica, through: self.emptied_through }).await??;
+        Ok(())
+    }
+
+    /// Deletes the files, so that no loss of power brings them back, and the parts from before the purge.
+    async fn erase_all(&mut self) -> Result<()> {
+        self.delete_files().await?;
+        self.holds_copy = false;
+        self.replica.state.send_modify(|state| state.is_damaged = false);
+        let disk = self.node.env.disk.clone();
+        let synced = self.node.env.blocking(move || disk.sync_folder(FOLDER)).await;
+        synced.map_err(|error| Error::disk("deleting the replica", &error))?;
+        self.node.collect_parts(self.node.state_with_noted_commits().await?).await
+    }
+
+    /// Proves that a majority, without this replica, have sound checkpoints with every write that its closed files
+    /// can have. Returns the last of those writes.
+    async fn prove_peers_have_all(&self) -> Result<Snapshot> {
+        let (me, settings) = (self.replica.me, &self.node.settings);
+        let state = self.node.log.read_index().await?;
+        let through = state.shard(self.replica.shard_ref).ok_or_else(unwanted)?.last_write();
+        let is_reported = |goal: &Option<Goal>| {
+            goal.as_ref().is_none_or(|it| it.shard.is_saved_without(me, through, |_| true))
+        };
+        let limit = 2 * settings.checkpoint_age + settings.call_timeout;
+        _ = timeout(limit, self.replica.goal.subscribe().wait_for(is_reported)).await;
+
+        let goal = self.replica.goal().ok_or_else(unwanted)?;
+        let mut sound = BTreeSet::new();
+        for peer in goal.shard.replicas.iter().filter(|it| it.node != me && it.durable >= Some(through)) {
+            if let Supply::Here(listing) = self.ask_for_checkpoint(peer.node, through).await
+                && self.prove_sound(&goal, peer.node, &listing).await.is_ok()
+            {
+                sound.insert(peer.node);
+            }
+            if goal.shard.is_saved_without(me, through, |it| sound.contains(&it)) {
+                return Ok(through);
+            }
+        }
+        let message = format!("too few peers have shown a sound checkpoint with write {through}");
+        Err(Error::new(ErrorCode::ShardUnavailable, message))
+    }
+}
+
+fn unwanted() -> Error {
+    Error::new(ErrorCode::NotFound, "the replica is no longer wanted")
+}

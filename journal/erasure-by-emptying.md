@@ -1,0 +1,43 @@
+# A replica that can neither erase a purge nor move is emptied
+
+If a full disk has kept a replica from erasing a purge for a minute, and no other node can take it, its node deletes its files. It does so only after a majority of
+the others have proved that they hold every write, and the log has agreed. The replica keeps its place, and copies a peer once there is room.
+
+## The problem
+
+[A move](erasure-by-a-move.md) needs a spare node. With as many nodes as replicas, purged content stayed on the smallest disk until that grew.
+`a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_needs` failed as expected.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A reserve file, given up for an erasure | Not built. The purge must first be saved with all writes before it, and those have no bound. It would also cost every node up to 2 GiB. |
+| Overwrite the purged bytes in place | Not built. A document is spread over compressed blocks, postings and codes, and a wrong guess at one of them is a silent leak. The file then fails its checksum, so the replica is lost just the same, and no room is gained. |
+| Take the replica out of the shard, and let the planner add one later | Not built. Three replicas would become two, whose majority is both. A second such step would leave one. The shard would also stay short, with every node ready, until the planner found room. |
+| The node gives the replica up by itself | [Built and undone before](bugs/archives-and-purges/bug-c-erasure-without-room.md). |
+| **The same, by two records in the log** | Chosen. |
+
+The earlier attempt had four faults. Two are cured by recording a fact:
+
+- *A node deleted an intact copy without the log's leave.* `EmptyReplica` is that leave. Its rule counts the others' reports against the whole set of replicas, and gives the
+  node the shard anew, so that a late report about the old files is ignored. Two nodes therefore can't each count on the other.
+- *`erasing` still named the node.* `ReportEmptied` records up to which write the replica has nothing purged. A restart voids that, since the disk may be an old one. A later purge or
+  restart repeats the steps, with nothing to prove. An emptied replica copies only a peer that has erased that far.
+
+The other two are the price. The shard is a replica short until there is room, which `/readyz` shows. But that replica could already save nothing, or not erase.
+And a replica that the majority needs keeps the content.
+
+The node decides when, because only it knows that its last attempt failed with `disk_full`. The leader knows only that the disk refuses writes, which is true of every node of
+a full cluster. The node asks the planner's own function whether a move is possible, so no timer has to race the leader's. It empties one replica at a time, since the room
+that this leaves often lets the others erase in the ordinary way.
+
+Asking for reports that reach the newest write would never succeed under steady writes. So the replica closes first, and the goal is the last write at that moment.
+
+Our first version didn't sync the folder, as the end of a move doesn't. A test's power cut brought the files back after `erasing` had been empty.
+
+## What is left, and why it has no cure
+
+With one or two replicas, or if most of a shard's disks are full, the files in question are needed for a majority. An erasure must then write the rest of a file before it
+deletes the old one, or a power cut would lose confirmed writes, and that takes room. Our own writes can't take that room, because the majority that confirms one keeps it.
+Another program can. The erasure then waits, and `erasing` names the nodes.
