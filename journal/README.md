@@ -102,6 +102,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Cluster version 5](cluster-version-5.md): the facts that the log now records, and the rules for all of them.
 - [Founding with an id](founding-with-an-id.md): a random id in the first log entries, and no more comparing of logs.
 - [Setup ids](setup-ids.md): a random text beside the configuration lets a node refuse both folders of another cluster.
+- [Unproven marks](unproven-marks.md): a lone voter waits unless its configuration, another node or an operator vouches for its folders.
 - [A lone voter and a foreign seed](lone-voter-and-a-foreign-seed.md): the only voter doesn't count its own answer against a seed that contradicts it.
 - [Changes of voters that a force has undone](lost-changes-of-voters.md): Raft takes past sets of members for committed, so such a log is set aside.
 - [A commit that no log holds](commit-that-no-log-holds.md): a new leader passed on a commit of a lost history, and why requests name their receiver's process.
@@ -112,6 +113,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Conditional writes](conditional-writes.md): hashes of ids that judge every check before a commit.
 - [Loading without overwriting](loads.md): the server compares, skips and replaces, so that no client has to.
 - [Erasure by a move](erasure-by-a-move.md): a replica that has no room to erase a purge leaves its node.
+- [Erasure by emptying](erasure-by-emptying.md): if no node can take it, the log lets it delete its files and copy a peer later.
 - [Purges of kept data](purges-of-kept-data.md): erasing from a lost history, by the collection's uid.
 - [Going on after a power cut](going-on-after-a-power-cut.md): when voters may do without some nodes, and what the model found.
 - [Planning by zones and bytes](planning-by-zones-and-bytes.md): the rule of the spread, sizes in the log, and room for writes.

@@ -73,7 +73,7 @@ Reading it again found both, and a test of each failed before its fix.
 ## What is left
 
 - All seeds, and all their peers, return from copies made before their first start. Or a lone seed does, and the request is repeated.
-- A node gets both folders of another cluster's only voter, and no other seed answers. `both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster` still fails as expected. Only something outside both folders could tell.
+- A node gets both folders of another cluster's only voter, and no other seed answers. `both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster` still failed as expected. Only something outside both folders could tell, and [now does](unproven-marks.md).
   We considered the certificate authority, but a cluster whose certificates are made anew would then be refused, and one that is rebuilt with the old ones would not.
   [Setup ids](setup-ids.md) have since ended this for new configurations.
 - Raft's own requests carry no id, since 0.6.0 couldn't read one. A foreign voter starts Raft only with a recovery quorum of its own cluster, so this matters only if an operator forces a majority of foreign disks.

@@ -37,6 +37,6 @@ the operator's copy of the configuration came back without the file, so it takes
 
 ## What is left
 
-Nothing outside the two folders tells them apart in these cases, so no cure exists: the other cluster never ran this release, a read-only configuration lacks the file, the file is lost
+We took four cases to have no cure: the other cluster never ran this release, a read-only configuration lacks the file, the file is lost
 in the same start in which the folders are swapped, or both clusters were founded from one folder of `cluster init`.
-The log's own test has no configuration files, so it still fails as expected. `tests/test_founding.py` tests the refusal on real processes.
+That was wrong for the first three: see [unproven marks](unproven-marks.md). `tests/test_founding.py` tests the refusal on real processes.

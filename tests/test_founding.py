@@ -37,13 +37,34 @@ def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
         assert "another cluster" in cluster.refuse("node", "--config", home / "node.toml")
         assert subprocess.run(["diff", "-r", home / "data", foreign.folder / "n1/data"]).returncode == 0
 
-        # An older configuration has no such file. One that was made anew can adopt the folders.
-        for holder in home, home / "marks":
-            (holder / "setup-id").rename("aside")
+        # Without both ids the node waits, also after a restart. Marks without any record are those of release 0.6.0.
+        own_id = (home / "setup-id").read_text()
+        for lacking in ["setup-id"], [], ["marks/setup-id"], ["marks/authority-digest"]:
+            for name in lacking:
+                (home / name).unlink()
+            if not (home / "marks/authority-digest").exists():
+                (home / "setup-id").write_text(own_id)
+            cluster.start(0)
+            eventually("the wait", lambda: "under another configuration" in cluster.run("status"))
+            cluster.stop(0)
+
+        # A configuration that was made anew adopts the folders once an operator says so.
+        cluster.start(0)
+        eventually("the wait", lambda: "under another configuration" in cluster.run("status"))
+        cluster.run("cluster", "force-recovery", "--accept-data-loss")
+        eventually("the record", (home / "marks/setup-id").exists)
+        assert (home / "marks/setup-id").read_text().startswith(own_id)
+        cluster.stop(0)
+        cluster.start(0)
+        cluster.wait_until_ready()
+        cluster.client().collection("foreign").describe()
+
+
+def test_a_lone_voter_needs_no_operator_after_an_upgrade_or_the_loss_of_its_setup_id(tmp_path):
+    with Cluster(tmp_path / "own", nodes=1) as cluster:
+        for lacking in ["setup-id", "marks/setup-id", "marks/authority-digest"], ["setup-id"], ["marks/setup-id"]:
+            cluster.stop(0)
+            for name in lacking:
+                (cluster.folder / "n1" / name).unlink()
             cluster.start(0)
             cluster.wait_until_ready()
-            cluster.client().collection("foreign").describe()
-            cluster.stop(0)
-            if holder == home:
-                shutil.move("aside", home / "setup-id")
-        assert (home / "marks/setup-id").read_text().startswith((home / "setup-id").read_text())

@@ -58,6 +58,7 @@ async fn start() -> LiveNode {
         voters: 1,
         peers: Default::default(),
         may_found: true,
+        vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),

@@ -87,6 +87,7 @@ impl Machine {
             seeds,
             peers: Default::default(),
             may_found: self.may_found,
+            vouches_for_marks: true,
             bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),
             settings,

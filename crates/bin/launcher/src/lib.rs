@@ -20,4 +20,5 @@ pub use local::{ClusterListing, LocalCluster, LocalNode, raise_open_file_limit};
 pub use node_file::{Member, NodeFile, Seed};
 pub use oidc::Oidc;
 pub use peers::read_peers;
-pub use setup_id::{SETUP_ID, check_setup_id};
+use setup_id::SETUP_ID;
+pub use setup_id::Setup;

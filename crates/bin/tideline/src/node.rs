@@ -6,12 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{
-    Access, MAY_FOUND, Member, NodeFile, SETUP_ID, check_setup_id, read_peers, sync_name,
-};
+use tideline_launcher::{Access, MAY_FOUND, Member, NodeFile, Setup, read_peers, sync_name};
 use tideline_migration::NodeFolders;
-use tideline_node::{Config, Node};
-use tideline_runtime::{Disk, RealDisk};
+use tideline_node::{Config, Node, has_joined_no_cluster};
+use tideline_runtime::RealDisk;
 use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
 
@@ -49,18 +47,20 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let stop = stop_signal()?;
     let models = models.open(file.embeddings.clone())?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
-    let unrecorded_id = check_setup_id(home, &file.marks)?;
+    let credentials = file.credentials()?;
+    let setup = Setup::check(home, &file.marks, &credentials.authority)?;
     let env = tuning.env(&file.data)?;
     let marks = Arc::new(RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?);
     let (id, name) = (file.node.id, file.node.name.clone());
     migrate::require_done(&NodeFolders { id, name, data: env.disk.clone(), marks: marks.clone() })?;
-    // A full disk must not keep the node from starting. The next start tries again.
-    if let Some(Err(error)) = unrecorded_id.map(|id| marks.replace(SETUP_ID, id.as_bytes())) {
-        tracing::warn!(%error, "can't write {SETUP_ID} in the folder of the marks");
+    // Marks that name no cluster yet can't be another's.
+    let vouches_for_marks = setup.vouches_for_marks() || has_joined_no_cluster(&*marks);
+    if vouches_for_marks {
+        record(&setup);
     }
     let mut http = http::open(&file.listen, file.access.clone(), home, &[&file.data, &file.marks]).await?;
     http.allowed_hosts.own.push(file.node.url.clone());
-    let network = TlsNetwork::bind(file.node.id, &file.peer_listen, file.credentials()?).await;
+    let network = TlsNetwork::bind(file.node.id, &file.peer_listen, credentials).await;
     let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
 
     let Member { id, name, url, peer_address, machine, zone } = file.node;
@@ -72,6 +72,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
         peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
         may_found: permission.exists(),
+        vouches_for_marks,
         bootstrap_disk: marks,
         engine: tuning.engine(),
         settings: tuning.settings(),
@@ -80,13 +81,33 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     tokio::spawn(keep_charging_recent_ids(node.clone()));
     network.serve(node.clone(), node.env.memory.limit_bytes())?;
     tokio::spawn(use_up(permission, node.clone()));
+    if !vouches_for_marks {
+        tokio::spawn(record_once_joined(setup, node.clone()));
+    }
     tideline_server::serve(http, name, node, models, stop).await;
     Ok(())
 }
 
+/// A full disk must not keep the node from starting, so a failure is left to the next start.
+fn record(setup: &Setup) {
+    if let Err(error) = setup.record() {
+        tracing::warn!("can't tie the marks to the configuration: {error:#}");
+    }
+}
+
+/// A node gets a cluster state only once other nodes or an operator have vouched for its marks.
+async fn record_once_joined(setup: Setup, node: Arc<Node>) {
+    await_cluster(&node).await;
+    node.env.blocking(move || record(&setup)).await;
+}
+
+async fn await_cluster(node: &Node) {
+    _ = node.log.changes().wait_for(|cluster_state| cluster_state.nodes().next().is_some()).await;
+}
+
 /// Deletes the permission to found a cluster once there is one, so that no later copy of the node's folder has it.
 async fn use_up(permission: PathBuf, node: Arc<Node>) {
-    _ = node.log.changes().wait_for(|cluster_state| cluster_state.nodes().next().is_some()).await;
+    await_cluster(&node).await;
     let remove = move || std::fs::remove_file(&permission).and_then(|()| sync_name(&permission));
     if let Err(error) = node.env.blocking(remove).await
         && error.kind() != ErrorKind::NotFound

@@ -49,6 +49,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
             seeds: [(id, String::new())].into(),
             peers: Default::default(),
             may_found: true,
+            vouches_for_marks: true,
             voters: 1,
             bootstrap_disk: env.disk.clone(),
             engine: tuning.engine(),

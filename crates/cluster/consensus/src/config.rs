@@ -22,6 +22,9 @@ pub struct Config {
     /// like one that starts for the first time, so without this word it founds nothing. A lone seed whose cluster
     /// can grow also waits for [`crate::Log::found`].
     pub may_found: bool,
+    /// Whether the marks are new, or known to have been made under this configuration. If not, they and the data may both be
+    /// another cluster's. A log with one voter then waits for another node of its cluster, or for an operator.
+    pub vouches_for_marks: bool,
     /// How many voters the cluster should grow to: 3 or 5, or 1 if its only voter must stay alone.
     /// See [`tideline_state::plan_voters`].
     pub voters: usize,

@@ -32,6 +32,7 @@ fn start(env: &Env, limit_bytes: u64) -> Arc<Log> {
         seeds: [(ME, String::new())].into(),
         peers: [].into(),
         may_found: true,
+        vouches_for_marks: true,
         voters: 1,
         bootstrap_disk: disk,
         settings,

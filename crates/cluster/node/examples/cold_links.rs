@@ -159,6 +159,7 @@ fn start_node(id: NodeId, hub: &LocalHub, links: Arc<Mutex<Links>>) -> Arc<Node>
         voters: VOTERS as usize,
         peers: Default::default(),
         may_found: true,
+        vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings::default(),

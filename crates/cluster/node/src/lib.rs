@@ -22,6 +22,7 @@ use bytes::Bytes;
 pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
+pub use tideline_consensus::disks::has_joined_no_cluster;
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
     AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot,
@@ -39,12 +40,13 @@ pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
 const VOTE_TIMEOUT: Duration = Duration::from_secs(20);
 const VOTE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// What a node is started with. The first six fields are explained in [`tideline_consensus::Config`].
+/// What a node is started with. The first seven fields are explained in [`tideline_consensus::Config`].
 pub struct Config {
     pub me: NodeSpec,
     pub seeds: BTreeMap<NodeId, String>,
     pub peers: BTreeMap<NodeId, String>,
     pub may_found: bool,
+    pub vouches_for_marks: bool,
     pub voters: usize,
     pub bootstrap_disk: Arc<dyn Disk>,
     pub engine: Engine,
@@ -87,13 +89,24 @@ impl Node {
     /// Starts a node and returns at once. The caller must then make it the [`Handler`] of its network, after
     /// which it catches up in the background.
     pub fn start(env: Env, network: Arc<dyn Network>, config: Config) -> Arc<Node> {
-        let Config { me, seeds, peers, may_found, voters, bootstrap_disk, engine, settings } = config;
+        let Config {
+            me,
+            seeds,
+            peers,
+            may_found,
+            vouches_for_marks,
+            voters,
+            bootstrap_disk,
+            engine,
+            settings,
+        } = config;
         let env = env.with_scheduler(engine.scheduler().clone());
         let log_config = tideline_consensus::Config {
             me,
             seeds,
             peers,
             may_found,
+            vouches_for_marks,
             voters,
             bootstrap_disk: bootstrap_disk.clone(),
             settings: settings.log,

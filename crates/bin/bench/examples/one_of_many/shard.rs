@@ -59,6 +59,7 @@ impl Shard {
             seeds: [(NODE, String::new())].into(),
             peers: Default::default(),
             may_found: true,
+            vouches_for_marks: true,
             voters: 1,
             bootstrap_disk: env.disk.clone(),
             engine: engine.clone(),

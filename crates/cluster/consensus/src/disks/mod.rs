@@ -30,7 +30,7 @@ use tideline_runtime::Disk;
 pub(crate) use check::DiskCheck;
 pub use data::{DataRecord, Followed, Identity, LogRecord, ReplicasRecord, Settled};
 pub(crate) use marks::Marks;
-pub use marks::{Mark, MarksRecord};
+pub use marks::{Mark, MarksRecord, has_joined_no_cluster};
 pub use verdict::{Heard, Refusal, Verdict, judge};
 
 use crate::frame;

@@ -173,7 +173,7 @@ impl Answer {
     pub fn may_be_of(&self, cluster: Option<ClusterId>) -> bool {
         match self.cluster {
             Some(_) => self.cluster == cluster,
-            None => self.report.tip.max(self.report.witnessed) <= Some(Tip::FOUNDED),
+            None => !self.report.has_history(),
         }
     }
 }
@@ -197,6 +197,8 @@ pub struct Circumstances {
     /// Whether the log has one voter, and was either founded so or comes without marks. If it is another
     /// cluster's, no quorum would show that.
     pub may_be_foreign_and_alone: bool,
+    /// Whether the node started with marks that its configuration doesn't vouch for.
+    pub has_unproven_marks: bool,
 }
 
 impl Circumstances {
@@ -426,6 +428,11 @@ fn had_more(voters: &BTreeSet<NodeId>, best: Option<Tip>, reports: &VoterReports
 }
 
 impl VoterReport {
+    /// Whether the node holds, or has seen committed, any entry after a founding.
+    fn has_history(&self) -> bool {
+        self.tip.max(self.witnessed) > Some(Tip::FOUNDED)
+    }
+
     fn has_done(&self, request: RecoveryRequest) -> bool {
         match request {
             RecoveryRequest::Survey => true,

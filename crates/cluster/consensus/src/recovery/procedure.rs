@@ -29,6 +29,9 @@ pub struct Procedure {
     cluster: Option<ClusterId>,
     /// The same for the last earlier round that had one.
     earlier_cluster: Option<ClusterId>,
+    /// Whether another node has answered that has some of this cluster's history. Only those with a certificate of the
+    /// configured authority can answer at all.
+    is_recognised: bool,
 }
 
 /// Why a recovery can't go on after a round.
@@ -41,6 +44,8 @@ pub enum Obstacle {
     /// The earlier rounds were answered by another cluster, so the recovery must begin again. This happens only to a
     /// node that has joined none.
     OtherCluster,
+    /// The round must be repeated, because this node votes alone, and nothing shows that its folders are its own.
+    UnprovenFolders,
 }
 
 /// What the roll call has to do with a round.
@@ -64,6 +69,7 @@ impl Procedure {
             request: Survey,
             cluster: None,
             earlier_cluster: None,
+            is_recognised: false,
         }
     }
 
@@ -87,6 +93,7 @@ impl Procedure {
             self.strangers.insert(node);
             return false;
         }
+        self.is_recognised |= node != self.recovery.me && answer.report.has_history();
         self.roll_call.hear(node, &answer);
         assert!(
             self.reports.insert(node, answer.report).is_none(),
@@ -124,6 +131,8 @@ impl Procedure {
         self.earlier_cluster = self.cluster.or(self.earlier_cluster);
         let decision = if self.doubts_cluster(circumstances) {
             Err(Obstacle::Quorum)
+        } else if self.doubts_folders(circumstances) {
+            Err(Obstacle::UnprovenFolders)
         } else {
             self.decide(circumstances)
         };
@@ -180,6 +189,14 @@ impl Procedure {
 
     fn has_changed_cluster(&self) -> bool {
         self.cluster.zip(self.earlier_cluster).is_some_and(|(now, earlier)| now != earlier)
+    }
+
+    /// Whether this node would go on alone with folders that nobody has vouched for: not its configuration, another
+    /// node, an operator or an earlier recovery.
+    fn doubts_folders(&self, circumstances: &Circumstances) -> bool {
+        let is_vouched_for =
+            self.is_recognised || circumstances.is_forced || circumstances.standing.has_recovered();
+        circumstances.votes_alone && circumstances.has_unproven_marks && !is_vouched_for
     }
 
     /// Whether the reports may be of another cluster than the one that this node was configured for. The

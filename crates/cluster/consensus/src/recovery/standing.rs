@@ -52,6 +52,11 @@ impl Standing {
         self.catch_up.as_mut().map(|it| std::mem::take(&mut it.heard)).unwrap_or_default()
     }
 
+    /// Whether any recovery of this process has ended.
+    pub(super) fn has_recovered(&self) -> bool {
+        self.is_verified || self.catch_up.is_some()
+    }
+
     pub fn is_verified(&self) -> bool {
         self.is_verified
     }

@@ -92,6 +92,7 @@ impl Voter {
             stays_alone: config.voters == 1 && self.context.bystanders().is_empty(),
             votes_alone,
             may_be_foreign_and_alone: self.was_founded_alone() || votes_alone && self.is_new(),
+            has_unproven_marks: !config.vouches_for_marks,
         }
     }
 

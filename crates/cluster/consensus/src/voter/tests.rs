@@ -34,6 +34,7 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         voters: 1,
         peers: Default::default(),
         may_found: true,
+        vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };

@@ -9,11 +9,14 @@ use crate::absences::absence;
 use crate::recovery::{Integrity, Obstacle, Procedure};
 
 pub(super) const OTHER_VOTERS: &str = "the other voters";
+const UNPROVEN_FOLDERS: &str = "an operator: it is the only voter, and its `data` and `marks` were last used under \
+                                another configuration, so they may be of another cluster. See \"A lost disk\" in the runbook";
 
 impl Voter {
     pub(super) fn describe(&self, obstacle: &Obstacle, procedure: &Procedure) -> String {
         let reason = match obstacle {
             Obstacle::OtherCluster => OTHER_VOTERS.into(),
+            Obstacle::UnprovenFolders => UNPROVEN_FOLDERS.into(),
             Obstacle::Quorum => self.more_voters(procedure),
             Obstacle::RollCall { absent, has_quorum: true } => absence(absent),
             Obstacle::RollCall { absent, .. } => {

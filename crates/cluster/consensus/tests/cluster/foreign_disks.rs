@@ -264,13 +264,42 @@ async fn a_lone_voter_refuses_a_log_that_its_marks_do_not_name() {
     goes_not_on_alone(Cluster::ready(1, 1, 0).await, data, None).await;
 }
 
-/// A known issue: see docs/known-issues.md. To the log this is bit for bit a start in the other cluster. The program refuses
-/// such folders before it opens the log, but only if both nodes have a `setup-id`.
+/// The seeds are the same in both clusters, so only the configuration can tell this from a start in the other one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the foreign log is served")]
 async fn both_folders_of_a_lone_voter_go_not_on_alone_in_another_cluster() {
     let (data, marks) = foreign_image(shrunk(1).await, 3, 9).await;
     goes_not_on_alone(Cluster::ready(3, 3, 0).await, data, Some(marks)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_seeds_vouch_for_no_foreign_lone_voter() {
+    let foreign = foreign_image(shrunk(1).await, 3, 9).await;
+    let mut cluster = Cluster::new(3, 0);
+    cluster.disks.insert(1, foreign.0);
+    cluster.bootstrap_disk.insert(1, foreign.1);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal([1], "last used under another configuration").await;
+    cluster.expect_refusal([2, 3], "").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_with_a_new_authority_goes_on_when_it_is_forced_and_loses_nothing() {
+    let mut cluster = own(1).await;
+    cluster.crash(1);
+    cluster.authority += 1;
+    cluster.start(1);
+    cluster.expect_refusal([1], "last used under another configuration").await;
+    cluster.log(1).force_recovery();
+    cluster.expect_collections(6).await;
+    assert_eq!(cluster.log(1).lineage(), Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_with_a_new_authority_goes_on_beside_another_node_of_its_cluster() {
+    let mut cluster = lone_beside_drained(0).await;
+    cluster.authority += 1;
+    cluster.start(1);
+    cluster.expect_collections(60).await;
 }
 
 /// Its marks may still name the others, or lack `seen`.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_consensus::{Config, Log, Settings};
 use tideline_model::{NodeId, Result, Snapshot, VersionRange};
-use tideline_runtime::{Env, MemoryDisk};
+use tideline_runtime::{Disk, Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Network, NoReply, Service};
 use tokio::sync::oneshot;
@@ -144,6 +144,8 @@ pub struct Cluster {
     pub bootstrap_disk: BTreeMap<u32, MemoryDisk>,
     /// Counts the starts of nodes, and gives each its seed.
     draw: u64,
+    /// Stands for the certificate authority, which each cluster has its own of.
+    pub authority: u64,
 }
 
 impl Cluster {
@@ -160,6 +162,7 @@ impl Cluster {
             disks: Default::default(),
             bootstrap_disk: Default::default(),
             draw: seed << 16,
+            authority: seed,
         }
     }
 
@@ -168,6 +171,16 @@ impl Cluster {
         (1..=nodes).for_each(|node| cluster.start(node));
         cluster.wait_ready().await;
         cluster
+    }
+
+    /// Does what the program does if no node has a setup id: new marks record the authority, and others must have it.
+    fn vouches_for_marks(&mut self, node: u32) -> bool {
+        let (marks, own) = (self.bootstrap_disk.entry(node).or_default(), self.authority.to_le_bytes());
+        let Ok(Some(marked)) = marks.read("authority") else {
+            _ = marks.replace("authority", &own);
+            return true;
+        };
+        marked[..] == own
     }
 
     pub fn start(&mut self, node: u32) {
@@ -185,6 +198,7 @@ impl Cluster {
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             peers: self.peers.iter().map(|&peer| (NodeId(peer), String::new())).collect(),
             may_found: !self.replaced.contains(&node),
+            vouches_for_marks: self.vouches_for_marks(node),
             voters: self.voters,
             bootstrap_disk: Arc::new(self.bootstrap_disk.entry(node).or_default().clone()),
             settings: Settings { versions: self.versions, ..self.settings.clone() },

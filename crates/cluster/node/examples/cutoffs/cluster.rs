@@ -110,6 +110,7 @@ fn config(id: NodeId, engine: Engine) -> Config {
         voters: 1,
         peers: Default::default(),
         may_found: true,
+        vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine,
         settings,

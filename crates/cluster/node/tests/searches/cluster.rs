@@ -316,6 +316,7 @@ fn start_node(
         voters: 3,
         peers: Default::default(),
         may_found: true,
+        vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
         settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },

@@ -214,6 +214,7 @@ impl Cluster {
                 seeds,
                 peers: Default::default(),
                 may_found: true,
+                vouches_for_marks: true,
                 voters: 1,
                 bootstrap_disk,
                 settings,
