@@ -34,7 +34,7 @@ that this leaves often lets the others erase in the ordinary way.
 
 Asking for reports that reach the newest write would never succeed under steady writes. So the replica closes first, and the goal is the last write at that moment.
 
-Our first version didn't sync the folder, as the end of a move doesn't. A test's power cut brought the files back after `erasing` had been empty.
+Before it reports, the node syncs the deletion and sweeps its log of parts. A full disk can fail that sweep, and `erasing` then rightly goes on naming the node.
 
 ## What is left, and why it has no cure
 

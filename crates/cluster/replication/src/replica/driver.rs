@@ -368,11 +368,6 @@ impl ReplicaDriver {
         if self.node.quarantine.holds(shard_ref) {
             return Ok(());
         }
-        self.delete_files().await
-    }
-
-    pub(super) async fn delete_files(&self) -> Result<()> {
-        assert!(self.replica.index().is_none(), "the files of an open index are deleted");
         let disk = self.node.env.disk.clone();
         let folder = self.replica.folder();
         let removed = self.node.env.blocking(move || disk.remove(&folder)).await;

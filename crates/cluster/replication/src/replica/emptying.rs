@@ -7,6 +7,7 @@
 //! 5. The node deletes the files, and tells the log so. The replica then rejoins like one whose files were lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tideline_state::{Command, Emptying, ShardRef, can_move_to_erase};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::driver::ReplicaDriver;
-use super::{FOLDER, Goal, Replica};
+use super::{Goal, Replica};
 use crate::Replication;
 use crate::messages::Supply;
 
@@ -118,12 +119,16 @@ impl ReplicaDriver {
 
     /// Deletes the files, so that no loss of power brings them back, and the parts from before the purge.
     async fn erase_all(&mut self) -> Result<()> {
-        self.delete_files().await?;
+        assert!(self.replica.index().is_none(), "the files of an open index are deleted");
+        let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
+        let delete = move || {
+            disk.list(&folder)?.iter().try_for_each(|name| disk.remove(&format!("{folder}/{name}")))?;
+            disk.sync_folder(&folder)
+                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        };
+        self.node.env.blocking(delete).await.map_err(|error| Error::disk("deleting the files", &error))?;
         self.holds_copy = false;
         self.replica.state.send_modify(|state| state.is_damaged = false);
-        let disk = self.node.env.disk.clone();
-        let synced = self.node.env.blocking(move || disk.sync_folder(FOLDER)).await;
-        synced.map_err(|error| Error::disk("deleting the replica", &error))?;
         self.node.collect_parts(self.node.state_with_noted_commits().await?).await
     }
 

@@ -139,12 +139,15 @@ async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_whe
     await_erasure(&cluster).await;
     assert!(!has_files(&cluster, 3, shard) && has_files(&cluster, 3, 1 - shard));
     assert!(!cluster.node(3).replication.is_ready());
+    // Something else takes the room, or the next purge would make the shard small enough to fit.
+    cluster.node(3).disk.set_capacity(Some(cluster.node(3).disk.used_bytes() + 110_000));
     cluster.try_write(another_purge(shard), None).await.unwrap();
     await_erasure(&cluster).await;
 
     let disk = cluster.kill(3);
     disk.set_capacity(Some(disk.used_bytes() + 110_000));
     cluster.start(3, disk.clone());
+    assert!(!has_files(&cluster, 3, shard), "the power cut has brought the files back");
     until("node 3 may have an old disk", || !cluster.collection("cases").erasing().is_empty()).await;
     await_erasure(&cluster).await;
     assert!(!has_files(&cluster, 3, shard));
