@@ -37,7 +37,7 @@ def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
         assert "another cluster" in cluster.refuse("node", "--config", home / "node.toml")
         assert subprocess.run(["diff", "-r", home / "data", foreign.folder / "n1/data"]).returncode == 0
 
-        # Without both ids the node waits, also after a restart. Marks without any record are those of release 0.6.0.
+        # Without both ids the node waits, also after a restart. The marks of 0.6.0 have no record.
         own_id = (home / "setup-id").read_text()
         for lacking in ["setup-id"], [], ["marks/setup-id"], ["marks/authority-digest"]:
             for name in lacking:
@@ -62,7 +62,11 @@ def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
 
 def test_a_lone_voter_needs_no_operator_after_an_upgrade_or_the_loss_of_its_setup_id(tmp_path):
     with Cluster(tmp_path / "own", nodes=1) as cluster:
-        for lacking in ["setup-id", "marks/setup-id", "marks/authority-digest"], ["setup-id"], ["marks/setup-id"]:
+        for lacking in (
+            ["setup-id", "marks/setup-id", "marks/authority-digest"],
+            ["setup-id"],
+            ["marks/setup-id"],
+        ):
             cluster.stop(0)
             for name in lacking:
                 (cluster.folder / "n1" / name).unlink()
