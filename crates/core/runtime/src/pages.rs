@@ -77,7 +77,29 @@ pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<()
 pub fn prefer_huge_pages<T>(buffer: &[T]) {
     if size_of_val(buffer) >= MIN_HUGE_BYTES {
         #[cfg(target_os = "linux")]
-        let _ = advise(buffer, Advice::LinuxHugepage);
+        {
+            allow_advised_huge_pages();
+            _ = advise(buffer, Advice::LinuxHugepage);
+        }
+    }
+}
+
+/// To keep huge pages out of its own memory, mimalloc turns them off for the whole process, and Linux then ignores
+/// all advice. Since Linux 6.18 they can stay off except where they are asked for. An older one goes back to the
+/// system's setting.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn allow_advised_huge_pages() {
+    const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    const UNUSED: libc::c_ulong = 0;
+    let set_disabled = |is_disabled: bool, flags: libc::c_ulong| {
+        // SAFETY: this operation takes no pointer, and changes only the size of the pages that later faults get.
+        unsafe {
+            libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(is_disabled), flags, UNUSED, UNUSED)
+        }
+    };
+    if set_disabled(true, EXCEPT_ADVISED) != 0 {
+        set_disabled(false, 0);
     }
 }
 
@@ -88,4 +110,19 @@ fn advise<T>(memory: &[T], advice: Advice) -> Result<(), Errno> {
     // SAFETY: this is called only with advice to read pages or to make them huge. That changes no byte and no
     // mapping, whatever the range.
     unsafe { madvise(page, lead + size_of_val(memory), advice) }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_buffer_may_have_huge_pages_after_the_allocator_has_turned_them_off() {
+        let are_allowed =
+            || std::fs::read_to_string("/proc/self/status").unwrap().contains("THP_enabled:\t1");
+        let were_allowed = are_allowed();
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+        aligned_bytes(MIN_HUGE_BYTES, |_| io::Result::Ok(())).unwrap();
+        assert!(are_allowed() || !were_allowed);
+    }
 }
