@@ -12,8 +12,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::{ClusterState, Command, Outcome, Ticket};
 use tideline_transport::NoReply;
@@ -198,11 +199,11 @@ impl Log {
                 Some(ending)
             };
             let routes = self.routes.in_order(&self.context, leader, &pending.request);
-            let mut endings: FuturesUnordered<_> = (0..).zip(routes).map(try_route).collect();
-            while let Some(ending) = endings.next().await {
-                if ending.is_some() {
-                    return ending;
-                }
+            // An ending stops the join as an error does. `FuturesUnordered` would yield after its first poll, and
+            // so wake a second thread for every read.
+            let until_ending = |route| try_route(route).map(|ending| ending.map_or(Ok(()), Err));
+            if let Err(ending) = try_join_all((0..).zip(routes).map(until_ending)).await {
+                return Some(ending);
             }
         }
         sleep_until(pending.ends_at).await;

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
-use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
+use openraft::{LinearizerOption, LogIdOptionExt, RaftMetrics, ReadPolicy, ServerState};
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
 use tideline_state::{Command, Health, LeaderEpoch, Outcome, Refusal, Ticket, TicketTable};
@@ -21,7 +21,7 @@ use crate::controller;
 use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, Leader};
 use crate::message::{Binding, LeaderError, LeaderRequest};
 use crate::state_machine::Raft;
-use crate::types::Proposal;
+use crate::types::{Proposal, Types};
 
 /// Commits are refused while more than this many entries are waiting for a majority.
 const MAX_UNCOMMITTED: u64 = 8192;
@@ -144,10 +144,9 @@ impl Voter {
             };
             let leader = Leader { term: elected.current_term, node: self.context.me };
             tracing::info!(leader.term, "leading the log");
-            let wait = raft.wait(None);
             tokio::select! {
                 biased;
-                _ = wait.metrics(|now| now.vote != elected.vote || !now.state.is_leader(), "deposed") => {}
+                () = deposed(raft, &elected) => {}
                 _ = self.lead(raft, leader) => {}
             }
         }
@@ -208,6 +207,15 @@ impl Voter {
             tracing::warn!(%error, "can't hand the lead over");
         }
     }
+}
+
+/// Resolves once this node no longer leads as it did when it was `elected`, or Raft has stopped.
+async fn deposed(raft: &Raft, elected: &RaftMetrics<Types>) {
+    let is_over = |vote: &_, state: ServerState| *vote != elected.vote || !state.is_leader();
+    // Raft publishes its full metrics anew after every read, so the long wait is for the part that seldom changes.
+    _ = raft.server_metrics().wait_until(|now| is_over(&now.vote, now.state)).await;
+    // The full metrics follow a moment later, and must not be taken for a new election until then.
+    _ = raft.wait(None).metrics(|now| is_over(&now.vote, now.state), "deposed").await;
 }
 
 /// Whether a majority still follow this node. It asks them in a new round of heartbeats, and never relies on
