@@ -45,6 +45,8 @@ const MAX_CANCELLED_UNSEEN: usize = 1024;
 /// How long a graceful close may take. An HTTP/2 client that has stopped reading would never
 /// acknowledge it.
 const CLOSE_WITHIN: Duration = Duration::from_millis(500);
+/// Over HTTP/1.1 a request runs in the task of its connection, and the two wake each other to pass the body on.
+const HTTP1_REPEATS: u32 = 2;
 
 /// How long a request waited for async threads, to have its headers decoded and then to begin.
 #[derive(Clone, Copy)]
@@ -111,10 +113,12 @@ impl Connection {
         });
         let stream = Metered::new(stream, streams.stranger.clone(), intake.clone());
         let idle = self.idle;
+        // Any other connection wakes itself on purpose, so that its requests run before more is read.
+        let repeats = || if streams.stranger.flows_freely() { HTTP1_REPEATS } else { 0 };
         let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
-            _ = intake.drive(connection.as_mut()) => return,
+            _ = intake.drive(connection.as_mut(), repeats) => return,
             expiry = streams.expired(idle) => if let Expiry::Stalled = expiry { return },
             () = self.stopping.cancelled() => {}
         }
@@ -125,7 +129,7 @@ impl Connection {
             streams.drained(CLOSE_WITHIN, idle).await
         };
         tokio::select! {
-            _ = intake.drive(connection) => {}
+            _ = intake.drive(connection, repeats) => {}
             () = has_ended => {}
         }
     }

@@ -96,9 +96,16 @@ impl Intake {
         Arc::new(Self { memory, state: Mutex::new(state), unread, waker: Arc::default() })
     }
 
-    /// Runs a connection, and gives it one turn after another while it has more to read.
-    pub fn drive<F: Future>(&self, mut connection: Pin<&mut F>) -> impl Future<Output = F::Output> {
-        poll_fn(move |cx| self.waker.stand_in(cx, |cx| self.poll_in_turns(connection.as_mut(), cx)))
+    /// Runs a connection, and gives it one turn after another while it has more to read. `repeats` is for
+    /// [`TimedWaker::stand_in`].
+    pub fn drive<F: Future>(
+        &self,
+        mut connection: Pin<&mut F>,
+        repeats: impl Fn() -> u32,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |cx| {
+            self.waker.stand_in(cx, repeats(), |cx| self.poll_in_turns(connection.as_mut(), cx))
+        })
     }
 
     fn poll_in_turns<F: Future>(&self, mut connection: Pin<&mut F>, cx: &mut Context) -> Poll<F::Output> {

@@ -85,6 +85,11 @@ impl Stranger {
         self.admitted.get().is_some()
     }
 
+    /// Whether it has been admitted and speaks HTTP/1.1, so that nothing limits what is read from it.
+    pub(super) fn flows_freely(&self) -> bool {
+        self.is_admitted() && self.speaks_http1.load(SeqCst)
+    }
+
     /// A connection that there is no room for is served from its seat, and tries again with each request.
     pub(super) fn admit(&self) {
         if self.is_admitted() {
