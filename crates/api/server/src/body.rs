@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
+use axum::extract::Request;
+use axum::http::{Method, Version};
 use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{Error, ErrorCode, Held, Result};
@@ -287,6 +289,17 @@ impl Received {
 /// broken connection instead of the error.
 pub async fn discard(body: Body) {
     discard_rest(&mut body.into_data_stream()).await;
+}
+
+/// Throws away the body of a request whose method takes none. Otherwise an HTTP/1 connection would be closed with bytes
+/// unread, and the reset that this causes makes the client lose the end of the answer.
+pub async fn discard_unexpected(request: &mut Request) {
+    if matches!(*request.method(), Method::GET | Method::HEAD | Method::DELETE)
+        && request.version() < Version::HTTP_2
+        && !request.body().is_end_stream()
+    {
+        discard(take(request.body_mut())).await;
+    }
 }
 
 /// Like [`discard`], for a body that has been read in part.

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use crate::App;
+use crate::body::discard_unexpected;
 use crate::metrics::code_name;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
@@ -65,6 +66,7 @@ pub struct RequestId(pub String);
 
 /// The middleware that gives each request an id, and records how long it took and how it ended.
 pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Next) -> Response {
+    discard_unexpected(&mut request).await;
     let began = Instant::now();
     let id = request_id(&request);
     let route = request.extensions().get::<MatchedPath>().cloned();
