@@ -38,5 +38,19 @@ A second page through Python, on three nodes with 200,000 documents. These are m
 Without it an answer depends on the request and the snapshot alone, which programs rely on. So a request must ask, and the clients do so for their later pages. The command line asks only after a refusal, because a receipt with a second snapshot can be
 verified only from a whole archive.
 
-Rank fusion, `collapse` and `related` keep the refusal even on a first page. If that page left a document out and its mark were then taken off, the next page would be allowed, and would come from another ranking.
+Rank fusion and `collapse` keep the refusal even on a first page. If that page left a document out and its mark were then taken off, the next page would be allowed, and would come from another ranking.
 A rerun has no next page, and its digest decides, so it leaves documents out in all cases. It leaves out both what its receipt did and what is hidden now.
+
+## Exports of families, and of old snapshots
+
+`related` at first kept the refusal on its first page too. An export of families fixes its snapshot before it reads that page, and counts with further first pages, so any mark anywhere ended it.
+The argument above doesn't apply here: taking a mark off only adds documents to such a search, and moves none. So its first page may now leave documents out.
+
+| for the later pages | verdict |
+|---|---|
+| Begin again at the newest snapshot | Never ends while marks come faster than an export takes |
+| Replace `related` by the list of its values | The receipts would no longer prove that the families are whole |
+| **After a refusal, read it all again as one first page** | Chosen. It needs one more try at most, but is limited to 100,000 documents and one answer's bytes. |
+
+An export of an old snapshot can't ask whether a hidden document is among its matches, since the answer would tell of that document's words. So it still refuses by default, and
+`--skip-hidden` accepts a result that may be short. Without `--snapshot` no flag is needed, because the export might as well have begun a moment later.

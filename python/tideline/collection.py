@@ -220,6 +220,9 @@ class AsyncCollection:
         They are sent in batches of a thousand, each of which has `timeout_ms` to end.
         """
         bodies = [_search_body(given(**search)) for search in searches]
+        # Like later pages, later batches must survive a colleague's mark.
+        for body in bodies[SEARCHES_PER_CALL:]:
+            body.setdefault("skip_hidden", True)
         answers: list[Answer] = []
         for start in range(0, len(bodies), SEARCHES_PER_CALL):
             options = given(snapshot=snapshot, timeout_ms=timeout_ms, request_id=request_id)

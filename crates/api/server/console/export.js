@@ -7,6 +7,7 @@ import { caption, layoutOf, valueOf } from "./layout.js";
 import { isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 
 const PAGE = 1000;
+const LARGEST_PAGE = 100_000;
 const PAGE_OF_IDS = 50_000;
 const PAGE_OF_MARKS = 5000;
 // The file is built in the tab's memory.
@@ -172,7 +173,10 @@ function remedies(key, { family }, onWithhold) {
 async function exportAll(result, format, content, warned, signal) {
   const label = byId("export").textContent;
   const showProgress = (share) => (byId("export").textContent = `${Math.round(100 * share)}%`);
-  const { hits, receipts } = await fetchAll(result, content, showProgress, signal).finally(() => (byId("export").textContent = label));
+  const inPagesOf = (size) => fetchAll(result, content, size, showProgress, signal);
+  // Any colleague's mark ends the later pages of families, so they are read again as a single page.
+  const fetching = inPagesOf(PAGE).catch((error) => (error.code === "forbidden" && hasFamilies(result) ? inPagesOf(LARGEST_PAGE) : Promise.reject(error)));
+  const { hits, receipts } = await fetching.finally(() => (byId("export").textContent = label));
   await refuseMarked(result, hits, warned, signal);
   await refuseMarkedFamilies(result, hits, signal);
   await refuseHidden(result, hits, signal);
@@ -181,8 +185,10 @@ async function exportAll(result, format, content, warned, signal) {
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
 }
 
-async function fetchAll({ collection, request, total }, { names, hasText }, onProgress, signal) {
-  const k = Math.min(PAGE, request.fusion?.rrf?.window ?? PAGE);
+const hasFamilies = ({ relatedBy, withholdings = [] }) => relatedBy || withholdings.some(({ familiesOf }) => familiesOf);
+
+async function fetchAll({ collection, request, total }, { names, hasText }, pageSize, onProgress, signal) {
+  const k = Math.min(pageSize, request.fusion?.rrf?.window ?? pageSize);
   const paged = { ...request, k, count: true, profile: false, watch: false, include: hasText ? ["text"] : [], attributes: names };
   const hits = [];
   const receipts = [];

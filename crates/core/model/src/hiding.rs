@@ -84,11 +84,13 @@ impl LeftOut {
 }
 
 impl Search {
-    /// Whether leaving one document out moves no other, so that pages which leave out different ones still fit
-    /// together. Rank fusion changes the others' ranks, `collapse` promotes one, and `related` drops relatives.
-    pub fn ranks_each_alone(&self) -> bool {
+    /// Whether this page may leave documents out, and still fit together with pages that leave out different ones. Rank
+    /// fusion changes the others' ranks, and `collapse` promotes one. `related` keeps the order, but drops relatives that
+    /// earlier pages have shown, so only its first page may.
+    pub fn may_leave_out(&self) -> bool {
         !matches!(self.query, crate::Query::Rrf(_))
             && self.collapse.is_none()
-            && self.filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
+            && (self.after.is_none()
+                || self.filter.as_ref().is_none_or(|filter| filter.all_related().is_empty()))
     }
 }

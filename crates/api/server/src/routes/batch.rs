@@ -107,7 +107,7 @@ async fn leave_out_hidden(
 ) -> Result<()> {
     let mut by_scope = BTreeMap::new();
     for (BatchedSearch { search, options }, form) in searches.iter_mut().zip(forms) {
-        if !form.skips_hidden || !search.ranks_each_alone() {
+        if !form.skips_hidden || !search.may_leave_out() {
             continue;
         }
         let scope = search.scope.as_ref().map(|scope| scope.value.clone());

@@ -20,7 +20,7 @@ pub(super) struct SecondSnapshot<'a> {
 
 impl SecondSnapshot<'_> {
     pub async fn for_search(&self, search: &Search, is_wanted: bool) -> Result<Hidden> {
-        match search.snapshot.filter(|_| is_wanted && search.ranks_each_alone()) {
+        match search.snapshot.filter(|_| is_wanted && search.may_leave_out()) {
             Some(snapshot) => Box::pin(self.now(snapshot, search.scope.as_ref())).await,
             None => Ok((None, None)),
         }

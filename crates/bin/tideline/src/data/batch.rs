@@ -62,8 +62,11 @@ pub async fn run(
     mut snapshot: Option<Snapshot>,
 ) -> Result<Vec<SearchResponse>> {
     let (mut answers, mut size) = (Vec::new(), lines.len().min(BatchRequest::MAX_SEARCHES));
+    // As for a single search, a second snapshot is asked for only after a refusal.
+    let mut skips_hidden = false;
     while let Some(part) = lines[answers.len()..].chunks(size).next() {
-        let searches = part.iter().map(|line| line.request.clone()).collect();
+        let mut searches = Vec::from_iter(part.iter().map(|line| line.request.clone()));
+        searches.iter_mut().for_each(|search| search.skip_hidden |= skips_hidden);
         let batch =
             &BatchRequest { searches, snapshot, timeout_ms: Some(REPORT_TIMEOUT_MS), ..Default::default() };
         match remote
@@ -77,6 +80,11 @@ pub async fn run(
                 answers.extend(reply.answers);
             }
             Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && size > 1 => size /= 2,
+            Err(failure)
+                if failure.code() == Some(ErrorCode::Forbidden) && snapshot.is_some() && !skips_hidden =>
+            {
+                skips_hidden = true
+            }
             Err(failure) => {
                 let said = failure.to_string();
                 let named = (0..part.len()).find(|place| said.contains(&format!("searches[{place}]")));

@@ -59,7 +59,7 @@ pub struct FilterArguments {
     scope: Option<String>,
     /// Search the collection as it was at this snapshot
     #[arg(long)]
-    snapshot: Option<u64>,
+    pub snapshot: Option<u64>,
 }
 
 #[derive(clap::Args)]

@@ -220,10 +220,13 @@ pub async fn meeting(
             }
             outcome => outcome?,
         };
-        let Some(last) = page.hits.last() else { return Ok(ids) };
+        let is_last = Some(page.hits.len() as u32) < request.k;
         request.snapshot = Some(page.snapshot);
-        request.after = Some(last.after());
+        request.after = page.hits.last().map(|last| last.after());
         let hits = page.hits.into_iter().filter(|hit| marks.is_none_or(|marks| !marks.on(hit).is_empty()));
         ids.extend(hits.map(|hit| hit.id));
+        if is_last {
+            return Ok(ids);
+        }
     }
 }

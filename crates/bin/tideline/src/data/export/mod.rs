@@ -7,7 +7,7 @@ mod privilege;
 mod relatives;
 mod signed_list;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -16,7 +16,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tideline_api::{Attribute, ProductionRequest, SearchRequest, SearchResponse, VectorEncoding};
 use tideline_files::{Columns, Writer};
-use tideline_model::{DocId, ErrorCode, Snapshot};
+use tideline_model::{DocId, ErrorCode, Search, Snapshot};
 
 use self::content::{Chosen, Content};
 use self::later_marks::Exported;
@@ -64,6 +64,12 @@ struct Options {
     /// snapshot that is exported
     #[arg(long)]
     ignore_later_marks: bool,
+    // Gains: a confined key can export an old snapshot beside reviewers; there is nothing to measure. Off because the key
+    // can't learn whether a match is then missing. Turn it on if what it may still see is enough. See
+    // journal/second-snapshot.md.
+    /// With --snapshot: leave out the documents that have been hidden from this key since, instead of refusing
+    #[arg(long)]
+    skip_hidden: bool,
     /// Export only the best N hits
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
@@ -87,6 +93,7 @@ pub async fn run(
     let marks = options.privilege.marks(&remote.schema, &conditions)?;
     let withheld = query.families.withheld(&remote.schema)?;
     let has_families = query.families.by.is_some();
+    let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
     let excluding = if options.all_relatives { &[][..] } else { &conditions };
     let relatives = match before_families.clone() {
@@ -98,24 +105,31 @@ pub async fn run(
 
     let is_ranked = request.text.is_some() || request.vector.is_some();
     let columns = Columns { attributes, text: !content.no_text, vectors: content.with_vectors, is_ranked };
-    let mut draft = Draft::new(&output, columns, &request)?;
     request.include = content.included();
     request.vector_encoding = content.with_vectors.then_some(VectorEncoding::Base64);
     let scope = request.scope.clone();
     // Under rank fusion `k` may not exceed the window, and widening the window would change the ranking.
-    let page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
-    let (mut documents, mut marked) = (BTreeSet::new(), BTreeMap::new());
-    let keep = |page: &mut SearchResponse| {
-        documents.extend(page.hits.iter().map(|hit| hit.id.clone()));
-        marked.extend(
-            page.hits.iter().map(|hit| (hit.id.clone(), marks.on(hit))).filter(|it| !it.1.is_empty()),
-        );
-        draft.append(page)
+    let mut page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
+    let (draft, mut marked, totals) = loop {
+        let (mut draft, mut marked) = (Draft::new(&output, columns.clone(), &request)?, BTreeMap::new());
+        let keep = |page: &mut SearchResponse| {
+            marked.extend(
+                page.hits.iter().map(|hit| (hit.id.clone(), marks.on(hit))).filter(|it| !it.1.is_empty()),
+            );
+            draft.append(page)
+        };
+        let pages = Pages { page_size, remote: &remote, request: request.clone(), may_skip };
+        match unless_stopped(pages.read(options.limit.unwrap_or(u64::MAX), keep)).await {
+            // Any colleague's mark ends the later pages of families, so they are read again as a single page.
+            Err(error) if has_families && is_forbidden(&error) && page_size < Search::MAX_K => {
+                page_size = Search::MAX_K
+            }
+            outcome => break (draft, marked, outcome?),
+        }
     };
-    let pages = Pages { page_size, remote: &remote, request };
-    let totals = unless_stopped(pages.read(options.limit.unwrap_or(u64::MAX), keep)).await?;
 
-    let exported = Exported { documents, scope, snapshot: totals.snapshot };
+    let exported =
+        Exported { documents: draft.ids.iter().cloned().collect(), scope, snapshot: totals.snapshot };
     if let Some(found) = before_families.filter(|_| options.all_relatives) {
         let hits = exported.passing(&remote, marked.keys().cloned().collect(), &found).await?;
         marked.retain(|id, _| hits.contains(id));
@@ -133,6 +147,10 @@ pub async fn run(
     let (receipts, signed_list) =
         unless_stopped(draft.persist(&remote, exported.scope, exported.snapshot)).await?;
     Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
+}
+
+fn is_forbidden(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(tideline_client::Failure::code) == Some(ErrorCode::Forbidden)
 }
 
 /// An export's two files, under temporary names.
@@ -217,7 +235,7 @@ struct Summary {
 impl Summary {
     fn print(self, as_json: bool) -> Result<()> {
         let Self {
-            totals: Totals { snapshot, count, hits },
+            totals: Totals { snapshot, hidden_as_of, count, hits },
             cut,
             relatives,
             unnamed,
@@ -230,10 +248,16 @@ impl Summary {
             return Ok(print_json(&json!({
                 "snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts,
                 "signed_list": signed_list, "attributes_left_out": unnamed, "cut_by_window": cut.map(|cut| cut.window),
+                "hidden_as_of": hidden_as_of,
             }))?);
         }
         println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
         cut.inspect(|cut| println!("Note that {cut}"));
+        if let Some(as_of) = hidden_as_of {
+            println!(
+                "Documents that had been hidden from this key by snapshot {as_of} are neither exported nor counted"
+            );
+        }
         if !unnamed.is_empty() {
             println!(
                 "Left out, since they may be the reviewers' work: {}. See --attributes",
@@ -286,10 +310,14 @@ struct Pages<'a> {
     remote: &'a Remote,
     request: SearchRequest,
     page_size: u32,
+    /// Whether the first page, and so the count, may leave out what has been hidden since the snapshot.
+    may_skip: bool,
 }
 
 struct Totals {
     snapshot: Snapshot,
+    /// The first page's second snapshot, if it has one.
+    hidden_as_of: Option<Snapshot>,
     count: u64,
     hits: u64,
 }
@@ -301,10 +329,12 @@ impl Pages<'_> {
         mut keep: impl FnMut(&mut SearchResponse) -> Result<()>,
     ) -> Result<Totals> {
         let mut page = self.next(limit).await?;
+        let hidden_as_of = page.receipt.hidden.as_ref().map(|hidden| hidden.as_of);
         // Only a count of the whole snapshot can show that no match is missing from the export.
         ensure!(
-            page.receipt.hidden.is_none(),
-            "snapshot {} shows a document that has since been hidden from this key; export the newest",
+            self.may_skip || hidden_as_of.is_none(),
+            "snapshot {} shows a document that has since been hidden from this key. Export the newest, or add \
+             --skip-hidden to export this one without such documents",
             page.snapshot
         );
         let snapshot = page.snapshot;
@@ -332,7 +362,7 @@ impl Pages<'_> {
             hits == wanted || has_all_groups,
             "the pages hold {hits} hits, but snapshot {snapshot} has {wanted}"
         );
-        Ok(Totals { snapshot, count, hits })
+        Ok(Totals { snapshot, hidden_as_of, count, hits })
     }
 
     async fn next(&mut self, most: u64) -> Result<SearchResponse> {

@@ -59,6 +59,9 @@ async fn no_kind_of_request_shows_or_counts_what_it_should_skip() {
         json!({"text": "memo", "vector": [1, 0], "fusion": {"sum": {"text": 1, "vector": 1}}}),
         json!({"filter": {"similar": {"vector": [1, 0], "gte": 5.5}}, "count": true}),
         json!({"filter": {"or": [{"eq": {"_id": "a0"}}, {"match": "worda*"}]}, "sort": {"by": "family"}}),
+        json!({"filter": {"related": {"by": "family", "to": {"match": "worda0"}}}, "count": true}),
+        json!({"filter": {"related": {"by": "family", "to": {"match": "worda*"}}}, "count": true}),
+        json!({"filter": {"not": {"related": {"by": "family", "to": {"match": "worda0"}}}}, "count": true}),
     ];
     let facts = |it: &Value| json!([it["hits"], it["count"], it["facets"], it["receipt"]["statistics"]]);
     for search in searches {
@@ -74,7 +77,8 @@ async fn no_kind_of_request_shows_or_counts_what_it_should_skip() {
     for refused in [
         json!({"text": "memo", "vector": [1, 0], "skip_hidden": true}),
         json!({"collapse": {"by": "family"}, "skip_hidden": true}),
-        json!({"filter": {"related": {"by": "family", "to": {"match": "worda0"}}}, "skip_hidden": true}),
+        json!({"filter": {"related": {"by": "family", "to": {"match": "worda0"}}}, "skip_hidden": true,
+            "after": {"score_bits": "00000000", "id": "a"}}),
         json!({}),
     ] {
         let batch = json!({"snapshot": snapshot, "searches": [{"skip_hidden": true}, refused]});
