@@ -7,6 +7,7 @@ import { collectionTable, loadTable, size } from "./usage.js";
 const REFRESH_MS = 2000;
 // A healthy replica is often a few writes behind, so it is only called lagging beyond this number.
 const LAGGING_WRITES = 10;
+const MOST_NAMED_NODES = 8;
 const STATES = ["serving", "lagging", "rejoining", "copying", "unreachable", "lost"];
 
 export async function watchCluster(signal) {
@@ -46,6 +47,7 @@ function show(cluster, reports) {
   showTiles(cluster, reports, shards, replicas);
   showNodes(cluster, reports, Map.groupBy(replicas, (replica) => replica.node));
   showCatchingUp(replicas.filter(({ state }) => state !== "serving" && state !== "unreachable"));
+  showSplits(cluster.splits);
   showShards(shards);
 }
 
@@ -94,6 +96,18 @@ function showCatchingUp(replicas) {
   const rows = replicas.map((it) => [it.node, `${it.collection} / ${it.shard}`, badge(it.state), progress(it)]);
   byId("catching-up").hidden = rows.length === 0;
   fillTable(byId("catching-up").querySelector("table"), ["Node", "Shard", "State", "Progress"], rows);
+}
+
+function showSplits(splits = {}) {
+  const row = ([name, { shards, replicas: max, ready_replicas: value, waiting_for: nodes }]) => [
+    name,
+    number(shards),
+    element("label", {}, `${number(value)} of ${plural(max, "replica")} ready`, element("progress", { max, value })),
+    nodes.length > MOST_NAMED_NODES ? plural(nodes.length, "node") : nodes.join(", ") || "a move",
+  ];
+  const rows = Object.entries(splits).map(row);
+  byId("splits").hidden = rows.length === 0;
+  fillTable(byId("splits").querySelector("table"), ["Collection", "New shards", "Progress", "Waiting for"], rows);
 }
 
 function showShards(shards) {

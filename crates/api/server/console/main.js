@@ -2,6 +2,7 @@
 
 import { openAccount } from "./account.js";
 import { call, fromJson } from "./api.js";
+import { openBatch } from "./batch.js";
 import { watchCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { attempt, clearResult, openSearch, showRerun } from "./search.js";
@@ -22,10 +23,11 @@ function reveal(page) {
 }
 
 function followAddress() {
-  const [, page = "search", fields = ""] = /^#(cluster|terms|search)(?:\?(.*))?$/s.exec(location.hash) ?? [];
+  const [, page = "search", fields = ""] = /^#(cluster|terms|batch|search)(?:\?(.*))?$/s.exec(location.hash) ?? [];
   reveal(page);
   if (page === "cluster") watchCluster(leaving.signal);
   else if (page === "terms") openTerms();
+  else if (page === "batch") openBatch();
   else openSearch(new URLSearchParams(fields));
 }
 

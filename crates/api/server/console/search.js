@@ -9,6 +9,7 @@ import { conditionsOf, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
 import { doubtsAboutValues, hasSetOfHits, plan } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
+import { hasFieldsToCode, loadRights, mayCode } from "./rights.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
 import { hideViewer, scrollText, showDocument, stepMark } from "./viewer.js";
@@ -38,7 +39,7 @@ let counting = new AbortController();
 let typedAhead = null;
 
 export async function loadCollections(signal) {
-  const { collections } = await call("v1/collections", undefined, signal);
+  const [{ collections }] = await Promise.all([call("v1/collections", undefined, signal), loadRights(signal)]);
   if (collections.length === 0) {
     if (!signal?.aborted && byId("cluster").hidden) showFirstSteps();
     throw new Error("There is no collection yet.");
@@ -49,7 +50,7 @@ export async function loadCollections(signal) {
 }
 
 function showFirstSteps() {
-  for (const id of ["search", "terms", "where"]) byId(id).hidden = true;
+  for (const id of ["search", "terms", "batch", "where"]) byId(id).hidden = true;
   byId("first-steps").hidden = false;
 }
 
@@ -204,6 +205,7 @@ function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
   byId("count").textContent = headline(shown) + (request.collapse && count ? `; one for each ${caption(request.collapse.by).toLowerCase()} is shown` : "");
   byId("basis").textContent = `${basis} · ${collection}${request.scope === undefined ? "" : `, scope ${request.scope},`} at snapshot ${snapshot}`;
   byId("tag-all").disabled = byId("sample").disabled = Boolean(isRerun || !hasSetOfHits(request) || !total);
+  byId("tag-all").hidden = !mayCode(shown);
   showCost(byId("cost"), profile);
   byId("results").hidden = false;
   byId("scroller").hidden = hits.length === 0;
@@ -328,7 +330,7 @@ function addField() {
 }
 
 function tagAll() {
-  if (layout.tags.length + layout.flags.length === 0) return addField();
+  if (!hasFieldsToCode(shown)) return addField();
   return askToTagAll(shown, async (count) => {
     await follow(query);
     notify(`${plural(count, "document")} ${count === 1 ? "was" : "were"} coded.`);
@@ -387,8 +389,8 @@ byId("sample").onclick = () =>
   });
 byId("query").onsubmit = (event) => {
   event.preventDefault();
-  // The scope's box is in the header, and belongs to the term report too.
-  if (byId("search").hidden) byId("term-list").requestSubmit();
+  // The scope's box is in the header, and belongs to the term report and the batch too.
+  if (byId("search").hidden) byId(byId("batch").hidden ? "term-list" : "batch-list").requestSubmit();
   else revise();
 };
 byId("match").onkeydown = (event) => {

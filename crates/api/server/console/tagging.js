@@ -4,6 +4,7 @@ import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
 import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
 import { unranked } from "./query.js";
+import { codingOf, mayCode } from "./rights.js";
 
 const OFFERED_TAGS = 12;
 const NUMBERED_TAGS = 9;
@@ -30,11 +31,13 @@ const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // The panel shows the document as it is now, whatever snapshot the table reads.
 export function showCoding(result, hit, onCoded, signal) {
-  const { collection, layout } = result;
+  const { collection } = result;
+  const coding = codingOf(result);
   const panel = byId("coding");
+  panel.hidden = !mayCode(result);
   const refresh = async (now) => {
-    const lists = await Promise.all(layout.tags.map((name) => offeredTags(result, name)));
-    if (!signal.aborted) fillPanel(() => [...tagBoxes.map((box, at) => tagRow(box, lists[at], now, patch)), flagRow(layout.flags, now, patch)]);
+    const lists = await Promise.all(coding.tags.map((name) => offeredTags(result, name)));
+    if (!signal.aborted) fillPanel(() => [...tagBoxes.map((box, at) => tagRow(box, lists[at], now, patch)), flagRow(coding, now, patch)]);
   };
   const save = (decide) => {
     const write = async () => {
@@ -50,7 +53,7 @@ export function showCoding(result, hit, onCoded, signal) {
     lastPatch = lastPatch.then(write).catch((error) => showFailedSave(hit.id, error));
   };
   const patch = (change) => save(async () => change);
-  tagBoxes = layout.tags.map((name) => tagBox(name, patch));
+  tagBoxes = coding.tags.map((name) => tagBox(name, patch));
   toggleNumbered = (key) => save(() => numberedToggle(result, hit, key));
   // Until this document has loaded, the panel still shows the previous one, so it must ignore clicks.
   panel.inert = true;
@@ -95,7 +98,7 @@ const isFocused = (box) => box === document.activeElement;
 const bareRow = (box) => element("div", { className: "row" }, element("b", {}, caption(box.name)), box);
 
 async function numberedToggle(result, hit, key) {
-  const [name] = result.layout.tags;
+  const [name] = codingOf(result).tags;
   const tag = name && [...(await offeredTags(result, name))][key - 1];
   if (tag === undefined) return null;
   const held = valueOf(await fetchDocument(result.collection, hit.id), name) ?? [];
@@ -123,7 +126,7 @@ function tagBox(name, patch) {
   return element("input", { name, placeholder: "New tag", ariaLabel: `New tag in ${name}`, autocomplete: "off", onkeydown });
 }
 
-function flagRow(names, now, patch) {
+function flagRow({ flags, mayAddField }, now, patch) {
   const flag = (name) => {
     const onchange = ({ target: { value } }) => {
       patch(value ? { set: { [name]: value === "true" } } : { unset: [name] });
@@ -136,7 +139,8 @@ function flagRow(names, now, patch) {
     select.value = String(valueOf(now, name) ?? "");
     return element("label", { className: "inline" }, element("b", {}, caption(name)), select);
   };
-  return element("div", { className: "row" }, ...names.map(flag), button("Add a field to code with…", () => dispatchEvent(new Event("addfield")), { id: "add-field", className: "quiet" }));
+  const addField = button("Add a field to code with…", () => dispatchEvent(new Event("addfield")), { id: "add-field", className: "quiet", hidden: !mayAddField });
+  return element("div", { className: "row" }, ...flags.map(flag), addField);
 }
 
 export function askForField(layout, onAdded) {
@@ -148,13 +152,14 @@ export function askForField(layout, onAdded) {
 }
 
 export function askToTagAll(result, onTagged) {
-  const { layout, total, request } = result;
+  const { total, request } = result;
+  const { tags, flags } = codingOf(result);
   const changes = [
-    ...layout.tags.flatMap((name) => [
+    ...tags.flatMap((name) => [
       { label: `Add to ${name}`, takesTag: true, make: (tag) => ({ add: { [name]: [tag] } }) },
       { label: `Remove from ${name}`, takesTag: true, make: (tag) => ({ remove: { [name]: [tag] } }) },
     ]),
-    ...layout.flags.flatMap((name) => [
+    ...flags.flatMap((name) => [
       { label: `Set ${name} to yes`, make: () => ({ set: { [name]: true } }) },
       { label: `Set ${name} to no`, make: () => ({ set: { [name]: false } }) },
       { label: `Clear ${name}`, make: () => ({ unset: [name] }) },
@@ -167,7 +172,7 @@ export function askToTagAll(result, onTagged) {
   choice.replaceChildren(...changes.map(({ label }) => new Option(label)));
   choice.onchange = () => (byId("tag-label").hidden = byId("tag-value").disabled = !changes[choice.selectedIndex].takesTag);
   choice.onchange();
-  Promise.all(layout.tags.map((name) => offeredTags(result, name)))
+  Promise.all(tags.map((name) => offeredTags(result, name)))
     .catch(() => [])
     .then((lists) => byId("known-tags").replaceChildren(...lists.flatMap((list) => [...list].map((tag) => new Option(tag)))));
   // A second try after a lost answer gets the same idempotency key, so the change takes effect only once.
