@@ -26,15 +26,16 @@ Because a request then runs as a key with that grant would, no choice can leak b
 - **The choice could leak.** A patch by id needs the grant that shows its documents. I first chose one that shows all that exist. A patch of a visible and a hidden document
   would then fall back to another grant than one of a visible and an absent document, and the errors would name different ids. Now the grant that shows the most wins, and a hidden document counts like an absent one.
 
-A second reading found four things that the choice had missed.
+A second reading found five things that the choice had missed.
 
 - **A retry could run under another grant.** Idempotency keys were qualified by the grant's filter. Once a mark has hidden its document, no grant shows it, so the retry fell back to the first grant and got `not_found`
   for a write that had succeeded. A changed grant made the key a new one too. A person's keys are now qualified by their name.
 - **A second group could take a right away.** A writer's grant without scopes came before a reviewer's with one, and refused her marks. For a change, such grants now come last.
 - **A node that was behind could answer without a new grant,** and so leave documents out. A search's last check covered only the grants that the node had known of. It now compares the whole set. A test on a busy machine found this later, by chance.
+  A record of clients under faults then showed that such a node still told a person to choose between groups of which one had been revoked. Only a 403 was checked against the log, and that is a 400.
 - **The list of signers** had the histories of the first grant's collections only. It now chooses a grant for each collection.
-- **Two requests can do what no single grant allows.** A reviewer of `tags` who is also a writer of what is tagged `junk` can tag a document, and then delete it. This stays, and the guide says so. To refuse a patch that brings a
-  document into a stronger grant of its author would keep anyone who does both levels of review from marking a document as responsive.
+- **Two requests can do what no single grant allows.** A reviewer of `tags` who is also a writer of what is tagged `junk` can tag a document, and then delete it. I first left that as a note in the guide, because the only cure that I saw
+  was to refuse the tag. [The delete is now refused instead](self-admission.md).
 
 ## Where things are kept
 

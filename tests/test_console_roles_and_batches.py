@@ -24,7 +24,9 @@ def mail(cluster):
 
 @pytest.fixture
 def visit_as(visit, cluster, mail):  # noqa: F811
-    return lambda **grant: visit(cluster, mail, new_key(cluster, collections=[mail.name], **grant).removeprefix("--key="))
+    return lambda **grant: visit(
+        cluster, mail, new_key(cluster, collections=[mail.name], **grant).removeprefix("--key=")
+    )
 
 
 def test_each_role_is_offered_only_what_it_may_change(visit_as, mail):
@@ -102,7 +104,9 @@ def test_a_split_shows_its_progress_and_the_node_that_it_waits_for(visit, tmp_pa
         cluster.stop(2)
         growing.split(2)
         page.get_by_role("link", name="Cluster").click()
-        expect(page.locator("#splits td")).to_have_text(["growing", "2", "4 of 6 replicas ready", cluster.nodes[2]["name"]])
+        expect(page.locator("#splits td")).to_have_text(
+            ["growing", "2", "4 of 6 replicas ready", cluster.nodes[2]["name"]]
+        )
         cluster.start(2)
         expect(page.locator("#shards .shard")).to_have_count(2)
         expect(page.locator("#splits")).to_be_hidden()

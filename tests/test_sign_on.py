@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from http.client import HTTPSConnection
 from pathlib import Path
@@ -151,6 +152,98 @@ def test_two_groups_never_combine_into_more_than_either_gives(firm):
             refused()
 
 
+JUNK = {"eq": {"tags": "junk"}}
+
+
+def tag_as_junk(collection, id):
+    collection.write(patch=[{"id": id, "add": {"tags": ["junk"]}}])
+
+
+def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(firm):
+    cluster, provider = firm
+    everything, admin = make_mail(cluster, name="junk"), cluster.client()
+    admin.set_grant("taggers", **FIRST_LEVEL)
+    admin.set_grant("cleaners", role="write", filter=JUNK)
+    both = cluster.client(key=provider.token("taggers", "cleaners"))
+    ada = both.collection("junk")
+    tag_as_junk(ada, "m1-000")
+    tagger = both.as_group("taggers").collection("junk")
+    assert tagger.patch({"and": []}, scope="m2", add={"tags": ["junk"]}).count == 3
+
+    def assert_refused():
+        for client in [both, both.as_group("cleaners"), cluster.client(key=provider.token("cleaners"))]:
+            for change in [
+                lambda mail: mail.write(delete=["absent", "m1-000"]),
+                lambda mail: mail.write(delete=["m2-000"], if_unchanged_since=mail.describe()["snapshot"]),
+                lambda mail: mail.write([{"id": "m2-001", "text": "forged", "tags": ["junk"]}]),
+                lambda mail: mail.upload([{"id": "m1-000", "text": "forged"}], replace=True),
+            ]:
+                with pytest.raises(tideline.Forbidden, match="only by your own patch"):
+                    change(client.collection("junk"))
+        with pytest.raises(tideline.Forbidden, match='group "cleaners"'):
+            both.as_group("cleaners").collection("junk").patch(JUNK, set={"tags": ["junk"]})
+
+    assert_refused()
+    everything.upload([{"id": "m1-000", "text": "corrected"}], replace=True)
+    everything.split(2 * everything.describe()["shards"])
+    eventually("the split to end", lambda: not everything.describe().get("splitting"))
+    assert_refused()
+    cluster.run("backup", "junk", "--archive", "archive")
+    admin.drop_collection("junk")
+    cluster.run("restore", "junk", "--archive", "archive")
+    assert_refused()
+
+    cluster.client(key=provider.token("cleaners", sub="bob")).collection("junk").write(delete=["m2-000"])
+    tag_as_junk(everything, "m1-000")
+    ada.write(delete=["m1-000"])
+    ada.write(patch=[{"id": "m2-001", "remove": {"tags": ["junk"]}}])
+    admin.set_grant("trusted with both", role="write", filter=UNMARKED)
+    trusted = cluster.client(key=provider.token("taggers", "cleaners", "trusted with both"))
+    trusted.collection("junk").write(delete=["m2-002"])
+    assert not everything.search(filter=JUNK).hits
+
+
+def test_a_delete_that_races_with_its_authors_tag_never_succeeds(firm):
+    cluster, provider = firm
+    everything = make_mail(cluster, 20, "racing")
+    cluster.client().set_grant("taggers", **FIRST_LEVEL)
+    cluster.client().set_grant("cleaners", role="write", filter=JUNK)
+    tagger, cleaner = (
+        cluster.client(key=provider.token(group)).collection("racing") for group in ["taggers", "cleaners"]
+    )
+    with ThreadPoolExecutor() as pool:
+        for id in (f"m1-{n:03}" for n in range(20)):
+            tagging = pool.submit(tag_as_junk, tagger, id)
+            for _ in range(3):
+                with pytest.raises(tideline.Forbidden):
+                    cleaner.write(delete=[id])
+            tagging.result()
+    assert everything.search(filter=JUNK, count=True).count == 20
+
+
+def test_a_person_without_a_grant_is_in_the_audit_log_and_a_stranger_is_not(firm):
+    cluster, provider = firm
+    assert send(cluster, provider.token("no such group", sub="ungranted")).status_code == 403
+    assert send(cluster, provider.token(sub="lost"), "GET /v1/nowhere").status_code == 404
+    assert send(cluster, provider.token("staff", sub="stranger", aud="other")).status_code == 401
+    with pytest.raises(tideline.Forbidden):
+        cluster.client(key=provider.token("staff", sub="pretender")).as_group("partners").whoami()
+    files = cluster.folder.glob("*/audit/*.jsonl")
+    lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
+    statuses = {line["key"]: line.get("status") for line in lines}
+    people = ["ungranted", "lost", "pretender", "stranger"]
+    assert [statuses.get(f"sso:{name}") for name in people] == [403, 404, 403, None]
+
+
+def test_a_body_that_no_route_reads_costs_neither_the_answer_nor_the_connection(firm):
+    cluster, _ = firm
+    with closing(HTTPSConnection(cluster.urls[0].removeprefix("https://"), context=cluster.trust)) as node:
+        for path in ["/metrics", "/openapi.json", "/v1/whoami"]:
+            node.request("GET", path, b" " * (4 << 20), {"Authorization": f"Bearer {cluster.key}"})
+            answer = node.getresponse()
+            assert answer.status == 200 and answer.read() and not answer.will_close
+
+
 def test_a_search_that_two_groups_would_answer_differently_must_choose_one(firm):
     cluster, provider = firm
     make_mail(cluster, name="choice")
@@ -254,15 +347,17 @@ def test_a_changed_grant_binds_a_token_on_every_node_at_once(firm):
     assert [send(cluster, token, node=node).status_code for node in range(3)] == [403] * 3
 
 
-def test_a_node_that_is_behind_answers_no_search_without_a_new_grant(tmp_path):
+@pytest.mark.parametrize("old", [["m1"], ["m1", "m2"]], ids=["too-few-hits", "told-to-choose"])
+def test_a_node_that_is_behind_answers_no_search_without_a_new_grant(tmp_path, old):
     with contextmanager(cluster_with_stand_in)(tmp_path / "firm", 3) as (cluster, provider):
         make_mail(cluster)
         admin = cluster.client(cluster.urls[0])
-        admin.set_grant("old", role="read", filter={"eq": {"matter": "m1"}})
+        for matter in old:
+            admin.set_grant(matter, role="read", filter={"eq": {"matter": matter}})
         host = cluster.urls[2].removeprefix("https://")
         with closing(HTTPSConnection(host, context=cluster.trust)) as behind:
             for group in (f"new {n}" for n in range(20)):
-                headers = {"Authorization": f"Bearer {provider.token('old', group)}"}
+                headers = {"Authorization": f"Bearer {provider.token(*old, group)}"}
                 behind.request("GET", "/v1/whoami", headers=headers)
                 behind.getresponse().read()
                 os.kill(cluster.nodes[2]["pid"], signal.SIGSTOP)
@@ -351,6 +446,55 @@ def test_an_export_stops_only_if_one_of_its_own_matches_is_hidden_meanwhile(firm
         else:
             assert "hidden from this key meanwhile" in cluster.refuse(*export, "--ignore-later-marks")
             assert not list(Path().glob("out*"))
+
+
+def test_a_reviewer_exports_families_and_an_old_snapshot_beside_a_colleagues_marks(firm, monkeypatch):
+    cluster, provider = firm
+    kinds = {"family": "keyword", "privileged": "boolean"}
+    everything = cluster.client().create_collection("families", attributes=kinds)
+    old = everything.write({"id": f"d{n}", "family": f"f{n // 2}", "text": f"w{n % 2}"} for n in range(8))
+    cluster.client().set_grant("exporting", **FIRST_LEVEL)
+    Path("signers.json").write_text(send(cluster, cluster.key, "GET /v1/signers").text)
+    monkeypatch.setitem(cluster.http.headers, "Authorization", f"Bearer {provider.token('exporting')}")
+    unmarked = ["d0", "d7"]
+
+    def hide_after_the_first_page(_path, request, answer):
+        while request.get("k") == 2 and unmarked:
+            mark(everything, unmarked.pop())
+        return answer
+
+    def exported(*flags):
+        assert json.loads(cluster.run(*export, "--json", *flags))["hidden_as_of"] > old
+        return "".join(json.loads(line)["id"][1] for line in Path("out.jsonl").read_text().splitlines())
+
+    with Proxy(cluster, hide_after_the_first_page) as proxy:
+        export = ["export", "families", "--match=w0", "--page-size=2", "--url", proxy.url, "-o", "out.jsonl"]
+        assert exported("--families=family") == "23456"
+        cluster.run("backup", "families", "--archive", "archive")
+        assert "VERIFIED" in cluster.run(
+            "verify", "out.jsonl.receipts.jsonl", "--archive=archive", "--signers=signers.json"
+        )
+        assert "--skip-hidden" in cluster.refuse(*export, "--snapshot", old)
+        assert exported("--snapshot", old, "--skip-hidden") == "246"
+        Path("batch.txt").write_text("w0\n")
+        found = cluster.run("search", "families", "--batch=batch.txt", "--snapshot", old, "--url", proxy.url)
+        assert re.findall(r"\bd(\d)\b", found) == list("246")
+
+
+def test_a_list_of_searches_survives_a_mark_between_its_batches(firm, monkeypatch):
+    cluster, provider = firm
+    everything = make_mail(cluster, name="batches")
+    cluster.client().set_grant("batching", **FIRST_LEVEL)
+    monkeypatch.setitem(cluster.http.headers, "Authorization", f"Bearer {provider.token('batching')}")
+
+    def hide_after_a_batch(path, _request, answer):
+        if path.endswith("/searches"):
+            mark(everything, "m1-000")
+        return answer
+
+    with Proxy(cluster, hide_after_a_batch) as proxy:
+        answers = tideline.Client(proxy.url).collection("batches").search_all([{"k": 1}] * 1001)
+    assert [answer.hits[0].id for answer in answers[-2:]] == ["m1-000", "m1-001"]
 
 
 def test_a_reviewer_signs_in_to_the_console_and_reviews_beside_a_colleague(browser, tmp_path, monkeypatch):

@@ -349,6 +349,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
                 collection: COLLECTION,
                 filter_made_for: None,
                 may_hide: false,
+                group_grant: None,
                 key_owner: None,
                 left_out: None,
                 author: None,

@@ -2,15 +2,16 @@
 //!
 //! The documents that the write patches must exist. If the API key has an access filter, every document that
 //! the write touches must pass that filter before the change, and also after it unless a reviewer patches it. And a
-//! conditional write demands that none of its documents has changed since some snapshot.
+//! conditional write demands that none of its documents has changed since some snapshot. A person may not change a
+//! document that is in the filter only by their own patches under another grant.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tideline_model::{
-    Change, CollectionId, DocId, Document, ErasedScope, Error, ErrorCode, Pacer, Patch, Presence, Result,
-    Schema, Snapshot, Standing, ValidatedAccessFilter, Write,
+    Change, CollectionId, DocId, Document, ErasedScope, Error, ErrorCode, GroupGrant, Pacer, Patch, Presence,
+    Result, Schema, SelfAdmissionQuery, Snapshot, Standing, ValidatedAccessFilter, Write,
 };
 use tideline_replication::Checked;
 use tideline_state::{ClusterState, Collection, IdHashes};
@@ -59,6 +60,8 @@ pub(crate) struct Preconditions<'a> {
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
     moving: BTreeMap<DocId, Patch>,
+    /// The person who writes, and their grant, if it has a filter. No patch can change a document's scope.
+    person: Option<(&'a Arc<str>, &'a GroupGrant)>,
     is_first_check: AtomicBool,
 }
 
@@ -89,7 +92,23 @@ impl<'a> Preconditions<'a> {
             None => BTreeMap::new(),
         };
         let is_first_check = AtomicBool::new(true);
-        Ok(Self { node, collection, demands, presumed, ids, required, access_filter, moving, is_first_check })
+        Ok(Self {
+            node,
+            collection,
+            demands,
+            presumed,
+            ids,
+            required,
+            access_filter,
+            moving,
+            person: None,
+            is_first_check,
+        })
+    }
+
+    /// Names the person who writes and their grant, if the caller has signed in.
+    pub fn for_person(self, name: Option<&'a Arc<str>>, grant: Option<&'a GroupGrant>) -> Self {
+        Self { person: name.zip(grant.filter(|it| it.grant.access_filter.is_some())), ..self }
     }
 
     /// Checks the documents at the newest snapshot of `cluster_state`, and returns what must still be true at
@@ -100,15 +119,49 @@ impl<'a> Preconditions<'a> {
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
         let collection = require_same(&cluster_state, self.collection, self.presumed.iter().copied())?;
         self.require_chosen_unpurged(collection).await?;
+        // What `Checked` says must stay true covers the second check too, since that tests the same attributes.
+        let (checked, admitted) = futures::join!(
+            self.check_documents(&cluster_state, collection),
+            self.require_none_self_admitted(&cluster_state, collection)
+        );
+        checked.and_then(|checked| admitted.map(|()| checked))
+    }
+
+    async fn require_none_self_admitted(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+    ) -> Result<()> {
+        let Some((person, GroupGrant { group, grant })) = self.person else { return Ok(()) };
+        let query = SelfAdmissionQuery {
+            schema: collection.schema.clone(),
+            grant: grant.clone(),
+            person: person.clone(),
+        };
+        let found = self.node.searcher.first_self_admitted(cluster_state, self.collection, &self.ids, query);
+        let Some(id) = found.await? else { return Ok(()) };
+        let message = format!(
+            "{:?} is in the filter of the group {group:?} only by your own patch under another grant, so you may not \
+             change it as that group. Have someone else make that patch too, or ask for one grant that allows both",
+            id.as_str()
+        );
+        Err(Error::new(ErrorCode::Forbidden, message))
+    }
+
+    async fn check_documents(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+    ) -> Result<Option<Checked>> {
         let unchanged = match self.demands.unchanged_since {
             Some(since) if self.demands.may_hide && self.access_filter.is_some() => {
-                self.require_shown_to_reviewer(&cluster_state, collection).await?;
-                return self.require_unchanged(&cluster_state, collection, since).await.map(Some);
+                self.require_shown_to_reviewer(cluster_state, collection).await?;
+                return self.require_unchanged(cluster_state, collection, since).await.map(Some);
             }
-            Some(since) => Some(self.require_unchanged(&cluster_state, collection, since).await?),
+            Some(since) => Some(self.require_unchanged(cluster_state, collection, since).await?),
             None => None,
         };
-        let allowed = self.require_present_and_allowed(&cluster_state, collection).await?;
+        let allowed = self.require_present_and_allowed(cluster_state, collection).await?;
         // The condition is checked no later than the filter, and depends on more, so it covers both.
         Ok(unchanged.or(allowed))
     }

@@ -5,8 +5,8 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, LeftOut, Patch,
-    PatchByFilter, Result, Search, Snapshot, Version, Write,
+    AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, GroupGrant, LeftOut,
+    Patch, PatchByFilter, Result, Search, Snapshot, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -45,6 +45,8 @@ pub struct WriteTarget<'a> {
     pub filter_made_for: Option<CollectionId>,
     /// Whether a patch may move a document outside that filter.
     pub may_hide: bool,
+    /// The grant under which the author writes, if that is a person who has signed in.
+    pub group_grant: Option<&'a GroupGrant>,
     /// For a patch by filter at an old snapshot: what has been hidden since, and is to be left out.
     pub left_out: Option<&'a LeftOut>,
     pub author: Option<&'a Author>,
@@ -60,6 +62,7 @@ impl<'a> WriteTarget<'a> {
             access_filter: None,
             filter_made_for: None,
             may_hide: false,
+            group_grant: None,
             left_out: None,
             author: None,
         }
@@ -264,8 +267,9 @@ impl Node {
             }
             None => None,
         };
-        let preconditions =
-            Preconditions::new(self, collection, &write, demands, access_filter, presumed).await?;
+        let preconditions = Preconditions::new(self, collection, &write, demands, access_filter, presumed)
+            .await?
+            .for_person(target.author.and_then(|author| author.by.as_ref()), target.group_grant);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         match demands.validated_for {
             Some(_) => self.replication.write_validated_if(collection, write, key, &check).await,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::TryFutureExt;
 use serde::de::DeserializeOwned;
-use tideline_model::{DocId, Error, ErrorCode, Filter, Presence, Result, ShardId, Snapshot, Standing};
+use tideline_model::{
+    DocId, Error, ErrorCode, Filter, Presence, Result, SelfAdmissionQuery, ShardId, Snapshot, Standing,
+};
 use tideline_protocol::Task;
 use tideline_state::ClusterState;
 
@@ -58,6 +60,24 @@ impl Searcher {
             coordinator.ask_about(&Task::Standings(since, filter.cloned()), ids).await
         };
         self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// The first of `ids` that is in a grant's filter only by the person's own patches, at the newest snapshot in
+    /// `cluster_state`.
+    pub async fn first_self_admitted<'a>(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &str,
+        ids: &'a [DocId],
+        query: SelfAdmissionQuery,
+    ) -> Result<Option<&'a DocId>> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
+            coordinator.ask_about::<bool>(&Task::SelfAdmitted(Box::new(query)), ids).await
+        };
+        let answers = self.supervise(&trace, Options::default(), Box::pin(work)).await?;
+        Ok(answers.iter().position(|&is_self_admitted| is_self_admitted).map(|place| &ids[place]))
     }
 
     /// For each id, how the write `number` upserted it, or `None` if it didn't.

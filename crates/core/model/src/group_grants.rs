@@ -2,6 +2,7 @@
 //!
 //! Grants are never merged. Each request runs under exactly one of them, as it would with an API key that has that
 //! grant. So every way to choose is safe, and the choice only decides whether the request gets all that it could.
+//! [`crate::SelfAdmission`] keeps two requests under different grants from adding up to more.
 
 use std::sync::Arc;
 

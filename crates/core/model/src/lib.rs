@@ -36,6 +36,7 @@ mod schema;
 mod scope;
 pub mod scope_chain;
 pub mod score;
+mod self_admission;
 mod shard_query;
 mod sort;
 mod statistics;
@@ -81,6 +82,7 @@ pub use report::{
 pub use revisions::{Revision, RevisionCollector, RevisionKind, RevisionQuery, Revisions};
 pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::{ErasedScope, Scope, Traces};
+pub use self_admission::{SelfAdmission, SelfAdmissionQuery};
 pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};
 pub use sort::{Sort, SortKey};
 pub use statistics::{StatedStatistics, Statistics};

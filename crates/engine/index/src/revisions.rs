@@ -2,11 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use tideline_model::{DocId, Pacer, Result, RevisionCollector, RevisionQuery, Revisions, Snapshot, Value};
+use tideline_model::{
+    Change, DocId, Pacer, Result, RevisionCollector, RevisionQuery, Revisions, SelfAdmission,
+    SelfAdmissionQuery, Snapshot, Value,
+};
 
 use crate::View;
 use crate::purge::{self, ChangeRef};
 use crate::segment::Kind;
+
+/// The effort of finding one id's patches, or one write's author, in the units of [`Pacer::spend`].
+const LOOK_UP_EFFORT: usize = 2000;
 
 impl View {
     /// A page of a document's history up to the snapshot. It begins with the last purge, even if that is beyond.
@@ -19,13 +25,64 @@ impl View {
         let changes = self.changes_from_last_purge(id, &Kind::ALL)?;
         let _held = pace.room.hold(size_of_val(&changes[..]))?;
         let mut collector = RevisionCollector::new(query)?;
-        for found @ (number, place, ordinal) in changes {
-            let segment = &self.all_segments()[place as usize];
-            let change = segment.change(&mut segment.row_reader(), ordinal)?;
-            pace.spend(change.document().map_or(0, |document| document.content_bytes())).await;
+        for found @ (number, ..) in changes {
+            let change = self.paced_change(found, pace).await?;
             collector.add(number, self.author_of(found)?, change, pace).await?;
         }
         Ok(collector.finish())
+    }
+
+    /// For each id, whether its document is in a grant's filter only by the person's own patches.
+    pub async fn self_admitted(
+        &self,
+        ids: &[DocId],
+        query: &SelfAdmissionQuery,
+        pace: &mut Pacer,
+    ) -> Result<Vec<bool>> {
+        let (mut rule, mut answers) = (SelfAdmission::new(query)?, Vec::new());
+        let tested = query.tested_attributes();
+        for id in ids {
+            if self.has_patched(query, &tested, id, pace).await? {
+                let changes = self.changes_from_last_purge(id, &Kind::ALL)?;
+                let _held = pace.room.hold(size_of_val(&changes[..]))?;
+                for found in changes {
+                    let change = self.paced_change(found, pace).await?;
+                    rule.add(self.author_of(found)?.as_ref(), change, pace).await?;
+                }
+            }
+            answers.push(rule.finish(pace).await?);
+        }
+        Ok(answers)
+    }
+
+    /// Whether the person has ever patched one of these attributes of the id. This reads no document.
+    async fn has_patched(
+        &self,
+        query: &SelfAdmissionQuery,
+        attributes: &BTreeSet<String>,
+        id: &DocId,
+        pace: &mut Pacer,
+    ) -> Result<bool> {
+        pace.spend(LOOK_UP_EFFORT).await;
+        for found @ (_, place, ordinal) in
+            purge::changes_to(self.all_segments(), id.as_str(), &[Kind::Patch], Snapshot(0))?
+        {
+            pace.spend(LOOK_UP_EFFORT).await;
+            let (edit, _) = self.all_segments()[place as usize].row_reader().patch(ordinal)?;
+            if edit.operations().any(|(name, _)| attributes.contains(name))
+                && query.is_author(self.author_of(found)?.as_ref())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn paced_change(&self, (_, place, ordinal): ChangeRef, pace: &mut Pacer) -> Result<Change> {
+        let segment = &self.all_segments()[place as usize];
+        let change = segment.change(&mut segment.row_reader(), ordinal)?;
+        pace.spend(change.document().map_or(0, |document| document.content_bytes())).await;
+        Ok(change)
     }
 
     /// The values of `cluster_by` in those versions of `id` that a purge would erase.

@@ -7,8 +7,8 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use tideline_api::{Attribute, Secret, USER_HEADER};
 use tideline_model::{
-    AccessFilter, AccessRole, Author, Change, CollectionId, DocId, Document, Error, ErrorCode, Grant, Result,
-    Scope, Write,
+    AccessFilter, AccessRole, Author, Change, CollectionId, DocId, Document, Error, ErrorCode, Grant,
+    GroupGrant, Result, Scope, Write,
 };
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
@@ -19,6 +19,7 @@ use super::permissions::{Permission, is_search};
 use super::person::{Person, grants_changed, group_in};
 use crate::App;
 use crate::listener::reserve_read_ahead;
+use crate::oidc::Token;
 
 pub(super) const MAX_USER_BYTES: usize = 256;
 
@@ -49,12 +50,25 @@ pub enum Caller {
 #[derive(Clone)]
 pub struct User(pub(super) Option<String>);
 
+/// Why a request has no caller.
+pub(super) struct Rejection {
+    pub error: Error,
+    /// The request's token, if that is valid and only lacks a grant.
+    pub token: Option<Arc<Token>>,
+}
+
+impl From<Error> for Rejection {
+    fn from(error: Error) -> Self {
+        Self { error, token: None }
+    }
+}
+
 impl Caller {
     pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
 
     /// Finds the caller by the request's bearer token. It trusts this node's copy of the cluster
     /// state, which may not know yet that the key is revoked. [`Self::confirm`] rules that out.
-    pub(super) async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Self> {
+    pub(super) async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Self, Rejection> {
         request.extensions_mut().insert(KeyWait::default());
         let is_open = || app.root_key_hash.is_none() && !app.node.log.cluster_state().has_had_api_keys();
         if is_open() {
@@ -84,7 +98,7 @@ impl Caller {
             None => cluster_state.api_key(hash).cloned().map(Self::Key).ok_or_else(key_invalid),
         };
         if let Ok(caller) = find(&app.node.log.cluster_state()) {
-            return caller.check_expiry().map(|()| caller);
+            return Ok(caller.check_expiry().map(|()| caller)?);
         }
         let _room = reserve_read_ahead(request)?;
         let cluster_state = if is_search(route) {
@@ -92,7 +106,10 @@ impl Caller {
         } else {
             app.node.log.read_index().await?
         };
-        find(&cluster_state).and_then(|caller| caller.check_expiry().map(|()| caller))
+        find(&cluster_state).and_then(|caller| caller.check_expiry().map(|()| caller)).map_err(|error| {
+            let token = token.filter(|_| error.code == ErrorCode::Forbidden).map(|(token, _)| token);
+            Rejection { error, token }
+        })
     }
 
     fn check_expiry(&self) -> Result<()> {
@@ -207,7 +224,9 @@ impl Caller {
 
     /// Chooses a person's grant for a request that reads these documents.
     pub async fn for_ids(&self, app: &App, collection: &str, ids: &[DocId]) -> Result<Self> {
-        self.for_documents(app, collection, || (ids.to_vec(), Vec::new())).await
+        let Some(person) = self.with_choice() else { return Ok(self.clone()) };
+        let grants = Box::pin(person.grant_for(&app.node, collection, ids, &[], false)).await?;
+        Ok(Self::Person(Person { grants, ..person.clone() }))
     }
 
     /// Fails unless the caller's role allows the write, and chooses a person's grant for it.
@@ -219,7 +238,7 @@ impl Caller {
         self.for_change(|grant| grant.check_write(write))?.for_documents(app, collection, touched).await
     }
 
-    /// `touched` gives the ids that a request names, and the new versions that it brings.
+    /// Chooses a person's grant for a change. `touched` gives the ids that it names, and the new versions that it brings.
     pub async fn for_documents<'a>(
         &self,
         app: &App,
@@ -228,7 +247,7 @@ impl Caller {
     ) -> Result<Self> {
         let Some(person) = self.with_choice() else { return Ok(self.clone()) };
         let (ids, new) = touched();
-        let grants = Box::pin(person.grant_for(&app.node, collection, &ids, &new)).await?;
+        let grants = Box::pin(person.grant_for(&app.node, collection, &ids, &new, true)).await?;
         Ok(Self::Person(Person { grants, ..person.clone() }))
     }
 
@@ -282,6 +301,11 @@ impl Caller {
             Self::Key(key) => &key.grant,
             Self::Person(person) => person.grants.first(),
         }
+    }
+
+    /// The same with its group, if the caller is a person.
+    pub fn group_grant(&self) -> Option<&GroupGrant> {
+        if let Self::Person(person) = self { person.grants.all().first() } else { None }
     }
 
     /// The filter that a document of the collection must pass for this caller to fetch or change

@@ -32,14 +32,14 @@ use utoipa::openapi::{ObjectBuilder, Required, Type};
 
 pub use browsers::AllowedHosts;
 pub use caller::{Caller, User};
-use caller::{MAX_USER_BYTES, user_of};
+use caller::{MAX_USER_BYTES, Rejection, user_of};
 pub use clock::now;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
 use permissions::{Permission, is_repair, is_search, required_permission};
 
 use crate::App;
-use crate::audit::{AuditEntry, AuditRecord, MAX_PATH_BYTES, Priority};
+use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority};
 use crate::body::discard;
 use crate::listener::{Streams, ThreadWait, keep_until_read, reserve_read_ahead};
 use crate::observe::RequestId;
@@ -90,9 +90,14 @@ pub async fn authorize(
     if permission == Permission::Nothing {
         return next.run(request).await;
     }
+    // Requests for the cluster's status aren't logged, so that an operator can always see it.
+    let audit = app.audit.as_ref().filter(|_| permission != Permission::Overview);
     let caller = match identify(&app, route.as_str(), &mut request).await {
         Ok(caller) => caller,
-        Err(error) => return refuse(request, error).await,
+        Err(rejection) => {
+            let entry = entry_for_rejected(&request, &rejection);
+            return Box::pin(refuse_and_record(audit, entry, request, rejection.error)).await;
+        }
     };
     let user = user_of(&caller, request.headers());
     // A search reads its body at once. Any other may first wait for the log, the disk and its turn.
@@ -103,10 +108,9 @@ pub async fn authorize(
     request.extensions().get().inspect(|&&ThreadWait(time)| context.add(Phase::Admission, time));
     request.extensions_mut().insert(User(user.clone()));
     let collection = collection_in(&mut request).await;
-    // Requests for the cluster's status aren't logged, so that an operator can always see it.
-    let record = match app.audit.as_ref().filter(|_| permission != Permission::Overview) {
+    let record = match audit {
         Some(audit) => {
-            Some(audit.record(entry_for(&request, &caller, user), priority(&caller, is_repair)).await)
+            Some(audit.record(entry_for(&request, caller.name(), user), priority(&caller, is_repair)).await)
         }
         None => None,
     };
@@ -139,7 +143,7 @@ async fn make_room_to_wait(request: &mut Request) -> Result<()> {
 }
 
 /// Finds the caller, and lifts the limits that their connection had as a stranger's.
-async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Caller> {
+async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Caller, Rejection> {
     let streams = request.extensions().get::<Arc<Streams>>().cloned();
     let _key_check = streams.as_ref().and_then(|streams| streams.stranger.await_key_check());
     let caller = Caller::identify(app, route, request).await?;
@@ -149,15 +153,28 @@ async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Calle
 
 /// Refuses a request that no route takes. That needs no key, but one that is valid gets its line.
 pub async fn refuse_unrouted(app: &App, mut request: Request, error: Error) -> Response {
-    let mut record = None;
-    if let Some(audit) = app.audit.as_ref().filter(|_| request.headers().contains_key(AUTHORIZATION))
-        && let Ok(caller) = identify(app, "", &mut request).await
-    {
-        let entry = entry_for(&request, &caller, user_of(&caller, request.headers()).unwrap_or_default());
-        record = Some(audit.record(entry, priority(&caller, false)).await);
+    if app.audit.is_none() || !request.headers().contains_key(AUTHORIZATION) {
+        return refuse(request, error).await;
     }
+    let entry = match identify(app, "", &mut request).await {
+        Ok(caller) => {
+            let user = user_of(&caller, request.headers()).unwrap_or_default();
+            Some((entry_for(&request, caller.name(), user), priority(&caller, false)))
+        }
+        Err(rejection) => entry_for_rejected(&request, &rejection),
+    };
+    refuse_and_record(app.audit.as_ref(), entry, request, error).await
+}
+
+async fn refuse_and_record(
+    audit: Option<&AuditLog>,
+    entry: Option<(AuditEntry, Priority)>,
+    request: Request,
+    error: Error,
+) -> Response {
+    let Some((audit, (entry, priority))) = audit.zip(entry) else { return refuse(request, error).await };
+    let record = audit.record(entry, priority).await;
     let response = refuse(request, error).await;
-    let Some(record) = record else { return response };
     let recorded = record.end(response.status().as_u16(), None).await;
     recorded.map_or_else(|error| ErrorResponse::from(error).into_response(), |()| response)
 }
@@ -174,7 +191,8 @@ impl AuthenticatedRequest<'_> {
             Err(error) => refuse(request, error).await,
         };
         if self.is_search
-            && response.status() == StatusCode::FORBIDDEN
+            // Grants that show different documents are refused with 400.
+            && matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST)
             && let Err(error) = Box::pin(self.caller.confirm_refusal(self.app)).await
         {
             response = ErrorResponse::from(error).into_response();
@@ -258,11 +276,17 @@ async fn collection_in(request: &mut Request) -> String {
     parameters.iter().find(|&(key, _)| key == "name").map(|(_, name)| name.to_owned()).unwrap_or_default()
 }
 
-fn entry_for(request: &Request, caller: &Caller, user: Option<String>) -> AuditEntry {
+/// A person for whom the identity provider vouches gets a line even without a grant. A stranger gets none.
+fn entry_for_rejected(request: &Request, rejection: &Rejection) -> Option<(AuditEntry, Priority)> {
+    let token = rejection.token.as_ref()?;
+    Some((entry_for(request, Some(&token.name), token.user.clone()), Priority::Ordinary))
+}
+
+fn entry_for(request: &Request, name: Option<&str>, user: Option<String>) -> AuditEntry {
     let uri = request.uri();
     let extensions = request.extensions();
     AuditEntry {
-        key: caller.name().map(str::to_owned),
+        key: name.map(str::to_owned),
         user,
         from: extensions.get::<SocketAddr>().copied(),
         request: extensions.get::<RequestId>().map(|id| id.0.clone()).unwrap_or_default(),

@@ -1,12 +1,12 @@
 //! A caller who has signed in with the identity provider, and the choice among their groups' grants.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use axum::http::HeaderMap;
 use tideline_api::GROUP_HEADER;
 use tideline_model::{
-    DocId, Document, Error, ErrorCode, GroupGrants, LastVersion, Pacer, Result, ValidatedAccessFilter,
+    DocId, Document, Error, ErrorCode, GroupGrants, LastVersion, Pacer, Result, SelfAdmissionQuery,
+    ValidatedAccessFilter,
 };
 use tideline_node::Node;
 use tideline_state::ClusterState;
@@ -64,13 +64,15 @@ impl Person {
     }
 
     /// The grant that shows the most of these documents: the last versions of `ids`, and the `new` ones. A hidden
-    /// document counts for no grant, just like an absent one, so the choice can't give it away.
+    /// document counts for no grant, just like an absent one, so the choice can't give it away. For a change, of
+    /// several that show as many, it is one into which the person has not patched any of them.
     pub(super) async fn grant_for(
         &self,
         node: &Node,
         collection: &str,
         ids: &[DocId],
         new: &[&Document],
+        is_change: bool,
     ) -> Result<GroupGrants> {
         let cluster_state = node.log.cluster_state();
         let schema = &cluster_state.collection(collection)?.schema;
@@ -90,8 +92,19 @@ impl Person {
                 count(&mut counts, &document, pace).await?;
             }
         }
-        let best = (0..counts.len()).min_by_key(|&place| Reverse(counts[place].1));
-        Ok(self.grants.only(best.expect("a person has a grant")))
+        let most = counts.iter().map(|&(_, count)| count).max().expect("a person has a grant");
+        let best = Vec::from_iter((0..counts.len()).filter(|&place| counts[place].1 == most));
+        if is_change && most > 0 && best.len() > 1 {
+            for &place in &best {
+                let (grant, person) = (self.grants.all()[place].grant.clone(), self.token.name[..].into());
+                let query = SelfAdmissionQuery { schema: schema.clone(), grant, person };
+                if node.searcher.first_self_admitted(&cluster_state, collection, ids, query).await?.is_none()
+                {
+                    return Ok(self.grants.only(place));
+                }
+            }
+        }
+        Ok(self.grants.only(best[0]))
     }
 }
 

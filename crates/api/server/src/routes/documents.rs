@@ -9,8 +9,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
-    AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, LeftOut, Pacer, PatchByFilter, Ranking,
-    Result, Schema, Scope, Search, Snapshot, Value,
+    AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, GroupGrant, LeftOut, Pacer, PatchByFilter,
+    Ranking, Result, Schema, Scope, Search, Snapshot, Value,
 };
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
@@ -32,7 +32,8 @@ use crate::responses::document_bytes;
 pub(super) struct Destination {
     collection: String,
     idempotency_key: Option<String>,
-    is_from_person: bool,
+    /// It is there if the caller is a person.
+    group_grant: Option<GroupGrant>,
     access_filter: Option<AccessFilter>,
     filter_made_for: Option<CollectionId>,
     may_hide: bool,
@@ -54,7 +55,7 @@ impl Destination {
         Ok(Self {
             collection: name.to_owned(),
             idempotency_key,
-            is_from_person: matches!(caller, Caller::Person(_)),
+            group_grant: caller.group_grant().cloned(),
             access_filter,
             filter_made_for,
             may_hide: caller.grant().may_hide(),
@@ -66,7 +67,8 @@ impl Destination {
         WriteTarget {
             collection: &self.collection,
             idempotency_key: self.idempotency_key.as_deref(),
-            key_owner: self.author.by.as_deref().filter(|_| self.is_from_person),
+            key_owner: self.author.by.as_deref().filter(|_| self.group_grant.is_some()),
+            group_grant: self.group_grant.as_ref(),
             access_filter: self.access_filter.as_ref(),
             filter_made_for: self.filter_made_for,
             may_hide: self.may_hide,

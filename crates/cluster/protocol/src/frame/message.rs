@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     CollectionId, Digest, DocId, Error, Filter, Include, Lineage, RankKey, RevisionQuery, Scope, Score,
-    ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
+    SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -132,6 +132,8 @@ pub enum Task {
     Revisions(Box<RevisionQuery>),
     /// Answered, for each requested id, with the scopes of the versions that a purge would erase. It needs version 5.
     ScopesToErase,
+    /// Answered with a `bool` for each requested id. It needs version 5.
+    SelfAdmitted(Box<SelfAdmissionQuery>),
     /// Answered with whether a document that passed the first filter may have been deleted, as far as a key with
     /// the second may be told.
     MayHaveDeleted(Filter, Filter),
@@ -169,6 +171,7 @@ impl Task {
             | Task::WriteSize
             | Task::Revisions(_)
             | Task::ScopesToErase
+            | Task::SelfAdmitted(_)
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersions => [None, None],

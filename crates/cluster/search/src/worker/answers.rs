@@ -45,7 +45,7 @@ impl LeafTask {
                 worker.shelves.replay(&view, *earlier, &self.room).await?;
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
-            Task::HiddenSince(..) | Task::Revisions(_) | Task::ScopesToErase => {
+            Task::HiddenSince(..) | Task::Revisions(_) | Task::ScopesToErase | Task::SelfAdmitted(_) => {
                 self.look_back(view, part, task).await?
             }
             Task::MayHaveDeleted(sought, access) => {
@@ -134,5 +134,8 @@ impl LeafTask {
 /// Whether the task reads attributes as they are at the request's snapshot.
 fn needs_patches(task: &Task) -> bool {
     use Task::*;
-    !matches!(task, Lifetimes | Revisions(_) | ScopesToErase | Presence(None) | WriteSize | Chain)
+    !matches!(
+        task,
+        Lifetimes | Revisions(_) | ScopesToErase | SelfAdmitted(_) | Presence(None) | WriteSize | Chain
+    )
 }
