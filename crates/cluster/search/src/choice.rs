@@ -30,6 +30,9 @@ pub(crate) enum Health {
     Suspect,
     /// It was late or silent and has said nothing since, or the log has not heard of it lately.
     Down,
+    /// It is silent, and the log has not heard of it either. A node that is only down may have been late once in a
+    /// burst, and the load score would put this one before it, since an absent node has no load.
+    Absent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]

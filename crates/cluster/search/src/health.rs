@@ -123,7 +123,11 @@ impl Peers {
             peer.open_circuit.take_if(|cause| Some(*cause) <= excused);
             let seems_alive = seems_alive(node);
             to_check.extend((seems_alive && peer.begin_check(now)).then_some(node));
-            let health = if seems_alive { peer.health(draw_for(node, random), now) } else { Health::Down };
+            let health = match (seems_alive, peer.is_silent) {
+                (true, _) => peer.health(draw_for(node, random), now),
+                (false, false) => Health::Down,
+                (false, true) => Health::Absent,
+            };
             NodeStatus { health, load: peer.load_score(now) }
         };
         (nodes.iter().map(status_of).collect(), to_check)
@@ -263,6 +267,17 @@ mod tests {
         assert_eq!(status(&peers), (Health::Suspect, true));
         peers.checked(NODE, Some(MS));
         assert_eq!(status(&peers), (Health::Healthy, false));
+    }
+
+    /// A hedge goes to a shard's second replica. While a zone is away, that must be the other live one.
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_node_that_was_late_is_asked_before_one_that_is_absent() {
+        let (peers, absent) = (Peers::default(), NodeId(2));
+        peers.record_fault(absent, &AttemptFault::Silent);
+        peers.record_fault(NODE, &AttemptFault::Slow);
+        peers.count_in_flight([(NODE, 5)]);
+        let (statuses, _) = peers.statuses(&[NODE, absent], |node| node != absent, false, 0);
+        assert!(statuses[0] < statuses[1], "{statuses:?}");
     }
 
     /// It passes every check, and is hedged in each round that uses it, of which there are ten a second.
