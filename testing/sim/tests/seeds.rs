@@ -58,6 +58,13 @@ fn collections_that_are_split_amid_faults_keep_every_promise() {
     assert!(runs.iter().filter(|summary| summary.split > 0).count() > 20);
 }
 
+#[test]
+fn a_split_outlasts_power_cuts_and_lost_zones() {
+    (0..6)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(run(seed, Scenario::SplitsAndOutages).unwrap().split, 1));
+}
+
 /// In the last seed, a lost write's note followed a checkpoint that a later split deleted.
 #[test]
 fn a_salvage_reads_several_generations_of_shards() {
