@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tideline_scheduler::{give_way, lower_thread_priority};
+use tideline_scheduler::{in_spare_time, lower_thread_priority};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -96,13 +96,7 @@ pub(crate) fn spawn_in_spare_time<T: Send + 'static>(
     bytes: u64,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
-    spawn_on(Cores::Any, bytes, || {
-        // Without this first call, the time for which the thread has been idle would count as the work's pause.
-        give_way();
-        let outcome = work();
-        give_way();
-        outcome
-    })
+    spawn_on(Cores::Any, bytes, || in_spare_time(work))
 }
 
 fn spawn_on<T: Send + 'static>(

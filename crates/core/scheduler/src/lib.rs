@@ -20,6 +20,6 @@ pub use context::{Account, RequestContext, charged, inherit, timed};
 pub use fair_queue::{FairQueue, Length};
 pub use lane::Lane;
 pub use phase::Phase;
-pub use priority::{give_way, lower_thread_priority};
+pub use priority::{give_way, in_spare_time, lower_thread_priority};
 pub use scheduler::{Scheduler, call_on_idle_threads, hand_over_core};
 pub use turn::Turn;

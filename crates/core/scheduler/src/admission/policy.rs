@@ -25,6 +25,8 @@ const QUEUEING_TARGET: f64 = 0.9;
 const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.7;
 /// While the async threads are behind, refusals may soon take half of their time from the searches that run.
 const QUEUEING_TARGET_WHILE_BEHIND: f64 = 0.55;
+/// While the mean search queues for more than this share of the goal, the cluster has no time to spare.
+const BUSY_QUEUEING: f64 = 0.08;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
 /// No more than so many run in the whole cluster, unless more than that end within the target. Otherwise
@@ -69,8 +71,8 @@ const HEAVY_SEARCHES: u32 = 3;
 const WRITES_AT_THE_TARGET: f64 = 2.3;
 const LEAST_WRITES: f64 = 16.0;
 const MOST_WRITES: f64 = 2048.0;
-/// Small writes may always have this share of the number of searches that run. They wait in the same queues, so under
-/// a fixed limit their rate would fall just as the waits rise, although the cluster still serves every search.
+/// Small writes that have waited may run up to this share of the number of searches. They pass the same queues, so
+/// under a fixed limit their rate would fall just as the waits rise, although the cluster still serves every search.
 const SMALL_WRITES_PER_SEARCH: f64 = 0.25;
 /// A write counts as one more small write for each of these.
 const SMALL_WRITE_BYTES: u64 = 64 << 10;
@@ -225,7 +227,7 @@ impl<W> Policy<W> {
     }
 
     pub fn decide(&self, request: Request, now: Instant) -> Decision {
-        if self.may_run(request, now) {
+        if self.may_run(request, Duration::ZERO, now) {
             Decision::Run
         } else if self.may_wait(request, now) {
             Decision::Wait
@@ -234,13 +236,19 @@ impl<W> Policy<W> {
         }
     }
 
-    fn may_run(&self, request @ Request { account, demand, .. }: Request, now: Instant) -> bool {
+    fn may_run(
+        &self,
+        request @ Request { account, demand, .. }: Request,
+        waited: Duration,
+        now: Instant,
+    ) -> bool {
         let limit = match demand {
             Demand::Read => self.search_limit(account, now),
             // Much of a write's cost is outside any scheduler, so writes give way sooner than searches.
             Demand::Write { .. } => {
                 let headroom = self.load.headroom(self.load.mean_wait(now), QUEUEING_TARGET);
-                let searches = if request.is_small_write() { self.reads.running.total() } else { 0 };
+                let gets_share = request.is_small_write() && self.small_writes.gets_share(waited, now);
+                let searches = if gets_share { self.reads.running.total() } else { 0 };
                 let share = f64::from(searches) * SMALL_WRITES_PER_SEARCH;
                 (WRITES_AT_THE_TARGET * headroom).max(share).clamp(LEAST_WRITES, MOST_WRITES)
             }
@@ -260,6 +268,10 @@ impl<W> Policy<W> {
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
         let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
         concurrency.min(most).max(self.least_searches() as f64)
+    }
+
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.load.mean_wait(now) > self.load.target_wait(BUSY_QUEUEING)
     }
 
     fn least_searches(&self) -> usize {
@@ -381,9 +393,6 @@ impl<W> Policy<W> {
             pressure.backlogged_since.get_or_insert(now);
             pressure.waiting.insert(request.number);
         }
-        if request.is_small_write() {
-            self.small_writes.note_enqueued();
-        }
         let queue = self.queue_mut(request.demand);
         queue.waiting.add(request.account, 1);
         queue.waiters.push(request.account, Length::Short, now, (request, waker))
@@ -395,9 +404,6 @@ impl<W> Policy<W> {
         let queue = self.queue_mut(request.demand);
         let waiter = queue.waiters.remove(account, place).or_else(|| queue.overdue.remove(account, place))?;
         queue.waiting.remove(account, 1);
-        if request.is_small_write() {
-            self.small_writes.note_dequeued();
-        }
         for pressure in [&mut self.of_all, &mut self.of_ordinary] {
             pressure.waiting.remove(&waiter.0.number);
             pressure.backlogged_since.take_if(|_| pressure.waiting.is_empty());
@@ -414,7 +420,8 @@ impl<W> Policy<W> {
         self.reads.set_overdue_aside(self.goal.mul_f64(OVERDUE_GOALS), now);
         let passed_for = self.time_to_be_passed(now);
         let candidates = self.reads.foremost(passed_for, now).chain(self.writes.foremost(passed_for, now));
-        let (next, place, was_overdue) = { candidates }.find(|&(next, ..)| self.may_run(next, now))?;
+        let (next, place, was_overdue) =
+            { candidates }.find(|&(next, place, _)| self.may_run(next, now - place.since, now))?;
         if was_overdue && now > place.since + passed_for {
             self.in_order_until = now + self.goal * IN_ORDER_GOALS;
         }

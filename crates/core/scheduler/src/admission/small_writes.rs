@@ -2,44 +2,45 @@
 //!
 //! Large writes come from loaders, which send the next only when they have an answer, so a wait slows them down.
 //! Small ones mostly come from many people, who send no fewer for that. If more come than are let in, their queue
-//! grows until each of them has waited longer than its client does. So they are then refused instead.
+//! grows until each of them has waited longer than its client does. So they give way to searches only for as long as
+//! a burst lasts. Then they get a share of their own, and what keeps exceeding that is refused.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A queue is an overload if it still lets writes in late after it has done so for this many goals.
+/// A write gives way to searches for one goal. It is late once it has waited this many.
+const LATE_GOALS: u32 = 2;
+/// It is an overload if writes are still let in late this many goals after the first was.
 const GRACE_GOALS: u32 = 4;
 /// The overload is over after this many goals without a refusal.
 const HOLD_GOALS: u32 = 2;
 
 pub(super) struct SmallWrites {
     goal: Duration,
-    waiting: usize,
-    /// When the first write was let in late, since the queue was last empty. A stall lets none in, so the time that
-    /// it lasts doesn't count.
-    late_since: Option<Instant>,
+    /// When the first and the last of a run of late writes were let in. A goal without any ends the run, so the time
+    /// that a stall lasts doesn't count.
+    late: Option<(Instant, Instant)>,
     shedding_until: Instant,
 }
 
 impl SmallWrites {
     pub fn new(goal: Duration, now: Instant) -> Self {
-        Self { goal, waiting: 0, late_since: None, shedding_until: now }
+        Self { goal, late: None, shedding_until: now }
     }
 
-    pub fn note_enqueued(&mut self) {
-        if self.waiting == 0 {
-            self.late_since = None;
-        }
-        self.waiting += 1;
-    }
-
-    pub fn note_dequeued(&mut self) {
-        self.waiting -= 1;
+    /// Whether a write that has waited so long no longer gives way to searches.
+    pub fn gets_share(&self, waited: Duration, now: Instant) -> bool {
+        waited >= self.goal || self.are_shed(now)
     }
 
     pub fn note_admitted(&mut self, waited: Duration, now: Instant) {
-        if waited > self.goal && now > *self.late_since.get_or_insert(now) + self.goal * GRACE_GOALS {
+        if waited <= self.goal * LATE_GOALS {
+            return;
+        }
+        let first = self.late.filter(|&(_, last)| now <= last + self.goal).map_or(now, |(first, _)| first);
+        self.late = Some((first, now));
+        if now > first + self.goal * GRACE_GOALS {
             self.shedding_until = now + self.goal * HOLD_GOALS;
         }
     }
