@@ -5,6 +5,12 @@ use tokio::sync::Semaphore;
 use crate::replay_turns::ReplayTurns;
 use crate::{Replication, Settings, history, settings};
 
+/// A child is divided off only while its replicas ask for it, and they tend to ask at the same time. So a node must
+/// ask for several times as many children as it can divide, or the cluster's cores would be idle.
+const MOST_CHILDREN_AT_ONCE: u64 = 8;
+/// About how many chunks a copy holds, in messages and decoded.
+const CHUNKS_IN_MEMORY: u64 = 8;
+
 pub(crate) struct WorkLimits {
     pub applying: Semaphore,
     pub checking: Semaphore,
@@ -17,7 +23,7 @@ pub(crate) struct WorkLimits {
     pub merges: Semaphore,
     pub copies: Semaphore,
     pub divisions: Semaphore,
-    /// Those of the `copies` that a split may take, so that a repair always finds one free.
+    /// These are apart from `copies`, so that a split holds up no repair. Most of them only wait for a division.
     pub copies_of_children: Semaphore,
     /// For the pages of history that this node puts together, and for those that it reads from its replicas.
     pub history_pages: Semaphore,
@@ -26,6 +32,7 @@ pub(crate) struct WorkLimits {
 
 impl WorkLimits {
     pub fn new(settings: &Settings) -> Self {
+        let children = settings.memory_bytes / (CHUNKS_IN_MEMORY * settings.chunk_bytes);
         Self {
             applying: Semaphore::new(settings.cores.max(2)),
             checking: Semaphore::new(settings.cores),
@@ -36,7 +43,7 @@ impl WorkLimits {
             merges: Semaphore::new(settings.cores.div_ceil(4)),
             copies: Semaphore::new(settings::COPIES_AT_ONCE),
             divisions: Semaphore::new(settings.cores.div_ceil(2)),
-            copies_of_children: Semaphore::new(settings::COPIES_AT_ONCE - 1),
+            copies_of_children: Semaphore::new(children.clamp(1, MOST_CHILDREN_AT_ONCE) as usize),
             history_pages: Semaphore::new(1),
             history_reads: Semaphore::new(history::shards_at_once(settings)),
         }

@@ -37,9 +37,9 @@ impl ReplicaDriver {
         // asked, since most of its files are already here. A replica that started over each time might never catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;
         self.rotation += usize::from(std::mem::take(&mut self.holds_copy) && is_damaged);
-        let places = u32::from(goal.shard.role.is_child());
-        let _of_a_child = node.work_limits.copies_of_children.acquire_many(places).await;
-        let _permit = node.work_limits.copies.acquire().await.expect("the semaphore is never closed");
+        let limits = &node.work_limits;
+        let limit = if goal.shard.role.is_child() { &limits.copies_of_children } else { &limits.copies };
+        let _permit = limit.acquire().await.expect("the semaphore is never closed");
         // How much memory the peer's files will need is not known until they are here, so this only checks
         // that the node has some to spare.
         drop(
@@ -224,7 +224,13 @@ impl ReplicaDriver {
             let append = move || {
                 require_free_space(&*disk, needed_bytes).and_then(|()| import.append(&chunk)).map(|()| import)
             };
-            import = env.blocking(append).await?;
+            // A repair is urgent, but a split is not.
+            let is_child = self.replica.goal().is_some_and(|goal| goal.shard.role.is_child());
+            import = if is_child {
+                env.in_spare_time(chunk_bytes, append).await
+            } else {
+                env.blocking(append).await
+            }?;
             space.resize(space.bytes().saturating_sub(chunk_bytes));
         }
         env.blocking(move || import.install()).await

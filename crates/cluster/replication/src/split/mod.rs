@@ -51,7 +51,8 @@ impl Replication {
             (own, children) if own.chain == cut.chain => Ok(children),
             _ => Err(Error::corrupt(format!("its content at write {} is not what the log says", cut.number))),
         };
-        let ends = self.run_limited(&self.work_limits.checking, 0, compute).await;
+        let bytes = self.replica(parent).map_or(0, |replica| replica.stored_bytes());
+        let ends = self.env.in_spare_time(bytes, compute).await;
         let ends = ends.inspect_err(|_| self.report_damage(parent))?;
         let history_of = |&shard| {
             let end = ends.get(&shard).copied().unwrap_or_default();

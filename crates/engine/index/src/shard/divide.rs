@@ -54,6 +54,7 @@ impl View {
                 let segment = &segments[of_one[0].1 as usize];
                 let mut reader = segment.row_reader();
                 for &(number, _, ordinal) in of_one {
+                    give_way();
                     let child = ShardId::after_split(ShardId::index_of(reader.id(ordinal)?, shards), shards);
                     digests.push((number, child, reader.digest(ordinal)?));
                     if segment.rows.kind(ordinal) == Kind::Purge {
