@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tideline_model::{CollectionId, ShardId};
-use tideline_runtime::{DiskFault, MemoryDisk};
+use tideline_runtime::{DiskFault, Memory, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
 
 use super::*;
@@ -239,7 +239,40 @@ fn a_power_loss_or_a_failing_disk_loses_no_unconfirmed_part_on_the_way_to_its_ow
         start(&disk, DiskFault::None);
         open(&disk).append(&[part(2, 40), part(3, 0)], Instant::now()).unwrap();
         start(&disk, fault);
-        let found = readable(&start(&disk.after_power_loss(seed), DiskFault::None));
+        let disk = disk.after_power_loss(seed);
+        let found = readable(&start(&disk, DiskFault::None));
         assert!(found.contains(&0) && found.contains(&2), "{fault:?}, {seed}: {found:?}");
+        let (_, has_set_files_aside) = kept_files_on(&disk).unwrap();
+        assert!(has_set_files_aside || found == [0, 2], "{fault:?}, {seed}: {found:?}");
+    }
+}
+
+/// The file has the unconfirmed parts 0 and 2, and part 1 of a collection that is then dropped.
+#[test]
+fn an_erasure_that_the_disk_fails_gives_up_no_other_part_and_is_tried_again() {
+    let mut before = after_a_drop();
+    for (at, name) in [(40, "stays"), (50, "goes")] {
+        let spec = CollectionSpec { name: name.into(), ..CollectionSpec::default() };
+        before.apply(Snapshot(at), &Command::CreateCollection { spec, seen: Snapshot(30) }).unwrap();
+    }
+    let mut after = before.clone();
+    after.apply(Snapshot(60), &Command::DropCollection(CollectionId(50))).unwrap();
+    let erase = |files: &PartFiles| files.erase_kept(&after, &Purges::new(), &Memory::default());
+    let faults =
+        [(DiskFault::FailingSync, None), (DiskFault::Full, None), (DiskFault::None, Some(HEADER_BYTES))];
+    for (fault, bad_byte) in faults {
+        let disk = MemoryDisk::default();
+        open(&disk).append(&[part(0, 40), part(1, 50), part(2, 40)], Instant::now()).unwrap();
+        let files = open(&disk);
+        files.keep_unconfirmed(&before, |_, _| true).unwrap();
+        (0..2).for_each(|_| files.collect(&after).unwrap());
+        disk.set_fault(fault);
+        disk.set_unreadable(&kept_path_of(UNCONFIRMED), bad_byte);
+        erase(&files).unwrap_err();
+        disk.set_fault(DiskFault::None);
+        disk.set_unreadable(&kept_path_of(UNCONFIRMED), None);
+        assert_eq!(readable(&open(&disk.copy())), [0, 1, 2], "{fault:?}");
+        erase(&files).unwrap();
+        assert_eq!(readable(&open(&disk.after_power_loss(0))), [0, 2], "{fault:?}");
     }
 }
