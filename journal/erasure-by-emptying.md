@@ -36,6 +36,12 @@ Asking for reports that reach the newest write would never succeed under steady 
 
 Before it reports, the node syncs the deletion and sweeps its log of parts. A full disk can fail that sweep, and `erasing` then rightly goes on naming the node.
 
+## How it was checked
+
+The simulator's disks are full for at most 15 seconds, so `shortages` never gets as far as an emptying. With the minute's wait taken out for one run, 400 of 400 seeds passed,
+but only three replicas were emptied. So the evidence is mostly in `replication/tests/cluster/erasing.rs`: steady writes, damaged and absent peers, and a power cut or a lost disk
+during or after the emptying.
+
 ## What is left, and why it has no cure
 
 With one or two replicas, or if most of a shard's disks are full, the files in question are needed for a majority. An erasure must then write the rest of a file before it

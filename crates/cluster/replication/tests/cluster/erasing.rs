@@ -124,6 +124,10 @@ fn another_purge(shard: u32) -> Write {
     (0..40).rev().map(purge).find(|it| it.changes[0].id().shard(2).0 == shard).unwrap()
 }
 
+fn delete_from(shard: u32) -> Write {
+    Write::new(vec![Change::Delete(another_purge(shard).changes[0].id().clone())])
+}
+
 async fn await_erasure(cluster: &Cluster) {
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
 }
@@ -163,12 +167,42 @@ async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_whe
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_emptied_although_writes_keep_coming() {
     let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
-    let delete = Write::new(vec![Change::Delete(another_purge(shard).changes[0].id().clone())]);
     for _ in 0..300 {
-        cluster.try_write(delete.clone(), None).await.unwrap();
+        cluster.try_write(delete_from(shard), None).await.unwrap();
         sleep(Duration::from_millis(300)).await;
     }
     assert!(cluster.collection("cases").erasing().is_empty() && !has_files(&cluster, 3, shard));
+}
+
+/// Each write in that time is stored by node 3 and only one other.
+#[test]
+fn a_power_cut_or_a_lost_disk_during_or_after_an_emptying_loses_no_write() {
+    for (victim, loses_disk) in [(1, false), (1, true), (3, false)] {
+        for writes_before_fault in [0, 8, 24, 32, 48, 96] {
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+            runtime.unwrap().block_on(fail_during_emptying(victim, loses_disk, writes_before_fault));
+        }
+    }
+}
+
+async fn fail_during_emptying(victim: u32, loses_disk: bool, writes_before_fault: u32) {
+    let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    cluster.await_phase(3, |phase| !phase.takes_searches()).await;
+    cluster.lose_stores_for([2]);
+    for _ in 0..writes_before_fault {
+        cluster.try_write(delete_from(shard), None).await.unwrap();
+    }
+    assert!(writes_before_fault < 96 || !has_files(&cluster, 3, shard), "no fault comes after the deletion");
+    let disk = cluster.kill(victim);
+    cluster.start(victim, if loses_disk { MemoryDisk::default() } else { disk });
+    sleep(Duration::from_secs(5)).await;
+    await_erasure(&cluster).await;
+    cluster.node(3).disk.set_capacity(None);
+    cluster.await_ready().await;
+    for node in 1..=3 {
+        assert_has_every_write(&cluster, node, shard).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
