@@ -52,3 +52,5 @@ Without those two draws every seed runs differently, and two old tests then fail
 - The review expected one call that sees everything. But the log must be judged before Raft starts, and the replicas only once a leader has answered. So `judge` takes what has been heard so far.
 - The model of a power cut had checked only the rule for going on without some nodes. The whole procedure also goes on when all nodes answer, however many are empty, so
   it needed a second property: a write is then lost only if no disk has it.
+- A second search for code to delete, at 21,301 lines, found eight. No logic stands twice in runs of four lines or more, and no public function lacks a caller. What still names a
+  release before 0.6.0 reads its stored data, which must stay. The growth since 0.6.0 is features: commit notes, large parts in pieces, splits, scope chains, parallel backups and restores, and purges in the quarantine.

@@ -12,7 +12,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Log {
     /// The next page of keys after the hash `after`, which is empty at the end. It is no older than this
-    /// node's cluster state, whose version must be at least 4.
+    /// node's cluster state.
     pub async fn keys(
         &self,
         collection: CollectionId,

@@ -49,12 +49,9 @@ pub struct Announcement {
     pub membership: Arc<Membership>,
     /// The nodes that are silent or dead.
     pub missing: BTreeMap<NodeId, Health>,
-    #[serde(default)]
     #[serde(rename = "objection")]
     pub alarm: Option<Alarm>,
-    /// The leader's process. A program of release 0.3 or earlier names none, and leaves it out when it passes
-    /// the announcement on.
-    #[serde(default)]
+    /// The leader's process.
     pub process: Option<ProcessId>,
 }
 

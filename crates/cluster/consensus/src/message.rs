@@ -168,7 +168,6 @@ pub struct RecoveryReply {
     /// It gives the recovering node the addresses of the voters.
     pub membership: Membership,
     pub cluster: Option<ClusterId>,
-    #[serde(default)]
     pub roll: Option<Arc<Roll>>,
     #[serde(default)]
     pub is_roll_whole: bool,

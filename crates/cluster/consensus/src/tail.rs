@@ -32,13 +32,10 @@ pub struct LogUpdate {
     commands: Vec<AppliedCommand>,
     /// The position of the sender's cluster state.
     head: Snapshot,
-    #[serde(default)]
     cluster: Option<ClusterId>,
     /// The moment of the sender's history from which `commands` go on.
-    #[serde(default)]
     from: Option<Moment>,
     /// The last entry of Raft's log that the sender knows to be committed.
-    #[serde(default)]
     committed: Option<Tip>,
 }
 

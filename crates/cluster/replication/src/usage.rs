@@ -29,7 +29,7 @@ pub struct NodeUsage {
 }
 
 impl Replication {
-    /// A node is left out if it doesn't answer promptly, or runs a program that predates this request.
+    /// A node is left out if it doesn't answer promptly.
     pub async fn usage_everywhere(&self) -> BTreeMap<NodeId, NodeUsage> {
         self.ask_every_node(|| Request::Usage).await
     }

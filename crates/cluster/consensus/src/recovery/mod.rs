@@ -138,10 +138,8 @@ pub struct VoterReport {
     pub configs: Vec<BTreeSet<NodeId>>,
     pub learners: BTreeSet<NodeId>,
     /// The last entry that the node knows to be committed, whether or not it votes or has that entry.
-    #[serde(default)]
     pub witnessed: Option<Tip>,
     /// Where the node's log ended before its disk lost some of it, if its marks show that.
-    #[serde(default)]
     pub forgotten: Option<Tip>,
     /// What the first entries of the node's log say, if it still has them.
     #[serde(default)]
