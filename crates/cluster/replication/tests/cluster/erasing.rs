@@ -174,7 +174,7 @@ async fn a_replica_is_emptied_although_writes_keep_coming() {
     assert!(cluster.collection("cases").erasing().is_empty() && !has_files(&cluster, 3, shard));
 }
 
-/// Each write in that time is stored by node 3 and only one other.
+/// The first writes in that time, for which node 3 still has room, are stored by it and only one other.
 #[test]
 fn a_power_cut_or_a_lost_disk_during_or_after_an_emptying_loses_no_write() {
     for (victim, loses_disk) in [(1, false), (1, true), (3, false)] {
@@ -189,8 +189,8 @@ fn a_power_cut_or_a_lost_disk_during_or_after_an_emptying_loses_no_write() {
 async fn fail_during_emptying(victim: u32, loses_disk: bool, writes_before_fault: u32) {
     let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
     cluster.await_phase(3, |phase| !phase.takes_searches()).await;
-    cluster.lose_stores_for([2]);
-    for _ in 0..writes_before_fault {
+    for write in 0..writes_before_fault {
+        cluster.lose_stores_for((write < 16).then_some(2));
         cluster.try_write(delete_from(shard), None).await.unwrap();
     }
     assert!(writes_before_fault < 96 || !has_files(&cluster, 3, shard), "no fault comes after the deletion");
