@@ -11,8 +11,8 @@ use tideline_model::{
 use tideline_signature::PublicKey;
 
 use crate::{
-    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Emptying, Incarnation, KeyEnds, LeaderEpoch,
-    NodeSpec, Origin, ShardRef, Size,
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, LeaderEpoch, NodeSpec, Origin,
+    ShardRef, Size,
 };
 
 /// One record of the log.
@@ -263,6 +263,16 @@ impl Command {
         };
         (1 + items) * BYTES_PER_ITEM
     }
+}
+
+/// Names the replica in both commands of an emptying.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Emptying {
+    pub shard: ShardRef,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// The replica's [`ReplicaAssignment::since`].
+    pub since: Snapshot,
 }
 
 /// A change to the hash chains of a collection's scopes, other than by a write.

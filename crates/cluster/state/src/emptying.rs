@@ -4,20 +4,9 @@
 //! The replica keeps its place in the shard, so every majority stays as large as it was. The log allows the deletion
 //! only if no write counts on those files.
 
-use serde::{Deserialize, Serialize};
 use tideline_model::{NodeId, Snapshot};
 
-use crate::{ClusterState, Incarnation, Outcome, Refusal, ReplicaAssignment, ShardRef, ShardState};
-
-/// Names the replica in both commands of an emptying.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Emptying {
-    pub shard: ShardRef,
-    pub node: NodeId,
-    pub incarnation: Incarnation,
-    /// The replica's [`ReplicaAssignment::since`].
-    pub since: Snapshot,
-}
+use crate::{ClusterState, Emptying, Outcome, Refusal, ReplicaAssignment, ShardRef, ShardState};
 
 impl ShardState {
     /// Whether the replicas that count, without that of `node`, are a majority of all, and have reported checkpoints

@@ -47,10 +47,11 @@ mod version;
 
 pub use cluster_state::{ClusterState, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};
-pub use command::{CheckpointProgress, Command, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket};
+pub use command::{
+    CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,
+};
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies, ScopeLinks};
 pub use credentials::{ApiKey, SignerRecord};
-pub use emptying::Emptying;
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
