@@ -23,7 +23,7 @@ mod unpack;
 pub use matrix::Matrix;
 pub use planes::{
     CUT_DIMENSIONS, Factors, Forecast, GROUP_ROWS, Integers, MAX_PLANES, Measures, PLANE_DIMENSIONS, Plane,
-    PlaneQuery, PlaneRequest, RoughLimits, Survivor,
+    PlaneQuery, PlaneRequest, Probe, RoughLimits, Survivor,
 };
 pub use query::Query;
 pub use reading::{READ_ROWS, Reading};

@@ -28,13 +28,7 @@ pub use layout::BLOCK_ROWS;
 pub use planar::{LatePlanes, PlaneBytes, Planes, RotatedQueries};
 pub use row_map::RowMap;
 
-/// One row of [`Block::bound_each`].
-#[derive(Clone, Copy)]
-struct Probe<T = f32> {
-    place: usize,
-    row: usize,
-    threshold: T,
-}
+use tideline_kernels::Probe;
 
 /// Whether a set of rows has this one. Missing words are 0.
 #[inline]

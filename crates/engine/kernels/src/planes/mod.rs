@@ -17,6 +17,7 @@ mod ahead;
 mod kernel;
 mod pairs;
 mod plan;
+mod probes;
 mod promising;
 mod query;
 mod scan;
@@ -28,6 +29,7 @@ use bytemuck::{Pod, Zeroable};
 #[cfg(target_arch = "x86_64")]
 pub(crate) use kernel::has_sound_amx;
 pub use plan::Forecast;
+pub use probes::Probe;
 pub use query::{Factors, Integers, PlaneQuery, RoughLimits};
 
 use crate::tiles::Line;

@@ -239,6 +239,33 @@ proptest! {
     }
 }
 
+proptest! {
+    #[test]
+    fn a_probe_is_left_out_only_if_a_bound_is_below_its_own_threshold(seed in any::<u64>()) {
+        let chance = &mut Chance(seed);
+        let (rows, planes) = (Rows::new(chance, GROUP_ROWS), 1 + chance.below(PLANES));
+        for isa in Isa::available() {
+            let query = Query::new(chance, isa, &rows);
+            let bounds = |row, planes| rows.bounds(row, &query.close, 2 * planes);
+            let least = |row| (1..=planes).map(|planes| bounds(row, planes)[1]).min().unwrap();
+            let probes = Vec::from_iter((0..chance.one_of(&[0, 1, 5, 32, 70])).map(|place| {
+                let row = chance.below(GROUP_ROWS);
+                Probe { place, row, threshold: chance.one_of(&[least(row), least(row) + 1, i32::MIN, i32::MAX]) }
+            }));
+            let mut shown = vec![None; probes.len()];
+            query.coded.bound_each(&rows.planes()[..planes], &mut probes.clone(), &mut |place, bounds| {
+                assert_eq!(shown[place].replace(bounds), None, "{isa:?} shows a probe twice");
+            });
+            for (Probe { row, threshold, .. }, shown) in probes.into_iter().zip(shown) {
+                match shown {
+                    Some(shown) => assert!(shown == bounds(row, planes) && shown[1] >= threshold, "{isa:?}"),
+                    None => assert!(least(row) < threshold, "{isa:?} lost row {row}"),
+                }
+            }
+        }
+    }
+}
+
 /// The twin, with one of its instructions broken.
 struct Faulty(Twin, usize);
 

@@ -19,7 +19,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane, prefetch, prefetch_to_write};
+use tideline_kernels::{GROUP_ROWS, Isa, PLANE_DIMENSIONS, Plane, prefetch_to_write};
 use tideline_model::Result;
 
 use bound::RotatedQuery;
@@ -30,9 +30,6 @@ pub use sweep::Request;
 use crate::Probe;
 use crate::layout::Parts;
 use crate::{Basis, whole};
-
-/// Fewer planes seldom rule out a row that was chosen for being likely to win.
-const FIRST_PROBED_PLANES: usize = 3;
 
 /// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
 #[derive(Default)]
@@ -123,7 +120,6 @@ impl<'a> Rows<'a> {
         rows
     }
 
-    /// Takes the rows through ever more planes, and fetches those only for the rows that are left.
     pub fn bound_each(&self, coded: &CodedQuery, probes: &[Probe], mut visit: impl FnMut(usize, [f32; 2])) {
         let RotatedQuery { scale, integers, .. } = &*coded.rotated;
         let mut left = Vec::with_capacity(probes.len());
@@ -134,24 +130,7 @@ impl<'a> Rows<'a> {
             }
         }
         let planes = Vec::from_iter(self.planes_with(self.late_for(coded)));
-        let can_rule_out = left.iter().any(|it| it.threshold > i32::MIN);
-        let mut depth = 0;
-        while depth < planes.len() {
-            let next = if can_rule_out { FIRST_PROBED_PLANES.max(2 * depth) } else { usize::MAX };
-            let (fetched, used) = (depth, &planes[..planes.len().min(next)]);
-            depth = used.len();
-            for &Probe { row, .. } in &left {
-                used[fetched..].iter().for_each(|plane| prefetch(&plane.codes[row]));
-                prefetch(&used[depth - 1].measures[row]);
-            }
-            left.retain(|&Probe { place, row, threshold }| {
-                let bounds = integers.close_bounds(used, row);
-                if depth == planes.len() && bounds[1] >= threshold {
-                    visit(place, scale.scores(bounds));
-                }
-                bounds[1] >= threshold
-            });
-        }
+        integers.bound_each(&planes, &mut left, &mut |place, bounds| visit(place, scale.scores(bounds)));
     }
 
     #[inline]
