@@ -9,7 +9,7 @@
 //! bounds that hold for its best passage:
 //!
 //! - If a passage surely scores above the threshold, its document may raise that. It is shown at once, with the largest
-//!   bounds of *all* its passages.
+//!   bounds of all its passages but those that score below this one's lower bound, none of which can be the best.
 //! - Other survivors wait until every passage has been swept. Those that were ruled out then score below the threshold,
 //!   which never falls here. So if a survivor's upper bound still reaches the threshold, it covers them too.
 //! - A document that is never shown has all its passages below the threshold.
@@ -151,11 +151,13 @@ impl Rows<'_> {
             self.codes.block_of_entries(number).sweep(isa, &Vec::from_iter(of_entries), |place, uppers| {
                 let progress = &mut all[place];
                 uppers.closely_reaching(progress.threshold, |entry, bounds| {
-                    let document = self.owner(number * BLOCK_ROWS + entry);
+                    let entry = number * BLOCK_ROWS + entry;
+                    let document = self.owner(entry);
                     if bounds[0] <= progress.threshold && progress.waiting.len() < MAX_WAITING {
                         progress.waiting.push((document, bounds));
                     } else if progress.take_unseen(document) {
-                        let bounds = self.close_bounds(requests[place].coded.passages(), document);
+                        let bounds =
+                            self.with_siblings(requests[place].coded.passages(), document, entry, bounds);
                         progress.raise(visit(place, document, bounds));
                     }
                 });
@@ -177,6 +179,19 @@ impl Rows<'_> {
             largest = each.fold(largest, larger);
         }
         largest
+    }
+
+    /// Bounds on a document's score, given the close `bounds` of one of its entries.
+    fn with_siblings(&self, coded: &CodedQuery, document: u32, known: u32, mut bounds: [f32; 2]) -> [f32; 2] {
+        let entries = self.entries(document..document + 1);
+        for number in blocks_of(entries.clone()) {
+            let siblings =
+                within_block(entries.clone(), number).filter(|it| number * BLOCK_ROWS + it != known);
+            let siblings = Vec::from_iter(siblings.map(|entry| (entry, bounds[0])));
+            let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
+            block.bound_each(coded, &siblings, |_, sibling| bounds = larger(bounds, sibling));
+        }
+        bounds
     }
 
     pub fn most_promising(&self, coded: &CodedQuery, wanted: &[u64], count: usize) -> Vec<u32> {
