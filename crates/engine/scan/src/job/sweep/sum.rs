@@ -24,7 +24,7 @@ const FIRST_BATCH: usize = 128;
 pub struct SumScan {
     ordinary: Option<Score>,
     has_listed_best: bool,
-    /// The lowest vector score that lifts an ordinary text to `threshold`, which the shortlist has had.
+    /// No lower vector score lifts an ordinary text to `threshold`, which the shortlist has had.
     vector_needed: f32,
     threshold: f32,
     /// The other documents that the sweep has kept, each with the bounds of its vector's score.
@@ -65,7 +65,7 @@ impl SumScan {
         if shortlist.threshold() > self.threshold {
             self.threshold = shortlist.threshold();
             let text = self.ordinary.unwrap_or(Score::ZERO);
-            self.vector_needed = least_enough(|vector| job.blend(text, vector).value() >= self.threshold);
+            self.vector_needed = self.vector_needed.max(vector_too_low(job, text, self.threshold));
         }
     }
 
@@ -139,7 +139,8 @@ impl SweepQuery<'_> {
 
 fn list_best_texts(query: &SweepQuery, shortlist: &mut Shortlist) {
     // A slice that is swept again lacks the documents that it has already listed.
-    let best = Vec::from_iter(query.best_texts.iter().filter(|it| query.slice.passing.contains(it.ordinal)));
+    let mut best = query.best_texts.to_vec();
+    best.retain(|it| query.slice.passing.contains(it.ordinal));
     if best.is_empty() {
         return;
     }
