@@ -118,7 +118,10 @@ impl DocSet {
         // The words between the two that hold the bounds need no mask.
         let inner_start = (self.bounds.start / WORD_BITS + 1).clamp(first, end);
         let inner_end = (self.bounds.end / WORD_BITS).clamp(inner_start, end);
-        for index in (first..inner_start).chain(inner_end..end) {
+        let (outer_start, outer_end) = (inner_start.saturating_sub(1).max(first), end.min(inner_end + 1));
+        words[..(outer_start - first) as usize].fill(0);
+        words[(outer_end - first) as usize..].fill(0);
+        for index in (outer_start..inner_start).chain(inner_end..outer_end) {
             words[(index - first) as usize] &= self.word(index);
         }
         if let Some(bits) = self.bits.as_ref().filter(|_| inner_start < inner_end) {
