@@ -11,7 +11,7 @@ use rustix::mm::{Advice, madvise};
 use crate::bulk::DeferredUnmap;
 
 const LINE_BYTES: usize = 64;
-const MIN_HUGE_BYTES: usize = 4 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Asks the kernel to start reading the mapped pages that hold `bytes`, and returns without waiting.
 pub(crate) fn read_ahead(bytes: &[u8]) {
@@ -63,19 +63,22 @@ impl AsMut<[u8]> for AlignedBuffer {
 /// A large buffer gets a map of its own, in huge pages. If it came from the allocator, the request for huge
 /// pages would outlive it, and the next small allocation in its place would take a whole huge page.
 pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<(), E>) -> Result<Bytes, E> {
-    if length < MIN_HUGE_BYTES {
+    if length < HUGE_PAGE_BYTES {
         let mut buffer = AlignedBuffer::new(length);
         return fill(buffer.as_mut()).map(|()| buffer.freeze());
     }
-    let mut map = MmapMut::map_anon(length).expect("there is memory");
-    prefer_huge_pages(&map);
-    fill(&mut map)?;
-    Ok(Bytes::from_owner(DeferredUnmap(Some(map))))
+    // A huge page begins at a multiple of its size. The spare pages are never touched, and so take no memory.
+    let mut map = MmapMut::map_anon(length + HUGE_PAGE_BYTES).expect("there is memory");
+    let start = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
+    let used = start..start + length;
+    prefer_huge_pages(&map[used.clone()]);
+    fill(&mut map[used.clone()])?;
+    Ok(Bytes::from_owner(DeferredUnmap(Some(map))).slice(used))
 }
 
 /// Asks for huge pages for a large buffer that is about to be filled, and will then be read for a long time.
 pub fn prefer_huge_pages<T>(buffer: &[T]) {
-    if size_of_val(buffer) >= MIN_HUGE_BYTES {
+    if size_of_val(buffer) >= HUGE_PAGE_BYTES {
         #[cfg(target_os = "linux")]
         {
             allow_advised_huge_pages();
@@ -117,12 +120,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_buffer_that_can_fill_a_huge_page_begins_where_one_does() {
+        for length in [HUGE_PAGE_BYTES, HUGE_PAGE_BYTES + 1, 3 * HUGE_PAGE_BYTES / 2] {
+            let content = Vec::from_iter((0..length).map(|place| (place % 251) as u8));
+            let bytes = aligned_bytes(length, |room| io::Read::read_exact(&mut &content[..], room)).unwrap();
+            assert!(bytes.as_ptr().addr().is_multiple_of(HUGE_PAGE_BYTES) && bytes == content);
+        }
+    }
+
+    #[test]
     fn a_large_buffer_may_have_huge_pages_after_the_allocator_has_turned_them_off() {
         let are_allowed =
             || std::fs::read_to_string("/proc/self/status").unwrap().contains("THP_enabled:\t1");
         let were_allowed = are_allowed();
         _ = rustix::thread::disable_transparent_huge_pages(true);
-        aligned_bytes(MIN_HUGE_BYTES, |_| io::Result::Ok(())).unwrap();
+        aligned_bytes(HUGE_PAGE_BYTES, |_| io::Result::Ok(())).unwrap();
         assert!(are_allowed() || !were_allowed);
     }
 }
