@@ -64,6 +64,13 @@ pub struct ScopeLinks {
     pub homes_at: Snapshot,
     /// The ids to which the write gives a first or another home. `None` stands for all of [`Commit::ids`].
     pub rehomed: Option<IdHashes>,
+    /// Whether one of those had a home before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub moves: bool,
+    /// If the write is too large for [`Commit::ids`], those of its ids that had no home, unless they are too many as well.
+    /// Only a write that `moves` can give the others a new one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub homeless: Option<IdHashes>,
 }
 
 /// Describes one part of a write, and says which nodes have it on their disks.

@@ -4,13 +4,48 @@ use std::sync::Arc;
 
 use tideline_model::Snapshot;
 
-use crate::recent_ids::RecentIds;
+use crate::recent_ids::{RecentIds, window_ids};
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes};
 
 impl ClusterState {
     /// About how much memory the window takes. Copies of the state share it.
     pub fn recent_id_bytes(&self) -> u64 {
         self.recent_ids.as_ref().map_or(0, |window| window.heap_bytes())
+    }
+
+    /// How many ids each node may have between their look-up and their commit. All nodes together then fill a quarter
+    /// of the window, so that it doesn't forget a write's rivals while that waits for the log.
+    pub fn ids_under_way_per_node(&self) -> usize {
+        window_ids(self.nodes.len()) / 4 / self.nodes.len().max(1)
+    }
+
+    /// A look-up should see the writes up to this one. The window may forget them before the commit.
+    pub fn fading_writes_through(&self) -> Snapshot {
+        self.recent_ids.as_ref().map_or(Snapshot(0), |window| window.middle(self.nodes.len()))
+    }
+
+    /// Moves the snapshots that a commit relies on past the writes that this state can rule out as rivals. That leaves the
+    /// log only the few that came later. `ids` are all those of the write.
+    pub fn rule_out_rivals(&self, commit: &mut Commit, ids: &IdHashes) {
+        let Ok(collection) = self.collection_by_id(commit.collection) else { return };
+        let concern = commit.checked_attributes.as_ref().map_or(Concern::Everything, Concern::Attributes);
+        // A purge's snapshot also says which holds it has seen.
+        let is_old = |since: &Snapshot| *since < collection.last_write && !commit.purges;
+        if commit
+            .checked_at
+            .filter(is_old)
+            .is_some_and(|since| self.has_spared(collection, ids, concern, since))
+        {
+            commit.checked_at = Some(collection.last_write);
+        }
+        if commit.scopes.as_ref().is_some_and(|it| it.homes_at < collection.last_write)
+            && self.links_stand(commit, Some(ids))
+        {
+            commit
+                .scopes
+                .iter_mut()
+                .for_each(|scopes| Arc::make_mut(scopes).homes_at = collection.last_write);
+        }
     }
 
     /// Whether the window has every write that the collection got after the snapshot `since`.
@@ -32,7 +67,7 @@ impl ClusterState {
             && self
                 .recent_ids
                 .as_ref()
-                .is_some_and(|window| !window.may_name(collection.id, ids, (concern, &|_| true), since))
+                .is_some_and(|window| !window.may_name(collection.id, Some(ids), (concern, &|_| true), since))
     }
 
     /// Adds the write that has just got the number `at` to the window, which begins with the first of version 5.

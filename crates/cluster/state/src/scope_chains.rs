@@ -56,13 +56,13 @@ impl ClusterState {
         Ok(at)
     }
 
-    /// Whether it is certain that no write after `since` has given one of `ids` another home. They are all in `shards`,
+    /// Whether it is certain that no write of this concern has named one of `ids` after `since`. They are all in `shards`,
     /// and `None` stands for any ids. Writes to other shards cost nothing here, even if the window has forgotten them.
-    pub fn keeps_homes(
+    pub fn has_spared_in(
         &self,
         collection: &Collection,
         shards: impl Iterator<Item = ShardId>,
-        ids: Option<&IdHashes>,
+        (ids, concern): (Option<&IdHashes>, Concern<'_>),
         since: Snapshot,
     ) -> bool {
         let (mut rivals, mut trimmed) = (Vec::new(), since);
@@ -86,10 +86,23 @@ impl ClusterState {
             None => return true,
         };
         let is_rival = |number| number <= trimmed || rivals.binary_search(&number).is_ok();
-        let is_spared = |(window, ids): (&Arc<RecentIds>, _)| {
-            !window.may_name(collection.id, ids, (Concern::Homes, &is_rival), from)
+        let is_spared =
+            |window: &Arc<RecentIds>| !window.may_name(collection.id, ids, (concern, &is_rival), from);
+        self.knows_writes_after(collection, from) && self.recent_ids.as_ref().is_some_and(is_spared)
+    }
+
+    /// Whether the commit has links, and they are certain to be up to date. `ids` are all those of its write, if known.
+    pub fn links_stand(&self, commit: &Commit, ids: Option<&IdHashes>) -> bool {
+        let Ok(collection) = self.collection_by_id(commit.collection) else { return false };
+        let Some((chains, scopes)) = collection.scope_chains.as_ref().zip(commit.scopes.as_ref()) else {
+            return false;
         };
-        self.knows_writes_after(collection, from) && self.recent_ids.as_ref().zip(ids).is_some_and(is_spared)
+        let spares = |ids| {
+            self.has_spared_in(collection, commit.parts.iter().map(|it| it.shard), ids, scopes.homes_at)
+        };
+        scopes.attributes == chains.keys.attribute_count()
+            && spares((ids.or(scopes.homeless.as_ref()), Concern::Homes))
+            && (ids.is_some() || spares((None, Concern::Moves)))
     }
 
     /// Refuses a commit whose links may be out of date.
@@ -98,19 +111,14 @@ impl ClusterState {
     /// compares many ids, which is then not repeated on hundreds of nodes.
     pub(crate) fn check_scope_links(&self, commit: &Commit) -> Result<(), Refusal> {
         let Ok(collection) = self.collection_by_id(commit.collection) else { return Ok(()) };
-        let Some((chains, part)) = collection.scope_chains.as_ref().zip(commit.parts.first()) else {
-            return Ok(());
-        };
-        let stands = commit.scopes.as_ref().is_some_and(|scopes| {
-            scopes.attributes == chains.keys.attribute_count()
-                && self.keeps_homes(
-                    collection,
-                    commit.parts.iter().map(|it| it.shard),
-                    commit.ids.as_ref(),
-                    scopes.homes_at,
-                )
-        });
-        if stands { Ok(()) } else { self.check_commit(commit).and(Err(Refusal::Rehomed(part.shard))) }
+        match commit.parts.first() {
+            Some(part)
+                if collection.scope_chains.is_some() && !self.links_stand(commit, commit.ids.as_ref()) =>
+            {
+                self.check_commit(commit).and(Err(Refusal::Rehomed(part.shard)))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

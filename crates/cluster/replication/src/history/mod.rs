@@ -3,7 +3,7 @@
 pub(crate) mod backups;
 mod chains;
 mod purges;
-mod scopes;
+pub(crate) mod scopes;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -4,6 +4,7 @@
 //! asks one replica of each shard. Its answer may be out of date, since the log checks it again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -13,8 +14,9 @@ use tideline_model::scope_chain::{Homes, ScopeChains, WriteEvents};
 use tideline_model::{Change, CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_scheduler::{Lane, charged};
-use tideline_state::{Collection, IdHashes, ScopeLinks, ShardRef};
+use tideline_state::{Collection, Concern, IdHashes, ScopeLinks, ShardRef, ShardState};
 use tideline_transport::{decode, encode};
+use tokio::time::{Instant, sleep};
 
 use crate::Replication;
 use crate::messages::{Request, ScopeQuestion, Supply};
@@ -25,16 +27,26 @@ use crate::peers::first_to_supply;
 const QUICK_IDS: usize = 64;
 /// What an id counts for, where work and messages are measured in bytes.
 const BYTES_PER_ID: u64 = 64;
+/// How long a write waits for a shard whose replicas all lag. Failing would only have it sent, stored and indexed again.
+const LAG_PATIENCE: Duration = Duration::from_secs(20);
+const LAG_PAUSE: Duration = Duration::from_millis(100);
+
+/// The links for a write's commit.
+pub(crate) struct LinkedWrite {
+    pub links: Arc<ScopeLinks>,
+    /// All its ids, even if they are too many for the commit.
+    pub ids: IdHashes,
+}
 
 impl Replication {
     /// The links for a write's commit, or `None` if its collection has no chains. Unless they `must_be_fresh`, replicas
-    /// answer without first applying the small writes that they have put off.
+    /// answer without first applying the latest writes.
     pub(crate) async fn scope_links(
         &self,
         id: CollectionId,
         split: &Split,
         must_be_fresh: bool,
-    ) -> Result<Option<Arc<ScopeLinks>>> {
+    ) -> Result<Option<LinkedWrite>> {
         let collection = self.log.cluster_state().collection_by_id(id)?.clone();
         // A restore takes the chains from its archive.
         let Some(chains) = collection.scope_chains.clone().filter(|_| !collection.is_restoring) else {
@@ -50,35 +62,43 @@ impl Replication {
             Some(steps) => steps,
             None => self.steps_again(&collection, split).await?,
         };
+        let seeing = if must_be_fresh {
+            collection.last_write
+        } else {
+            self.log.cluster_state().fading_writes_through()
+        };
         let ask = steps.of_shards.iter().map(|&(shard, ref steps)| {
             self.homes(
                 &collection,
                 ShardRef { collection: id, shard },
                 steps.iter().map(|step| step.id.clone()).collect(),
-                must_be_fresh,
+                seeing,
             )
         });
         let homes = try_join_all(ask).await?;
         let count: usize = steps.of_shards.iter().map(|(_, steps)| steps.len()).sum();
-        let link = move || links_of(&chains, &steps, &homes);
-        let mut links = match count {
+        let (log, ids) = (self.log.clone(), split.ids.clone());
+        let link = move || {
+            let LinkedWrite { mut links, ids } = links_of(&chains, &steps, &homes, ids)?;
+            let (cluster_state, shards) =
+                (log.cluster_state(), steps.of_shards.iter().map(|(shard, _)| *shard));
+            let newest = cluster_state.collection_by_id(id)?;
+            let stand =
+                cluster_state.has_spared_in(newest, shards, (Some(&ids), Concern::Homes), links.homes_at);
+            if stand {
+                Arc::make_mut(&mut links).homes_at = links.homes_at.max(newest.last_write);
+            }
+            Ok::<_, Error>((LinkedWrite { links, ids }, stand))
+        };
+        let (linked, stand) = match count {
             ..=QUICK_IDS => charged(link),
             _ => self.env.compute(count as u64 * BYTES_PER_ID, link).await,
         }?;
-        // This node can rule out the rivals that it knows of, which spares the log both work and refusals.
-        let cluster_state = self.log.cluster_state();
-        let newest = cluster_state.collection_by_id(id)?;
-        if cluster_state.keeps_homes(
-            newest,
-            split.parts.iter().map(|(part, _)| part.shard.shard),
-            split.ids.as_ref(),
-            links.homes_at,
-        ) {
-            links.homes_at = links.homes_at.max(newest.last_write);
-        } else if !must_be_fresh {
-            return Box::pin(self.scope_links(id, split, true)).await;
+        if stand || must_be_fresh {
+            Ok(Some(linked))
+        } else {
+            Box::pin(self.scope_links(id, split, true)).await
         }
-        Ok(Some(Arc::new(links)))
     }
 
     /// Hashes a write again, because its collection has gained its chains, an attribute or other shards meanwhile.
@@ -88,15 +108,44 @@ impl Replication {
         Ok(new.steps.expect("the collection has chains"))
     }
 
+    /// Looks the ids up in a replica that has applied the shard's writes up to the snapshot `seeing`.
     async fn homes(
         &self,
         collection: &Collection,
         shard_ref: ShardRef,
         ids: Arc<[DocId]>,
-        must_be_fresh: bool,
+        seeing: Snapshot,
     ) -> Result<Homes> {
         let shard = collection.shard(shard_ref.shard).ok_or_else(|| unanswered(shard_ref))?;
-        let needs = if must_be_fresh { shard.last_write() } else { Snapshot(0) };
+        let seen = shard.pending.partition_point(|write| write.link.number <= seeing);
+        let needs =
+            seen.checked_sub(1).map_or(shard.trimmed.number.min(seeing), |it| shard.pending[it].link.number);
+        let deadline = Instant::now() + LAG_PATIENCE;
+        let mut homes = loop {
+            let homes = self.ask_for_homes((shard_ref, shard), needs, ids.clone()).await;
+            let may_wait = homes.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable)
+                && Instant::now() < deadline;
+            // It only waits for a shard that would answer for an earlier write.
+            if !may_wait
+                || needs.0 == 0
+                || self.ask_for_homes((shard_ref, shard), Snapshot(0), [].into()).await.is_err()
+            {
+                break homes?;
+            }
+            sleep(LAG_PAUSE).await;
+        };
+        if homes.at >= shard.last_write() {
+            homes.at = homes.at.max(collection.last_write);
+        }
+        Ok(homes)
+    }
+
+    async fn ask_for_homes(
+        &self,
+        (shard_ref, shard): (ShardRef, &ShardState),
+        needs: Snapshot,
+        ids: Arc<[DocId]>,
+    ) -> Result<Homes> {
         let mut nodes = Vec::from_iter(shard.replicas.iter().map(|replica| replica.node));
         nodes.rotate_left(self.me().0 as usize % shard.replicas.len());
         nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
@@ -111,7 +160,7 @@ impl Replication {
             let homes = reply.and_then(|reply| reply.map_err(|error| *failure.lock() = error).ok());
             homes.map_or(Supply::Unknown, Supply::Here)
         };
-        let Supply::Here((_, mut homes)) = first_to_supply(&nodes, ask).await else {
+        let Supply::Here((_, homes)) = first_to_supply(&nodes, ask).await else {
             let error = failure.into_inner();
             let is_rejoining = error.code == ErrorCode::ShardRejoining;
             return Err(Error {
@@ -119,9 +168,6 @@ impl Replication {
                 ..error
             });
         };
-        if homes.at >= shard.last_write() {
-            homes.at = homes.at.max(collection.last_write);
-        }
         Ok(homes)
     }
 
@@ -204,15 +250,23 @@ impl Replication {
     }
 }
 
-fn links_of(chains: &ScopeChains, steps: &Steps, homes: &[Homes]) -> Result<ScopeLinks> {
-    let (mut events, mut rehomed, mut count) = (WriteEvents::default(), Vec::new(), 0);
+/// `ids` are those that the commit has.
+fn links_of(
+    chains: &ScopeChains,
+    steps: &Steps,
+    homes: &[Homes],
+    ids: Option<IdHashes>,
+) -> Result<LinkedWrite> {
+    let (mut events, mut rehomed, mut homeless, mut moves) =
+        (WriteEvents::default(), Vec::new(), Vec::new(), false);
     for ((_, of_part), homes) in steps.of_shards.iter().zip(homes) {
         assert_eq!(of_part.len(), homes.iter().len(), "a replica answers for every id");
         for (step, home) in of_part.iter().zip(homes.iter()) {
             events.add(&steps.keys, step, home);
             rehomed.extend((step.next_home(home) != home).then_some(&step.id));
+            homeless.extend((home.is_none() && ids.is_none()).then_some(&step.id));
+            moves |= home.is_some() && step.next_home(home) != home;
         }
-        count += of_part.len();
     }
     let links = Vec::from_iter(events.into_links().filter(|link| chains.covers(link.0)));
     if links.len() > ScopeChains::MAX_CHAINS {
@@ -222,12 +276,18 @@ fn links_of(chains: &ScopeChains, steps: &Steps, homes: &[Homes]) -> Result<Scop
         );
         return Err(Error::new(ErrorCode::TooLarge, message));
     }
-    Ok(ScopeLinks {
+    let homeless = ids.is_none().then(|| IdHashes::of(homeless.into_iter())).flatten();
+    let all = steps.of_shards.iter().flat_map(|(_, of_part)| of_part).map(|step| &step.id);
+    let ids = ids.unwrap_or_else(|| IdHashes::of_all(all));
+    let links = Arc::new(ScopeLinks {
         links,
         attributes: steps.keys.attribute_count(),
         homes_at: homes.iter().map(|homes| homes.at).min().unwrap_or(Snapshot(u64::MAX)),
-        rehomed: (rehomed.len() < count).then(|| IdHashes::of(rehomed.into_iter())).flatten(),
-    })
+        rehomed: (rehomed.len() < ids.count()).then(|| IdHashes::of(rehomed.into_iter())).flatten(),
+        moves,
+        homeless,
+    });
+    Ok(LinkedWrite { links, ids })
 }
 
 fn unanswered(shard_ref: ShardRef) -> Error {

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tideline_model::{Result, Snapshot};
-use tideline_state::{ClusterState, Command, Commit, Outcome, Refusal};
+use tideline_state::{ClusterState, Command, Commit, IdHashes, Outcome, Refusal};
 
 use super::group::Group;
 use crate::Replication;
+use crate::history::scopes::LinkedWrite;
 use crate::parts::Split;
 
 /// How often a write's preconditions are checked at most. They have to be checked again if another write to one
@@ -70,7 +71,7 @@ impl Replication {
     pub(crate) async fn commit_linked(
         &self,
         split: &Split,
-        mut commit: Commit,
+        (mut commit, mut linked): (Commit, Option<LinkedWrite>),
         command: impl Fn(Commit) -> Command,
         mut checker: Option<&mut Checker<'_, '_>>,
         is_last_round: bool,
@@ -78,8 +79,10 @@ impl Replication {
     ) -> Result<Outcome> {
         let mut tries = 1;
         loop {
+            commit.scopes = linked.as_ref().map(|it| it.links.clone());
+            let ids = linked.as_ref().map(|it| &it.ids).or(split.ids.as_ref());
             match self
-                .commit_if(commit.clone(), &command, checker.as_deref_mut(), is_last_round, group)
+                .commit_if((&commit, ids), &command, checker.as_deref_mut(), is_last_round, group)
                 .await?
             {
                 Err(Refusal::Rehomed(_)) if tries < MAX_LINKINGS => {}
@@ -89,10 +92,20 @@ impl Replication {
                 tokio::time::sleep(Duration::from_millis(self.env.random() % (tries * tries))).await;
             }
             // No links stand for the parts of a cancelled split, so the write must be cut again without them.
-            if !split.fits(self.log.read_index().await?.collection_by_id(commit.collection)?) {
+            let cluster_state = self.log.read_index().await?;
+            if !split.fits(cluster_state.collection_by_id(commit.collection)?) {
                 return Ok(Err(Refusal::Outdated));
             }
-            commit.scopes = self.scope_links(commit.collection, split, true).await?;
+            // The log lacks the ids of a very large write. This node has them, and may spare it a long look-up.
+            let (sent, ids) = (commit.clone(), ids.cloned());
+            if !self
+                .transcode(comparing_bytes(ids.as_ref()), move || {
+                    cluster_state.links_stand(&sent, ids.as_ref())
+                })
+                .await
+            {
+                linked = self.scope_links(commit.collection, split, true).await?;
+            }
             tries += 1;
         }
     }
@@ -104,27 +117,44 @@ impl Replication {
     /// that passed when they were last stored. That is safe, since the log decides whether it has been overtaken.
     async fn commit_if(
         &self,
-        commit: Commit,
+        (commit, ids): (&Commit, Option<&IdHashes>),
         command: impl Fn(Commit) -> Command,
         checker: Option<&mut Checker<'_, '_>>,
         is_last_round: bool,
         group: &mut Group,
     ) -> Result<Outcome> {
-        let Some(checker) = checker else { return group.commit(&self.log, command(commit)).await };
+        let Some(checker) = checker else {
+            return group.commit(&self.log, command(self.past_known_rivals(commit.clone(), ids).await)).await;
+        };
         let mut checks = 1;
         loop {
             // The write began with a read of the log, so the first check needs no other. A later one must see
             // the write that overtook it.
             let passed = match (checks, checker.passed.take().filter(|_| is_last_round)) {
                 (1, Some(earlier)) => earlier,
-                (1, None) => checker.run(self.log.cluster_state(), &commit).await?,
-                _ => checker.run(self.log.read_index().await?, &commit).await?,
+                (1, None) => checker.run(self.log.cluster_state(), commit).await?,
+                _ => checker.run(self.log.read_index().await?, commit).await?,
             };
-            match group.commit(&self.log, command(passed.attach_to(commit.clone()))).await? {
+            let commit = self.past_known_rivals(passed.attach_to(commit.clone()), ids).await;
+            match group.commit(&self.log, command(commit)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
             }
             tokio::time::sleep(Duration::from_millis(self.env.random() % (checks * checks))).await;
         }
     }
+
+    async fn past_known_rivals(&self, mut commit: Commit, ids: Option<&IdHashes>) -> Commit {
+        let (cluster_state, bytes, ids) = (self.log.cluster_state(), comparing_bytes(ids), ids.cloned());
+        let rule_out = move || {
+            ids.iter().for_each(|ids| cluster_state.rule_out_rivals(&mut commit, ids));
+            commit
+        };
+        self.transcode(bytes, rule_out).await
+    }
+}
+
+/// Comparing these ids with a whole window takes about as long as encoding so many bytes.
+fn comparing_bytes(ids: Option<&IdHashes>) -> u64 {
+    ids.map_or(0, |ids| 128 * ids.count() as u64)
 }

@@ -12,12 +12,13 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Version, Write};
 use tideline_runtime::{BULK_BYTES, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
-use tideline_state::{ClusterState, Command, Commit, IdempotencyHash, PartCopies, Refusal};
-use tokio::sync::mpsc;
+use tideline_state::{ClusterState, Command, Commit, IdHashes, IdempotencyHash, PartCopies, Refusal};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use self::calls::Call;
 use self::conditions::{Check, Checker};
@@ -31,6 +32,8 @@ use crate::parts::{Split, memory_to_split};
 /// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, a split
 /// began, or its parts expired before the commit.
 const MAX_ROUNDS: usize = 4;
+/// This many permits stand for [`ClusterState::ids_under_way_per_node`].
+const COMMIT_PERMITS: usize = 1024;
 
 /// The name under which a client may safely send a write again.
 #[derive(Clone, Copy)]
@@ -65,6 +68,8 @@ pub(crate) struct Writer {
     sending: PeerLimits,
     /// Limits the long runs of notes that are on their way to replicas that lack earlier ones.
     closing_gaps: PeerTurns,
+    /// Limits the ids of the large writes that are between their look-ups and their commits.
+    committing: Semaphore,
 }
 
 impl Writer {
@@ -78,8 +83,18 @@ impl Writer {
             // three replicas, and the slowest may still be receiving it after the commit.
             sending: PeerLimits::new(memory_bytes / 2, 4 * memory_bytes),
             closing_gaps: PeerTurns::new(memory_bytes / 8),
+            committing: Semaphore::new(COMMIT_PERMITS),
         };
         (writer, waiting_writes)
+    }
+
+    /// Every write that commits between a look-up and its commit is a rival of it. So large writes queue here, before
+    /// their look-ups, and not at the log. However large a write is, it leaves room for another.
+    async fn turn_to_commit(&self, cluster_state: &ClusterState, split: &Split) -> SemaphorePermit<'_> {
+        let ids = split.ids.as_ref().map_or(IdHashes::MAX_IDS, IdHashes::count);
+        let permits =
+            (ids * COMMIT_PERMITS / cluster_state.ids_under_way_per_node()).clamp(1, COMMIT_PERMITS / 2);
+        self.committing.acquire_many(permits as u32).await.expect("the semaphore is never closed")
     }
 }
 
@@ -250,15 +265,28 @@ impl Replication {
             let split = &*fitting;
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
             let store = self.store(&cluster_state, id, split, key, expires, group);
-            let (commit, scopes) = match split.bytes() < self.settings.small_write_bytes {
+            let has_rivals =
+                cluster_state.version() >= Version::V5 && (check.is_some() || split.steps.is_some());
+            let (commit, _turn, linked) = if split.bytes() < self.settings.small_write_bytes {
                 // The replicas' reasons for refusing a part say more than a failed look-up does.
-                true => futures::try_join!(store, self.scope_links(id, split, false).map(Ok))?,
+                let (commit, linked) = futures::try_join!(store, self.scope_links(id, split, false).map(Ok))?;
+                (commit, None, linked)
+            } else {
                 // Storing may take seconds, and every write in that time would be a rival of an earlier look-up.
-                false => (store.await?, self.scope_links(id, split, false).await),
+                let commit = store.await?;
+                let turn =
+                    OptionFuture::from(has_rivals.then(|| self.writer.turn_to_commit(&cluster_state, split)));
+                (commit, turn.await, self.scope_links(id, split, false).await)
             };
-            let commit = Commit { scopes: scopes?, ..commit };
             match self
-                .commit_linked(split, commit, &command, checker.as_mut(), round == MAX_ROUNDS, group)
+                .commit_linked(
+                    split,
+                    (commit, linked?),
+                    &command,
+                    checker.as_mut(),
+                    round == MAX_ROUNDS,
+                    group,
+                )
                 .await?
             {
                 Err(Refusal::TooFewCopies(_) | Refusal::Outdated) if round < MAX_ROUNDS => {}

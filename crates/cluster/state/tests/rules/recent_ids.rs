@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tideline_model::{DocId, Version};
+use tideline_state::{Concern, ScopeCommand, ScopeLinks};
 
 use super::*;
 
@@ -53,12 +54,50 @@ fn loads_of_other_shards_outdate_no_homes_even_if_they_overflow_the_window() {
     };
     let keeps = |story: &Story, shard, ids| {
         let (wide, ids) = (story.state.collection("wide").unwrap(), commit_of(story, ids).ids);
-        story.state.keeps_homes(wide, [ShardId(shard)].into_iter(), ids.as_ref(), since)
+        story.state.has_spared_in(wide, [ShardId(shard)].into_iter(), (ids.as_ref(), Concern::Homes), since)
     };
     load(&mut story, 0..10);
     assert!(keeps(&story, 0, 10..20) && !keeps(&story, 0, 9..20));
     load(&mut story, 100..IdHashes::MAX_IDS);
     assert!(keeps(&story, 1, 10..20) && !keeps(&story, 0, 10..20));
+}
+
+#[test]
+fn the_filters_of_full_blocks_hide_no_rival_and_invent_none() {
+    let (mut story, since) = story_at_version_5();
+    for load in 1..=100 {
+        write_and_trim(&mut story, load * 1000..(load + 1) * 1000, false);
+    }
+    let spares = |ids| {
+        story.state.has_spared(
+            story.cases(),
+            &commit_of(&story, ids).ids.unwrap(),
+            Concern::Everything,
+            since,
+        )
+    };
+    assert!((1000..101_000).step_by(7).all(|id| !spares(id..id + 1)));
+    assert!(spares(101_000..121_000) && spares(1..1000) && !spares(1..1001));
+}
+
+#[test]
+fn a_write_with_too_many_ids_is_outdated_only_by_a_move_or_by_a_first_home_for_one_of_its_own() {
+    let (mut story, _) = story_at_version_5();
+    story
+        .log(&Command::ScopeChains(story.cases().id, ScopeCommand::Begin { secret: Digest::default() }))
+        .unwrap();
+    let (homes_at, attributes) = (story.cases().last_write, story.cases().schema.attributes.len());
+    let links =
+        ScopeLinks { links: Vec::new(), attributes, homes_at, rehomed: None, moves: false, homeless: None };
+    let large_write_stands = |story: &Story, homeless| {
+        let scopes = Some(ScopeLinks { homeless: commit_of(story, homeless).ids, ..links.clone() }.into());
+        story.state.links_stand(&Commit { scopes, ..story.commit_on(&[1, 2]) }, None)
+    };
+    story.commit(&Commit { scopes: Some(links.clone().into()), ..commit_of(&story, 10..20) }).unwrap();
+    assert!(large_write_stands(&story, 0..10) && !large_write_stands(&story, 0..11));
+    let scopes = Some(ScopeLinks { moves: true, ..links.clone() }.into());
+    story.commit(&Commit { scopes, ..commit_of(&story, 20..21) }).unwrap();
+    assert!(!large_write_stands(&story, 0..0));
 }
 
 #[test]
