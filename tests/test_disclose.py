@@ -205,6 +205,24 @@ def test_a_receipt_that_uses_a_withheld_attribute_is_undecided_until_that_is_dis
     assert b"afterthought" not in all_bytes(package)
 
 
+def test_what_was_hidden_from_a_reviewer_between_two_pages_is_withheld(firm):
+    reviewer = firm.reviewer(scopes=["acme"])
+    request = [("search", {"text": "acmeword", "k": 100, "count": True})]
+    [first] = reviewer.receipts(request)
+
+    def again(*flags):
+        [later] = reviewer.receipts(request, snapshot=first["snapshot"], skip_hidden=True)
+        assert "hidden" in later
+        package = firm.disclose([first, later], "--with-attributes", "privileged", *flags)
+        return first["count"] - later["count"], *verify(package)
+
+    firm.write(delete=["A002"], upsert=[document("A003", "acme", word="newword")])
+    assert again()[:2] == (0, 0)
+    firm.write(upsert=[document("A004", "globex")], patch=[{"id": "A005", "set": {"privileged": True}}])
+    left_out, code, said = again("--include-privileged", "--include-excluded")
+    assert (left_out, code) == (2, 4) and "OVER 70 DISCLOSED DOCUMENTS, with 2 withheld" in said, said
+
+
 def withhold_version(event):
     event |= {"form": WITHHELD_VERSION, "digest": version_digest(event)}
 
@@ -341,19 +359,18 @@ def test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore(own_cluster
     assert (code, said.count("with 1 withheld"), said.count("VERIFIED: this search")) == (4, 2, 2), said
 
 
-def test_a_package_is_made_although_a_split_ends_meanwhile(cluster):
+def test_a_package_is_made_although_two_splits_end_meanwhile(cluster):
     firm = Firm(cluster).fill()
     receipts = firm.receipts(REQUESTS[:1])
 
     def split(path, _, answer):
-        if path.endswith("/seal") and answer["settings"]["shards"] < 6:
-            firm.call("PUT", "/shards", {"shards": 6})
-            eventually("the split", lambda: firm.call("GET")["shards"] == 6)
+        if path.endswith("/seal") and (shards := 2 * answer["settings"]["shards"]) <= 12:
+            cluster.run("collection", "split", firm.name, shards)
         return answer
 
     with Proxy(cluster, split) as proxy:
         assert_verdict(firm.disclose(receipts, "--include-privileged", "--url", proxy.url), 0)
-    assert firm.call("GET")["shards"] == 6
+    assert firm.call("GET")["shards"] == 12
 
 
 def test_the_list_of_signers_confirms_an_old_backup_without_listing_every_write(own_cluster):

@@ -2,7 +2,6 @@
 
 import copy
 import json
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from archive_reader import H, compact
 from packages import Package
-from support import PROGRAM, ROOT, TIMEOUT_S, Proxy
+from support import ROOT
 from test_disclose import REQUESTS, VECTOR, Firm, all_bytes, assert_verdict, document
 
 
@@ -74,20 +73,6 @@ def test_a_package_withholds_what_its_export_withheld(firm, flags, secrets):
 def test_the_vector_of_a_request_is_among_what_a_receipt_reveals(firm):
     receipts = export(firm, "hits.csv", "--like", "GLOBEX5")
     assert "its vector" in firm.cluster.refuse(*firm.disclosing(receipts)[1])
-
-
-def test_a_package_is_whole_although_a_split_ends_while_it_is_made(firm):
-    def split_after_the_seal(path, _, answer):
-        if path.endswith("/seal") and answer["settings"]["shards"] == 3:
-            firm.cluster.run("collection", "split", firm.name, 6)
-        return answer
-
-    output, words = firm.disclosing(firm.receipts(), "--accept")
-    with Proxy(firm.cluster, split_after_the_seal) as proxy:
-        subprocess.run([PROGRAM, *words, "--url", proxy.url], check=True, timeout=TIMEOUT_S)
-    Path("signers.json").write_text(firm.cluster.run("signers"))
-    assert firm.call("GET")["shards"] == 6
-    assert_verdict(output, 0)
 
 
 def guesses(digest):

@@ -4,25 +4,71 @@ use std::collections::HashSet;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tideline_model::{Change, DocId, Document, Filter, Hiding, LeftOut, Schema, Snapshot, TokenRule};
+use tideline_model::{DocId, Document, Filter, Hiding, LeftOut, Schema, Snapshot, TokenRule};
 use tideline_reference::{Analyzed, passes};
 
 use crate::passes::{Source, Version};
 
-/// What has been found for one receipt so far. Only ids that have changed between its two snapshots are listed.
-pub(crate) struct HiddenCollector {
+/// One receipt's two snapshots, and the filter that hides documents at the second.
+pub(crate) struct HidingRule {
     snapshot: Snapshot,
     as_of: Snapshot,
     filter: Filter,
+}
+
+impl HidingRule {
+    pub fn new(snapshot: Snapshot, hiding: &Hiding, schema: &Schema) -> Result<Self> {
+        Ok(Self { snapshot, as_of: hiding.as_of, filter: hiding.filter.validated_filter(schema)? })
+    }
+
+    pub fn is_between(&self, write: Snapshot) -> bool {
+        self.snapshot < write && write <= self.as_of
+    }
+
+    /// Whether the document is left out. These are all its versions.
+    pub fn leaves_out(&self, versions: &[Version]) -> bool {
+        versions.iter().any(|it| self.passed_at_first(it)) && versions.iter().any(|it| self.failed_later(it))
+    }
+
+    fn passed_at_first(&self, version: &Version) -> bool {
+        version.written <= self.snapshot && self.passes_at(self.snapshot, version) == Some(true)
+    }
+
+    fn failed_later(&self, version: &Version) -> bool {
+        self.passes_at(self.as_of, version) == Some(false)
+    }
+
+    /// It is `None` if the version was erased, or nothing happened to it between the two snapshots.
+    fn passes_at(
+        &self,
+        snapshot: Snapshot,
+        Version { written, ended, upsert, patches }: &Version,
+    ) -> Option<bool> {
+        let mut numbers = patches.iter().map(|patch| &patch.0).chain([written]).chain(ended);
+        let upserted = upsert.document().filter(|_| numbers.any(|&number| self.is_between(number)))?;
+        let mut document = Document {
+            id: upserted.id.clone(),
+            attributes: upserted.attributes.clone(),
+            ..Document::default()
+        };
+        for edit in patches.iter().filter(|patch| patch.0 <= snapshot).flat_map(|patch| &patch.1) {
+            edit.apply(&mut document.attributes);
+        }
+        Some(passes(&self.filter, &Analyzed::new(document, TokenRule::default())))
+    }
+}
+
+/// What has been found for one receipt so far. Only ids that have changed between its two snapshots are listed.
+pub(crate) struct HiddenCollector {
+    rule: HidingRule,
     passed_at_first: Mutex<HashSet<DocId>>,
     failed_later: Mutex<HashSet<DocId>>,
 }
 
 impl HiddenCollector {
     pub fn new(snapshot: Snapshot, hiding: &Hiding, schema: &Schema) -> Result<Self> {
-        let (filter, [passed_at_first, failed_later]) =
-            (hiding.filter.validated_filter(schema)?, <[_; 2]>::default());
-        Ok(Self { snapshot, as_of: hiding.as_of, filter, passed_at_first, failed_later })
+        let [passed_at_first, failed_later] = <[_; 2]>::default();
+        Ok(Self { rule: HidingRule::new(snapshot, hiding, schema)?, passed_at_first, failed_later })
     }
 
     /// Reads the source once for all of them, unless there are none.
@@ -40,31 +86,11 @@ impl HiddenCollector {
     }
 
     fn add(&self, version: &Version) {
-        let (Version { written, ended, patches, .. }, Change::Upsert(document)) = (version, &version.upsert)
-        else {
-            return;
-        };
-        let mut numbers = patches.iter().map(|patch| &patch.0).chain([written]).chain(ended);
-        if !numbers.any(|&number| self.snapshot < number && number <= self.as_of) {
-            return;
+        if self.rule.passed_at_first(version) {
+            self.passed_at_first.lock().insert(version.upsert.id().clone());
         }
-        if *written <= self.snapshot && self.passes_at(self.snapshot, document, version) {
-            self.passed_at_first.lock().insert(document.id.clone());
+        if self.rule.failed_later(version) {
+            self.failed_later.lock().insert(version.upsert.id().clone());
         }
-        if !self.passes_at(self.as_of, document, version) {
-            self.failed_later.lock().insert(document.id.clone());
-        }
-    }
-
-    fn passes_at(&self, snapshot: Snapshot, upserted: &Document, version: &Version) -> bool {
-        let mut document = Document {
-            id: upserted.id.clone(),
-            attributes: upserted.attributes.clone(),
-            ..Document::default()
-        };
-        for edit in version.patches.iter().filter(|patch| patch.0 <= snapshot).flat_map(|patch| &patch.1) {
-            edit.apply(&mut document.attributes);
-        }
-        passes(&self.filter, &Analyzed::new(document, TokenRule::default()))
     }
 }

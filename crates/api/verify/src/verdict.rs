@@ -221,6 +221,13 @@ What was checked
             own_figures.iter().try_for_each(|line| writeln!(f, "  {}", line.escape_debug()))?;
         }
         self.trust(f, self.keys.described_for_package())?;
+        if let Some(hidden) = &self.receipt.hidden {
+            writeln!(
+                f,
+                "  That no disclosed document had been hidden from whoever asked by snapshot {}.",
+                hidden.as_of
+            )?;
+        }
         writeln!(f, "  That whatever is withheld was rightly withheld.")
     }
 

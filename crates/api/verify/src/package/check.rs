@@ -137,14 +137,10 @@ impl Files<'_> {
         Ok(versions)
     }
 
-    /// The receipt's search may use only attributes that its own root names.
+    /// The receipt's search may use only attributes that its own root names. A second snapshot excuses no disclosed
+    /// document, so whatever that has left out must be among the withheld ones.
     fn task_of(&self, entry: &Entry) -> Result<Task> {
         entry.receipt.check()?;
-        if entry.receipt.hidden.is_some() {
-            bail!(Undecided(
-                "the receipt has a second snapshot, which only a whole archive can check".into()
-            ));
-        }
         let schema = self.manifest.schema(entry.attributes);
         entry.receipt.check_token_rule(schema.token_rule)?;
         let mut task = match Task::of(&entry.receipt, &schema) {

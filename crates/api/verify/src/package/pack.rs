@@ -19,6 +19,8 @@ use tideline_reference::{Analyzed, passes};
 use super::ledger::{Chains, Ledger};
 use super::manifest::{Entry, ListedAttribute, ListedChain, Manifest, Settings, VERSION};
 use super::record::{Content, Field, Record, RecordedEvent};
+use crate::hidden::HidingRule;
+use crate::passes::Version;
 use crate::rerun::Task;
 
 const HIDDEN_RECORDS_PER_FILE: usize = 1 << 14;
@@ -61,6 +63,8 @@ pub struct Packer {
     through: Snapshot,
     /// The attributes that some search collapses by.
     grouping: BTreeSet<String>,
+    /// What a receipt's second snapshot has left out is withheld. Its answer then follows from the first snapshot alone.
+    hidings: Vec<HidingRule>,
     found: Mutex<Found>,
 }
 
@@ -90,13 +94,16 @@ impl Packer {
         policy: Policy,
         receipts: Vec<Receipt>,
         seal: Option<Receipt>,
-    ) -> Self {
+    ) -> Result<Self> {
+        let second = receipts.iter().filter_map(|receipt| Some((receipt.snapshot, receipt.hidden.as_ref()?)));
+        let hidings = second.map(|(first, hidden)| HidingRule::new(first, &hidden.hiding()?, &schema));
+        let hidings = hidings.collect::<Result<_>>()?;
         let snapshots = Vec::from_iter(BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.snapshot)));
         let roots = receipts.iter().chain(&seal).flat_map(|receipt| &receipt.scope_root);
         let through = roots.map(|root| root.as_of).max().unwrap_or_default();
         let grouping = receipts.iter().filter_map(|receipt| receipt.search().ok()?.collapse).collect();
         let found = Mutex::new(Found::new(keys.since, snapshots.len()));
-        Self { keys, schema, scope, policy, receipts, seal, snapshots, through, grouping, found }
+        Ok(Self { keys, schema, scope, policy, receipts, seal, snapshots, through, grouping, hidings, found })
     }
 
     /// Returns a file with the records of those ids that are shown, unless there is none. The others come last, in
@@ -147,7 +154,8 @@ impl Packer {
 
     /// For each change, whether its content is shown. It notes the versions that a snapshot has and that are not.
     fn shown_changes(&self, history: &History, found: &mut Found) -> Vec<bool> {
-        let (is_withheld, mut shown) = (self.is_withheld(history), vec![false; history.len()]);
+        let (is_withheld, mut shown) =
+            (self.is_left_out(history) || self.is_withheld(history), vec![false; history.len()]);
         for (changes, snapshots) in self.versions(history).filter(|(_, snapshots)| !snapshots.is_empty()) {
             let last = self.snapshots[snapshots.end - 1];
             match &history[changes.start].1 {
@@ -179,6 +187,19 @@ impl Packer {
             let start = std::mem::replace(end, *end + changes.len());
             Some((start..*end, first_at(start)..first_at(*end)))
         })
+    }
+
+    fn is_left_out(&self, history: &History) -> bool {
+        let version = |(changes, _): (Range<usize>, _)| {
+            let ended = history.get(changes.end).map(|(number, _)| *number);
+            let ((written, upsert), patches) =
+                history[changes].split_first().expect("a version has a change");
+            let patches =
+                patches.iter().map(|(number, it)| (*number, it.patch().map(|patch| patch.edit.clone())));
+            Version { written: *written, ended, upsert: upsert.clone(), patches: patches.collect() }
+        };
+        let mut rules = self.hidings.iter().filter(|rule| history.iter().any(|it| rule.is_between(it.0)));
+        rules.any(|rule| rule.leaves_out(&Vec::from_iter(self.versions(history).map(version))))
     }
 
     fn is_withheld(&self, history: &History) -> bool {

@@ -14,7 +14,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use tideline_api::{FilterBody, Receipt, ScopeHistoryRequest, Seal, SearchRequest};
 use tideline_archive::{Identities, Recipients};
-use tideline_client::Failure;
 use tideline_model::scope_chain::{ScopePage, sha256};
 use tideline_model::{ErrorCode, Schema, Scope};
 use tideline_verify::Undecided;
@@ -51,12 +50,21 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    match disclose(&arguments).await {
-        // A split has ended meanwhile, so the history must be read from the new shards.
-        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Conflict) => {
-            disclose(&arguments).await
+    loop {
+        match disclose(&arguments).await {
+            Err(error) if error.is::<SplitEnded>() => {}
+            outcome => return outcome,
         }
-        outcome => outcome,
+    }
+}
+
+/// The history must be read again, from the new shards. Each split multiplies those, so this can't go on for ever.
+#[derive(Debug)]
+struct SplitEnded;
+
+impl std::fmt::Display for SplitEnded {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a split has ended meanwhile")
     }
 }
 
@@ -77,7 +85,7 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
         policy,
         receipts.clone(),
         confirmation,
-    );
+    )?;
     let mut packed = read_history(remote, (&seal, &scope), packer, &draft).await?;
     for (place, receipt) in receipts.iter().enumerate() {
         if packed.needs_withheld_part(place) {
@@ -134,7 +142,6 @@ fn scope_of(receipt: &Receipt) -> Result<Scope> {
         receipt.scope_root.is_some(),
         "its scope had no hash chains for that snapshot when it was issued, so only a whole archive can verify it"
     );
-    ensure!(receipt.hidden.is_none(), "it has a second snapshot, so only a whole archive can verify it");
     Ok(scope)
 }
 
@@ -165,7 +172,11 @@ async fn read_history(
             let page = remote
                 .nodes
                 .with_retries(|node| async move { node.scope_history(&remote.name, asked).await })
-                .await?;
+                .await;
+            let page = match page {
+                Err(failure) if failure.code() == Some(ErrorCode::Conflict) => bail!(SplitEnded),
+                page => page?,
+            };
             let pack = move || {
                 let page = ScopePage::from_bytes(&page)?;
                 packer
