@@ -15,6 +15,7 @@ use tideline_state::{Command, Health, LeaderEpoch, Outcome, Refusal, Ticket, Tic
 use tokio::time::{Instant, sleep};
 
 use super::confirmations::Confirmations;
+use super::proposals::Proposals;
 use super::{HEARTBEAT_MS, Voter, metrics};
 use crate::context::Context;
 use crate::controller;
@@ -30,6 +31,7 @@ const MAX_UNCOMMITTED: u64 = 8192;
 #[derive(Default)]
 pub(super) struct Leadership {
     confirmations: Confirmations,
+    proposals: Proposals,
     /// The last term in which this node led, and the name that it drew for that leader epoch. The term would not
     /// do as a name, since a node on an old disk may lead in it twice.
     leader_epoch: Mutex<Option<(u64, LeaderEpoch)>>,
@@ -50,7 +52,11 @@ impl Voter {
         match request {
             LeaderRequest::Commit(commands) => {
                 self.admit(&raft, &commands, binding.map(|binding| binding.ticket)).await?;
-                self.propose(&raft, commands).await
+                let Some(&Command::Once { ticket, .. }) = commands.first().map(Arc::as_ref) else {
+                    return self.propose(&raft, commands).await;
+                };
+                let term = raft.metrics().borrow_watched().current_term;
+                self.leadership.proposals.share((term, ticket), self.propose(&raft, commands)).await
             }
             LeaderRequest::Read => self
                 .leadership

@@ -19,6 +19,7 @@ mod lead;
 mod listen;
 mod members;
 mod outbound;
+mod proposals;
 mod recover;
 mod timing;
 mod waiting;
