@@ -13,6 +13,8 @@ mod event;
 mod keys;
 mod mask;
 
+use std::cmp::Ordering;
+
 pub use answers::{Homes, ScopePage};
 pub use base::BaseSum;
 pub use chains::{Link, ScopeChains, ScopeRoot};
@@ -25,8 +27,22 @@ use sha2::{Digest as _, Sha256};
 use crate::{AttributeKind, Digest, Metric, Salt, Schema, Snapshot, Value};
 
 /// Stands for a value of `cluster_by`, which may be long, and may be a client's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScopeId(pub Digest);
+
+/// The order of the bytes. Integers give it without a call of `memcmp`, which every node would make for every link.
+impl Ord for ScopeId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let halves = |id: &Self| [0, 1].map(|half| u128::from_be_bytes(id.0.0.as_chunks().0[half]));
+        halves(self).cmp(&halves(other))
+    }
+}
+
+impl PartialOrd for ScopeId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl ScopeId {
     pub fn of(value: &Value) -> Self {
