@@ -247,8 +247,13 @@ impl Draft {
         let suffix = if self.recipients.is_empty() { "" } else { ENCRYPTED };
         let path = self.folder.path().join(format!("{name}{suffix}"));
         std::fs::write(&path, self.recipients.encrypt(bytes)?)
-            .with_context(|| format!("can't write {}", path.display()))?;
-        Ok(std::fs::File::open(path)?.sync_all()?)
+            .with_context(|| format!("can't write {}", path.display()))
+    }
+
+    fn sync(&self) -> std::io::Result<()> {
+        let sync = |path: &Path| std::fs::File::open(path)?.sync_all();
+        self.folder.path().read_dir()?.try_for_each(|file| sync(&file?.path()))?;
+        sync(self.folder.path())
     }
 
     /// Writes the last files, and verifies the whole as the other side will.
@@ -257,7 +262,12 @@ impl Draft {
         let manifest = packed.finish(files, |name, file| self.store(name, file))?;
         self.store(MANIFEST, serde_json::to_vec_pretty(&manifest)?)?;
         let read = |name: &str| read_package_file(self.folder.path(), name, &self.identities);
-        for (verdict, number) in package::verify("", &read, None)?.into_iter().zip(1..) {
+        let verdicts = std::thread::scope(|threads| {
+            let syncing = threads.spawn(|| self.sync());
+            let verdicts = package::verify("", &read, None);
+            syncing.join().expect("a panic ends the process").context("can't write the package").and(verdicts)
+        })?;
+        for (verdict, number) in verdicts.into_iter().zip(1..) {
             if let Some(error) = verdict.err().filter(|error| !error.is::<Undecided>()) {
                 bail!(
                     "nothing was written, because receipt {number} would not verify: {error:#}. Perhaps {OTHER_HISTORY}"
