@@ -64,7 +64,8 @@ def measure(options: argparse.Namespace, nodes: list[Member], batches: list[byte
     assert count == len(batches) * options.batch
     seconds, cpu = time.monotonic() - began, sum(node.cpu_seconds() for node in nodes) - before
     entries = (max(numbers) - min(numbers)) / len(batches)
-    return f"{seconds:.1f} s, {cpu / count * 1e6:.1f} µs of CPU a document, {entries:.2f} entries a write, {dict(refusals)}"
+    each = cpu / count * 1e6
+    return f"{seconds:.1f} s, {each:.1f} µs of CPU a document, {entries:.2f} entries a write, {dict(refusals)}"
 
 
 def main() -> None:
