@@ -133,6 +133,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Which idempotency keys a restore takes](restored-idempotency-keys.md): those whose writes the archive holds.
 - [A busy, slow or strict S3 store](s3-patience.md): retries, lost answers and Object Lock.
 - [The binary archive format](archive-format-2.md): runs that the replicas write, restored in batches that only commit in turn.
+- [A backup's runs are jobs with a lease](runs-as-jobs.md): a slow store stalls nothing, and a killed backup brings no purged content back.
 - [Scopes' hash chains, and `disclose`](scope-chains.md): packages that prove one matter alone.
 - [A linear `verify`](linear-verify.md): it joins changes by id once, and shares one pass among all receipts.
 - [Trying to forge packages, exports and archives](forging-packages.md): the chains held, and what lay between the commands did not.

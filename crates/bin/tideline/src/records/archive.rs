@@ -198,12 +198,7 @@ pub async fn restore(arguments: Restore) -> Result<()> {
             Some(shard) => {
                 let restored =
                     tideline_archive::restore_lost_shard(&client, &name, shard, &archive, options).await;
-                restored.map(|was_lost| {
-                    println!(
-                        "{name}: shard {shard} {}",
-                        if was_lost { "serves again" } else { "is not lost" }
-                    )
-                })
+                restored.map(|was_lost| print_lost_shard(&name, shard, was_lost))
             }
             None => tideline_archive::restore(&client, &name, &archive, options)
                 .await
@@ -220,6 +215,16 @@ pub async fn restore(arguments: Restore) -> Result<()> {
     }
     ensure!(refused.is_empty(), "not restored: {}", refused.join(", "));
     Ok(())
+}
+
+fn print_lost_shard(name: &str, shard: u32, was_lost: bool) {
+    println!("{name}: shard {shard} {}", if was_lost { "serves again" } else { "is not lost" });
+    if was_lost {
+        eprintln!(
+            "{name}: its nodes keep any damaged files as data/shards/*.kept. Delete those, since no purge can reach \
+             them, and none ends until they are gone"
+        );
+    }
 }
 
 fn print_restored(
