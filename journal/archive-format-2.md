@@ -107,13 +107,13 @@ These are all runs, in thousands of documents a second. A time limit cut the fou
 | 12 | 300,000 | 42.8, 40.7, 39.0 | 289, 310, 320 | 51.3, 49.1, 51.0 |
 
 At 300,000 documents a backup gains 2.1 times, a restore 2.5 and a load 2.2. At 30,000 they gain 1.5, 1.9 and 1.7. The restore beat its load in 12 of 14 runs, and a receipt reran alike after each.
-The largest backup took one second, wrote about 1.1 GB and kept only 12 of 24 cores busy. So the one disk or the fixed costs may be the limit; neither was isolated.
+The largest backup took one second, wrote about 1.1 GB and kept only 12 of 24 cores busy. The two sizes give a fixed cost of 0.1 s and 1.2 GB/s beyond it, so the one disk is the likely limit. That was not isolated.
 
 ## Left undone
 
 - Small runs are never merged. Daily backups of 400 shards add up to 292,000 files a year, and 65 MB of manifest. The table below has the cost. Merging needs no new format, since small runs could simply become one gap.
   But a run that is copied again is checked only by its count of changes, so every backup would swap checked files for less checked ones. A bucket with Object Lock would keep both. A backup into a new archive does the same safely.
-- Nothing was measured on a real S3 or a real network, or with a disk for each node. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
+- MinIO on loopback took backups, purges, rival backups, Object Lock and restores. Nothing was measured on a real S3 or a real network, or with a disk for each node. With batches of 64 MiB and an assumed 30 ms for a commit, 7 TB take an hour to restore, whatever the nodes could do.
 - A restore of one shard is tested on real processes, but is not in the simulation, and nor are batches that are stored side by side.
 
 These are 20,000 documents on four shards, in a folder, on the Zen 5 at a load of about 70. Each range is of three runs. The CPU of `verify` goes mostly into passing each small file between threads.

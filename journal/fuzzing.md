@@ -1,6 +1,6 @@
 # Fuzzing
 
-Four fuzzers feed hostile bytes to the HTTP API, the `match` parser, the messages between nodes and the segment files. A
+Fuzzers feed hostile bytes to the HTTP API, the `match` parser, the messages between nodes and the segment files. A
 segment that the process did not write is validated once when it is opened, so that the inner loops need no checks. This
 entry lists the holes that we closed and each run of the fuzzers.
 
@@ -67,3 +67,11 @@ All four ran at `977c70a`, on a busy machine, and found nothing: `wire` for five
 
 All four ran for 20 minutes at `e255842`, with the sanitizer, on a busy machine, and found nothing: 280,527 inputs for `http`, 723,920 for `expression`,
 141,469 for `wire` and 11,716 for `segment`. The slowest input took 17 s of the 20 that are allowed. The one slow input that was kept is the known chain of 14 `W/n`.
+
+## The formats of cluster version 5
+
+Five more targets cover archives, packages, signed lists and the records on a node's disks. A forger can sign with a key of their own, so the targets sign each input again.
+Otherwise nearly every input would end at the signature. `segment` now also has a directory, authors, passages and a basis to forge.
+
+Each ran for 150 s without the sanitizer, on a very busy machine, and found nothing: 230,837 inputs for `blocks`, 119,085 for `archive`, 24,536 for `package`,
+2,111,354 for `production`, 10,049 for `disk`, 96,746 for `wire` and 50,332 for `http`. `segment` got through only 388, which shows little.

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tideline_api::{CollectionSettings, ReportRequest, SearchRequest, WriteRequest};
-use tideline_model::{Change, Report, Schema, Search, Write};
+use tideline_model::{Author, Change, Date, Passage, Report, Schema, Search, Write};
 
 /// These are enough to give a list of postings two blocks.
 const DOCUMENTS: usize = 140;
@@ -40,6 +40,20 @@ pub fn writes() -> [Write; 4] {
         write(json!({"upsert": [document(1)], "delete": ["2", "absent"]})),
         Write::new(vec![Change::Purge("2".into())]),
     ]
+}
+
+/// The same writes, with authors and with passages.
+pub fn writes_of_version_5() -> [Write; 4] {
+    let mut writes = writes();
+    for (write, at) in writes.iter_mut().zip(1..) {
+        let user = (at == 2).then(|| "ann".into());
+        write.author = Some(Author { at: Date::try_from(at).expect("valid"), by: Some("root".into()), user });
+    }
+    if let Change::Upsert(document) = &mut writes[0].changes[7] {
+        document.passages =
+            Vec::from([1, 3].map(|end| Passage { start: 0, end, vector: vec![1.0, end as f32, 0.0] }));
+    }
+    writes.map(|write| schema().validate_write(write).expect("valid"))
 }
 
 pub fn reports() -> [Report; 2] {

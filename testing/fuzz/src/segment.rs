@@ -1,9 +1,5 @@
-//! The input is a list of edits to a valid segment, after which every checksum is made valid again.
-//! Random bytes would never get past the first checksum. The edits are made to a file of each format.
-//!
-//! ```text
-//! edit   u8 kind | u8 section | u16 offset | u8 count | that many bytes
-//! ```
+//! The input is a list of edits to a valid segment, after which every checksum is made valid again. The edits are made to
+//! a file of each format. One of format 2 also has a basis and a separate file of vectors.
 
 use std::sync::{Arc, LazyLock};
 
@@ -17,43 +13,63 @@ use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::{MemoryDisk, OpenFile};
 use tideline_scan::Engine;
 
+use crate::edits::edits_in;
 use crate::{live, sample};
 
 const LAST_WRITE: Snapshot = Snapshot(4);
 
-/// The name and the bytes of each section of a file.
-type Content = Vec<(String, Vec<u8>)>;
+/// An edit to this piece is made to the directory of format 2.
+const DIRECTORY: usize = 255;
+/// The length of the footer of format 2.
+const FOOTER_BYTES: usize = 20;
 
-static VALID_FILES: LazyLock<[(Format, Content); 2]> = LazyLock::new(|| {
-    [Format::One, Format::Two].map(|format| (format, valid_file(format).expect("nothing fails here")))
+type File = (SegmentFile, Vec<u8>);
+
+struct ValidShard {
+    format: Format,
+    /// The name and the bytes of each section of its first segment.
+    sections: Vec<(String, Vec<u8>)>,
+    other_files: Vec<File>,
+}
+
+static VALID_SHARDS: LazyLock<[ValidShard; 3]> = LazyLock::new(|| {
+    let separate = Settings { min_vector_file_bytes: 512, min_vectors_for_basis: 32, ..Settings::default() };
+    let all = [Settings { format: Format::One, ..Settings::default() }, Settings::default(), separate];
+    all.map(|settings| valid_shard(settings).expect("nothing fails here"))
 });
 static SEARCHES: LazyLock<Vec<Search>> = LazyLock::new(sample::searches);
 
-fn valid_file(format: Format) -> Result<Content> {
-    let settings = Settings { format, ..Settings::default() };
+fn valid_shard(settings @ Settings { format, .. }: Settings) -> Result<ValidShard> {
     let shard = ShardStore::open(Arc::new(MemoryDisk::default()), "shard", sample::schema(), settings)?;
-    for (number, write) in (1..).zip(sample::writes()) {
-        shard.apply(Snapshot(number), prepare(&sample::schema(), &write.changes))?;
+    let writes = if format == Format::One { sample::writes() } else { sample::writes_of_version_5() };
+    for (number, write) in (1..).zip(writes) {
+        shard.apply(Snapshot(number), prepare(&sample::schema(), &write.changes).by(write.author))?;
     }
     shard.checkpoint()?;
-    let listed = shard.export().listing().files[0];
-    let file = OpenFile::in_memory(shard.export().read(listed.digest, 0, usize::MAX)?);
-    let sections = Sections::open(&file, "valid", listed.directory)?;
+    while shard.merge_once()? {}
+    let export = shard.export();
+    let read = |listed: &SegmentFile| Ok((*listed, export.read(listed.digest, 0, usize::MAX)?.to_vec()));
+    let mut other_files = export.listing().files.iter().map(read).collect::<Result<Vec<File>>>()?;
+    let place =
+        other_files.iter().position(|(listed, _)| !listed.has_only_vectors).expect("there is a segment");
+    let (listed, file) = other_files.remove(place);
+    let sections = Sections::open(&OpenFile::in_memory(file.into()), "valid", listed.directory)?;
     let names = match format {
         Format::One => FORMAT_1_SECTIONS.to_vec(),
         Format::Two => sections.iter().map(|(name, _)| name).collect(),
     };
-    names.into_iter().map(|name| Ok((name.to_owned(), sections.read(name)?.to_vec()))).collect()
+    let sections = names.into_iter().map(|name| Ok((name.to_owned(), sections.read(name)?.to_vec())));
+    Ok(ValidShard { format, sections: sections.collect::<Result<_>>()?, other_files })
 }
 
 pub fn segment(edits: &[u8]) {
-    VALID_FILES.iter().for_each(|(format, valid)| try_forged(*format, valid, edits));
+    VALID_SHARDS.iter().for_each(|valid| try_forged(valid, edits));
 }
 
 /// Copies the forged file as from a peer, and then searches, reads, changes and merges the shard.
-fn try_forged(format: Format, valid: &Content, edits: &[u8]) {
-    let (file, directory) = forge(format, valid.clone(), edits);
-    let outcome = import(&file, directory).and_then(|shard| {
+fn try_forged(valid: &ValidShard, edits: &[u8]) {
+    let files = [&[forge(valid, edits)], &valid.other_files[..]].concat();
+    let outcome = import(&files).and_then(|shard| {
         for snapshot in [Snapshot(1), LAST_WRITE] {
             _ = live::runtime().block_on(read(shard.view(snapshot)));
         }
@@ -68,14 +84,14 @@ fn try_forged(format: Format, valid: &Content, edits: &[u8]) {
     assert!(outcome.is_ok() || !edits.is_empty(), "the valid file is refused: {outcome:?}");
 }
 
-fn forge(format: Format, mut sections: Content, mut edits: &[u8]) -> (Vec<u8>, Option<Digest>) {
-    while let Some((&[kind, section, low, high, count], rest)) = edits.split_first_chunk() {
-        let (bytes, rest) = rest.split_at(rest.len().min(usize::from(count % 16)));
-        let place = usize::from(section) % sections.len();
-        edit(&mut sections[place].1, kind, u16::from_le_bytes([low, high]).into(), bytes);
-        edits = rest;
+fn forge(ValidShard { format, sections, .. }: &ValidShard, edits: &[u8]) -> File {
+    let (to_directory, to_sections): (Vec<_>, _) = edits_in(edits).partition(|edit| edit.piece == DIRECTORY);
+    let mut sections = sections.clone();
+    for edit in to_sections {
+        let place = edit.piece % sections.len();
+        edit.apply(&mut sections[place].1);
     }
-    let (mut file, mut layout) = (Vec::new(), Layout::new(format));
+    let (mut file, mut layout) = (Vec::new(), Layout::new(*format));
     for (name, section) in sections {
         let row_bytes = sample::schema().dimensions.unwrap_or(1) as usize * size_of::<f32>();
         layout.set_page_bytes(row_bytes);
@@ -83,46 +99,44 @@ fn forge(format: Format, mut sections: Content, mut edits: &[u8]) -> (Vec<u8>, O
         file.extend(section);
         file.extend(layout.end_section(&name));
     }
-    let (end, directory) = layout.finish();
-    ([file, end].concat(), directory)
-}
-
-fn edit(section: &mut Vec<u8>, kind: u8, offset: usize, bytes: &[u8]) {
-    let start = offset % (section.len() + 1);
-    let end = section.len().min(start + bytes.len());
-    match kind % 4 {
-        0 => _ = section.splice(start..end, bytes.iter().copied()),
-        1 => _ = section.splice(start..start, bytes.iter().copied()),
-        2 => _ = section.drain(start..end),
-        // This flips bits by a multiple of the CRC's polynomial, so that a row's own checksum stays valid too.
-        _ => {
-            let remainder = crc32fast::hash(bytes) ^ crc32fast::hash(&vec![0; bytes.len()]);
-            let flips = bytes.iter().copied().chain(remainder.to_le_bytes());
-            section[start..].iter_mut().zip(flips).for_each(|(byte, flip)| *byte ^= flip);
-        }
+    let (mut end, mut directory) = layout.finish();
+    if let Some(hash) = &mut directory {
+        let old_footer = end.split_off(end.len() - FOOTER_BYTES);
+        to_directory.into_iter().for_each(|edit| edit.apply(&mut end));
+        *hash = Digest::of(&end);
+        let [length, checksum] = [end.len() as u32, crc32fast::hash(&end)].map(u32::to_le_bytes);
+        let footer = [&length, &checksum, &old_footer[8..16]].concat();
+        end.extend([&footer[..], &crc32fast::hash(&footer).to_le_bytes()].concat());
     }
+    file.extend(end);
+    (
+        SegmentFile {
+            digest: Digest::of(&file),
+            length: file.len() as u64,
+            directory,
+            has_only_vectors: false,
+        },
+        file,
+    )
 }
 
-fn import(file: &[u8], directory: Option<Digest>) -> Result<ShardStore> {
+fn import(files: &[File]) -> Result<ShardStore> {
     let disk = Arc::new(MemoryDisk::default());
-    let files = vec![SegmentFile {
-        digest: Digest::of(file),
-        length: file.len() as u64,
-        directory,
-        has_only_vectors: false,
-    }];
-    let mut import = CheckpointImport::begin(
-        disk.clone(),
-        "shard",
-        FileListing { durable: LAST_WRITE, files, uid: None },
-    )?;
-    import.append(file)?;
+    let listing =
+        FileListing { durable: LAST_WRITE, files: files.iter().map(|it| it.0).collect(), uid: None };
+    let mut import = CheckpointImport::begin(disk.clone(), "shard", listing)?;
+    while let Some((digest, _)) = import.wanted() {
+        import.append(&files.iter().find(|(listed, _)| listed.digest == digest).expect("it is listed").1)?;
+    }
     import.install()?;
     ShardStore::open(disk, "shard", sample::schema(), Settings::small())
 }
 
 async fn read(view: View) -> Result<()> {
     _ = (view.digest(), view.chain(), view.history(Snapshot(0), usize::MAX), view.document(&"1".into()));
+    let ids = ["1", "2", "7"].map(Into::into);
+    _ = (view.homes(&ids), view.presence(&ids), view.scopes(None, 9), view.scopes_to_erase(&ids[1]));
+    _ = (view.part_names(Snapshot(1)..=LAST_WRITE), view.unexplained_erasures());
     let (view, _) = view.remains();
     for search in SEARCHES.iter().cloned() {
         let Search { query, mut filter, k, count, facets, .. } = view.schema().validate_search(search)?;

@@ -16,6 +16,13 @@ fn no_seed_causes_a_panic() {
     }));
     tideline_fuzz::wire_seeds().iter().for_each(|seed| tideline_fuzz::wire(seed));
     tideline_fuzz::segment(&[]);
+    tideline_fuzz::blocks(&[]);
+    tideline_fuzz::disk(&[]);
+    replay("archive", tideline_fuzz::archive);
+    replay("blocks", tideline_fuzz::blocks);
+    replay("disk", tideline_fuzz::disk);
+    replay("package", tideline_fuzz::package);
+    replay("production", tideline_fuzz::production);
     replay("http", tideline_fuzz::http);
     replay("expression", tideline_fuzz::expression);
     replay("wire", tideline_fuzz::wire);
