@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -24,6 +25,8 @@ ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = os.environ.get("TIDELINE_PROGRAM", str(ROOT / "target/debug/tideline"))
 #: Far beyond what anything takes, so that only a hang reaches it.
 TIMEOUT_S = 120
+#: What the program's own pages count for. No limit covers them, and they grow with the code.
+PROGRAM_MIB = 40
 
 WORDS = "price fixing bid rigging draft memo gas pipeline audit lunch".split()
 SCHEMA = {"dimensions": 8, "attributes": {"custodian": "keyword", "date": "integer", "privileged": "boolean"}}
@@ -52,6 +55,15 @@ def eventually(what, probe):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
     return value
+
+
+def memory_mib(pid, field):
+    """`VmHWM` or `RssFile` of a process, with `PROGRAM_MIB` in place of the program's own pages."""
+    process = Path(f"/proc/{pid}")
+    program = re.escape(str((process / "exe").readlink()))
+    own_kib = re.findall(rf"{program}\n.*?^Rss:\s+(\d+)", (process / "smaps").read_text(), re.S | re.M)
+    all_kib = int(re.search(rf"{field}:\s+(\d+)", (process / "status").read_text())[1])
+    return ((all_kib - sum(map(int, own_kib))) >> 10) + PROGRAM_MIB
 
 
 @contextmanager

@@ -1,22 +1,12 @@
 """A move from a node with much memory to one with little."""
 
 import random
-import re
-from pathlib import Path
 
 import pytest
 
-from support import eventually
+from support import eventually, memory_mib
 
 LIMIT_MIB = 128
-#: What the program's own pages count for. The limit doesn't cover them, and they grow with the code.
-PROGRAM_MIB = 40
-
-
-def resident_program_kib(process):
-    program = re.escape(str((process / "exe").readlink()))
-    sizes = re.findall(rf"{program}\n.*?^Rss:\s+(\d+)", (process / "smaps").read_text(), re.S | re.M)
-    return sum(map(int, sizes))
 
 
 @pytest.mark.parametrize("is_repetitive", [True, False])
@@ -27,9 +17,7 @@ def test_a_move_just_after_a_large_write_keeps_a_small_node_within_its_limit(own
         return http.get(f"{url}/v1/cluster").json()["shards"][0]["replicas"][0]["node"]
 
     def peak_mib(index):
-        process = Path(f"/proc/{own_cluster.nodes[index]['pid']}")
-        peak_kib = int(re.search(r"VmHWM:\s+(\d+)", (process / "status").read_text())[1])
-        return ((peak_kib - resident_program_kib(process)) >> 10) + PROGRAM_MIB
+        return memory_mib(own_cluster.nodes[index]["pid"], "VmHWM")
 
     http.put(f"{url}/v1/collections/cases", json={"shards": 1, "replicas": 1}).raise_for_status()
     source = holder()

@@ -17,7 +17,7 @@ from pathlib import Path
 import httpx
 import pytest
 
-from support import PROGRAM, TIMEOUT_S, eventually
+from support import PROGRAM, TIMEOUT_S, eventually, memory_mib
 
 MIB = 1 << 20
 MEMORY_LIMIT_MIB = 128
@@ -95,14 +95,11 @@ class Node:
         )
 
     def peak_mib(self):
-        return (
-            int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]) >> 10
-        )
+        return memory_mib(self.process.pid, "VmHWM")
 
     def file_pages_mib(self):
         """The limit is for the memory that no file backs. The program's own pages are about 40 MiB more."""
-        status = Path(f"/proc/{self.process.pid}/status").read_text()
-        return int(re.search(r"RssFile:\s+(\d+)", status)[1]) >> 10
+        return memory_mib(self.process.pid, "RssFile")
 
     def begin(self, request, name, length, sent=b""):
         """Sends the head of a request, and as much of what follows as is given."""
