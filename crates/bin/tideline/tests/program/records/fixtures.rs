@@ -3,6 +3,7 @@
 //! program to read the old format, and leave the fixture alone.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::Value;
 use tideline_api::{SearchResponse, Secret};
@@ -73,6 +74,31 @@ async fn require_same_reply(serve: &Serve, line: &str) {
     let reply: Value = request.bearer_auth(key).json(&body).send().await.unwrap().json().await.unwrap();
     for (field, value) in old.as_object().unwrap() {
         assert_eq!(&reply[field], value, "{method} {path}: {reply}");
+    }
+}
+
+#[test]
+fn what_was_handed_to_the_other_side_still_verifies() {
+    // This is the example key of the age format's specification.
+    const IDENTITY: &str = "AGE-SECRET-KEY-1GFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPQ4EGAEX";
+    const VERIFIED_WITH_WITHHELD_DOCUMENTS: i32 = 4;
+    let folders: Vec<_> =
+        fixtures().iter().map(|it| it.join("handed-over")).filter(|it| it.exists()).collect();
+    assert!(!folders.is_empty());
+    for folder in folders {
+        let copy = tempfile::tempdir().unwrap();
+        copy_folder(&folder, copy.path());
+        std::fs::write(copy.path().join("identity"), IDENTITY).unwrap();
+        for (words, code) in [
+            ("export.csv", 0),
+            ("export.csv.receipts.jsonl --archive encrypted --identity identity", 0),
+            ("package --export export.csv", VERIFIED_WITH_WITHHELD_DOCUMENTS),
+        ] {
+            let mut verify = Command::new(env!("CARGO_BIN_EXE_tideline"));
+            verify.current_dir(&copy).args(["verify", "--signers", "signers.json"]).args(words.split(' '));
+            let output = verify.output().unwrap();
+            assert_eq!(output.status.code(), Some(code), "{words}: {output:?}");
+        }
     }
 }
 
