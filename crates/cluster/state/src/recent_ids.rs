@@ -94,9 +94,9 @@ impl Block {
 
     /// Those of `ids` that one of its writes may have.
     fn candidates(&self, ids: &IdHashes) -> IdHashes {
-        self.filter
-            .get_or_init(|| HashFilter::of(self.writes.iter().flat_map(|write| &write.ids)))
-            .passing(ids)
+        // A write with too many ids may still name those that it has rehomed.
+        let named = self.writes.iter().filter_map(|write| write.ids.as_ref().or(write.rehomed.as_ref()));
+        self.filter.get_or_init(|| HashFilter::of(named)).passing(ids)
     }
 }
 

@@ -81,6 +81,26 @@ fn the_filters_of_full_blocks_hide_no_rival_and_invent_none() {
 }
 
 #[test]
+fn the_filters_hide_no_move_by_a_write_with_too_many_ids() {
+    let (mut story, _) = story_at_version_5();
+    story
+        .log(&Command::ScopeChains(story.cases().id, ScopeCommand::Begin { secret: Digest::default() }))
+        .unwrap();
+    let (homes_at, attributes) = (story.cases().last_write, story.cases().schema.attributes.len());
+    let rehomed = commit_of(&story, 0..40_000).ids;
+    let links = ScopeLinks { links: Vec::new(), attributes, homes_at, rehomed, moves: true, homeless: None };
+    story
+        .commit(&Commit { ids: None, scopes: Some(links.clone().into()), ..story.commit_on(&[1, 2]) })
+        .unwrap();
+    let links = ScopeLinks { homes_at: story.cases().last_write, rehomed: None, moves: false, ..links };
+    story.commit(&Commit { scopes: Some(links.into()), ..commit_of(&story, 50_000..50_001) }).unwrap();
+    let spares = |ids| {
+        story.state.has_spared(story.cases(), &commit_of(&story, ids).ids.unwrap(), Concern::Homes, homes_at)
+    };
+    assert!(!spares(5..6) && spares(40_000..40_001));
+}
+
+#[test]
 fn a_write_with_too_many_ids_is_outdated_only_by_a_move_or_by_a_first_home_for_one_of_its_own() {
     let (mut story, _) = story_at_version_5();
     story
