@@ -50,6 +50,8 @@ pub struct Image {
     pub whole: bool,
     pub purged: Option<LogId>,
     entries: VecDeque<Entry>,
+    /// The [`rough_bytes`] of each entry. They are summed many times a second, and finding one visits its command.
+    entry_bytes: VecDeque<usize>,
     pub snapshot: Option<RaftSnapshot>,
 }
 
@@ -79,7 +81,7 @@ impl Image {
         // A received snapshot is saved before the log is purged. A crash between the two leaves entries that
         // don't lead up to the snapshot, and they are dropped here.
         if covered != image.purged && !image.entries.iter().any(|entry| Some(entry.log_id) == covered) {
-            image.entries = VecDeque::new();
+            (image.entries, image.entry_bytes) = Default::default();
             image.purged = covered;
         }
         image.whole &= is_intact;
@@ -111,15 +113,25 @@ impl Image {
             JournalRecord::Reserve(era) => self.reserved = self.reserved.max(era),
             JournalRecord::Whole => self.whole = true,
             JournalRecord::Entry(entry) => {
-                self.entries.truncate(self.before(entry.log_id.index));
+                self.truncate(entry.log_id.index);
+                self.entry_bytes.push_back(rough_bytes(&entry));
                 self.entries.push_back(entry);
             }
-            JournalRecord::Truncate(index) => self.entries.truncate(self.before(index)),
+            JournalRecord::Truncate(index) => self.truncate(index),
             JournalRecord::Purge(last) => {
-                self.entries.drain(..self.before(last.index + 1));
+                let count = self.before(last.index + 1);
+                self.entries.drain(..count);
+                self.entry_bytes.drain(..count);
                 self.purged = self.purged.max(Some(last));
             }
         }
+        assert_eq!(self.entries.len(), self.entry_bytes.len(), "each entry has a size");
+    }
+
+    fn truncate(&mut self, index: u64) {
+        let kept = self.before(index);
+        self.entries.truncate(kept);
+        self.entry_bytes.truncate(kept);
     }
 
     /// The shortest list of records that rebuilds this image. `Whole` comes last, so that a journal which has
@@ -169,17 +181,17 @@ impl Image {
 
     /// About how much memory the entries that the snapshot doesn't cover take.
     pub fn bytes_after_snapshot(&self) -> usize {
-        self.entries.range(self.covered()..).map(rough_bytes).sum()
+        self.entry_bytes.range(self.covered()..).sum()
     }
 
     /// The index up to which entries must be purged, if any, so that at most `bytes` stay behind the snapshot.
     pub fn excess_behind_snapshot(&self, bytes: usize) -> Option<u64> {
         let mut sum = 0;
-        let excess = self.entries.range(..self.covered()).rev().find(|entry| {
-            sum += rough_bytes(entry);
+        let excess = self.entry_bytes.range(..self.covered()).rposition(|entry_bytes| {
+            sum += entry_bytes;
             sum > bytes
         });
-        excess.map(|entry| entry.log_id.index)
+        excess.map(|place| self.entries[place].log_id.index)
     }
 
     /// How many of the entries the snapshot covers.
