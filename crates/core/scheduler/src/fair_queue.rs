@@ -17,6 +17,10 @@ use crate::Account;
 /// How far ahead of its fair share a user or a key may get before others go first. An ordinary
 /// search costs a node less than this.
 pub(crate) const MAX_LEAD: Duration = Duration::from_millis(10);
+/// A member that wants more than its share hovers around [`MAX_LEAD`], and so stays above this lead.
+const GREEDY_LEAD: Duration = Duration::from_millis(5);
+/// A member is alone once it has been charged this much, and no other anything.
+const ALONE_AFTER: Duration = Duration::from_millis(50);
 
 /// A user's short and long requests queue apart. Otherwise the short ones would wait for the whole of an
 /// older long one.
@@ -88,6 +92,11 @@ impl<T> FairQueue<T> {
 
     fn first(&self) -> Option<(&Place, &(Account, T))> {
         self.keys.next()?.next()?.next()?.first_key_value()
+    }
+
+    /// Whether the next item is of a key or a user that takes all that others leave, while they are being served too.
+    pub fn is_next_greedy(&self) -> bool {
+        self.keys.is_next_greedy() || self.keys.next().is_some_and(Level::is_next_greedy)
     }
 
     pub fn pop(&mut self) -> Option<T> {
@@ -163,6 +172,8 @@ struct Level<B> {
     /// The total weight of the members that have a backlog.
     weight: u64,
     members_after_pruning: usize,
+    /// The member that was charged last, and how much since any other was.
+    last_charged: (u64, u64),
 }
 
 #[derive(Default)]
@@ -174,11 +185,20 @@ struct Member<B> {
 }
 
 impl<B: Backlog> Level<B> {
-    /// Those who are over their share get what nobody else wants, so that no core stays idle.
     fn next(&self) -> Option<&B> {
+        self.next_member().map(|member| &member.backlog)
+    }
+
+    fn is_next_greedy(&self) -> bool {
+        let has_lead = |member: &Member<B>| member.used_ns > self.fair_ns + GREEDY_LEAD.as_nanos() as u64;
+        self.last_charged.1 < ALONE_AFTER.as_nanos() as u64 && self.next_member().is_some_and(has_lead)
+    }
+
+    /// Those who are over their share get what nobody else wants, so that no core stays idle.
+    fn next_member(&self) -> Option<&Member<B>> {
         let least_over = || self.over_share.first().map(|(_, id)| id);
         let id = self.within_share.first().map(|(_, id)| id).or_else(least_over)?;
-        Some(&self.members[id].backlog)
+        Some(&self.members[id])
     }
 
     fn update<R>(&mut self, id: u64, weight: u64, cost_ns: u64, change: impl FnOnce(&mut B) -> R) -> R {
@@ -195,6 +215,10 @@ impl<B: Backlog> Level<B> {
         member.weight = weight;
         member.used_ns += cost_ns / weight;
         self.fair_ns += cost_ns / (self.weight + weight);
+        if cost_ns > 0 {
+            let (last, charged_ns) = self.last_charged;
+            self.last_charged = (id, cost_ns + if last == id { charged_ns } else { 0 });
+        }
         let result = change(&mut member.backlog);
         if member.backlog.head().is_some() {
             self.weight += weight;
@@ -305,6 +329,23 @@ mod tests {
         queue.push(user, Length::Long, began, "long");
         queue.charge_turn(user, Length::Long, 1_000 * MS, MS);
         assert_eq!(queue.pop(), Some("long"));
+    }
+
+    #[test]
+    fn a_user_is_greedy_only_while_others_are_served_too() {
+        for other in [account(0, 2, 1), account(1, 1, 1)] {
+            let (mut queue, began, heavy) = (FairQueue::default(), Instant::now(), account(0, 1, 1));
+            queue.push(heavy, Length::Short, began, "heavy");
+            queue.charge(heavy, Length::Short, 30 * MS);
+            assert!(!queue.is_next_greedy(), "nobody else wanted that time");
+            queue.push(other, Length::Short, began + MS, "other");
+            queue.charge(heavy, Length::Short, 30 * MS);
+            assert_eq!((queue.is_next_greedy(), queue.pop()), (false, Some("other")));
+            queue.charge(other, Length::Short, MS);
+            assert!(queue.is_next_greedy());
+            queue.charge(heavy, Length::Short, ALONE_AFTER);
+            assert!(!queue.is_next_greedy());
+        }
     }
 
     #[test]

@@ -313,9 +313,9 @@ impl Pool {
         OWN_POOL.set(Some(self.clone()));
         let mut state = self.state.lock();
         loop {
-            // Much of an ordinary search runs on the async threads, outside this queue. The system would give the
-            // turns half of each core, however much those threads need.
-            if self.name == SHORT_THREADS && !state.queue.is_empty() {
+            // Much of an ordinary search runs on the async threads, outside this queue. The system would give a
+            // greedy user's turns half of each core, however much those threads need.
+            if self.name == SHORT_THREADS && state.queue.is_next_greedy() {
                 MutexGuard::unlocked(&mut state, std::thread::yield_now);
             }
             if state.active_threads > self.cores {
