@@ -26,7 +26,8 @@ const QUEUEING_TARGET_WHILE_SHEDDING: f64 = 0.7;
 /// While the async threads are behind, refusals may soon take half of their time from the searches that run.
 const QUEUEING_TARGET_WHILE_BEHIND: f64 = 0.55;
 /// While the mean search queues for more than this share of the goal, the cluster has no time to spare.
-const BUSY_QUEUEING: f64 = 0.08;
+/// `journal/a-split-in-spare-time.md` has the runs with other values.
+const BUSY_QUEUEING: f64 = 0.2;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
 /// No more than so many run in the whole cluster, unless more than that end within the target. Otherwise
