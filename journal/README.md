@@ -118,6 +118,8 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Going on after a power cut](going-on-after-a-power-cut.md): when voters may do without some nodes, and what the model found.
 - [Planning by zones and bytes](planning-by-zones-and-bytes.md): the rule of the spread, sizes in the log, and room for writes.
 - [Splitting shards](splits.md): new shards are built beside the old ones, like the target of a move.
+- [A split in spare time](a-split-in-spare-time.md): why a split was slow, and why writes waited near the highest rate.
+- [Hedges to a lost zone](hedges-to-a-lost-zone.md): the misses that lack of CPU did not explain.
 - [One verdict on the disks](one-verdict-on-the-disks.md): a recovery without IO, and why the files keep their names.
 
 ## Custody and access

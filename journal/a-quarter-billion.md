@@ -92,6 +92,8 @@ Two of the 15 hubs lost 24% and 40% of their cores to their hosts. The next thin
 **The cores were not the limit.** On 250 million documents the median machine was 38% idle near the highest rate, with 150 scans waiting. The second prediction had the CPU almost right, at 1.66 ms against 1.69. It assumed that 59% of the cores could be
 used, and 41% were. Searches were [held for fuller passes](fuller-passes.md) for up to 250 ms. That hold has since been shortened (7a4d9433), which no cluster has tried.
 
+**Not all of the zone's misses were for lack of CPU.** [Hedges went to the absent replicas](hedges-to-a-lost-zone.md).
+
 ## Where the CPU went
 
 This is one of the 27 machines, with shards of 625,000, at 1,100 searches a second.

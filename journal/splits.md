@@ -60,14 +60,20 @@ These seeds replayed only at the commits of that time.
 | It doesn't wait for the writes that have no notes | 0 of 40 | failed |
 | A child doesn't learn of earlier purges | 0 of 30 | added, and failed |
 | Purges miss a parent's quarantined data | 0 of 30 | added, and failed |
-| Children get no commit notes before the switch | 0 of 40 | added, and not tried with the error |
+| Children get no commit notes before the switch | 0 of 40 | added, and failed |
 | Retiring doesn't start a sweep of the parts | 0 of 30 | an assertion was added afterwards |
 
 I expected the simulation to find nearly all of them. It found only the gross ones, probably because its checkpoints come every two seconds, which closes the windows that the subtle ones open.
 Two more errors were tried only on the stories, which missed them and have since gained a check: the same salt for a parent's and a child's part, and
 reports that don't imply the step that gave the chain.
 
+The scenario `splits-and-outages` came later. It has a split under way at each power cut or loss of a zone, and found nothing in 360 seeds.
+
+A request from before the switch that asks no shard for 30 s still fails, with an error that may be retried. Keeping the parents for as long as any request lives would let one stuck request put off an erasure for ever.
+
 ## Measurements
+
+These are the first runs. [A later entry](a-split-in-spare-time.md) has the causes of both misses.
 
 The target is no failed request at half the highest rate, a p99 under 1 s, and less time than loading. **The first two are met, and the time is missed.**
 That rests on one run of `benchmarks/split.py`, in a release build on an AMD EPYC (Zen 3 or 4). A million documents of 768 dimensions, with three replicas, went from 4 shards to 16
