@@ -10,7 +10,7 @@ use super::{Pair, Plane, PlaneQuery, PlaneRequest, Survivor, kernel};
 use crate::{Isa, prefetch};
 
 /// A list is worked off once it is this long. By then most of its lines have arrived.
-const ROUND_PAIRS: usize = 16;
+const ROUND_PAIRS: usize = 48;
 const LONG_LIST_PAIRS: usize = 192;
 
 pub(super) struct Pairs<'a> {
@@ -53,7 +53,7 @@ impl<'a> Pairs<'a> {
     pub fn start(&mut self, request: usize, row: usize, planes: Range<usize>) {
         let plane = planes.end - 1;
         if !planes.is_empty() {
-            self.planes[planes].iter().take(3).for_each(|plane| prefetch(&plane.codes[row]));
+            self.planes[planes].iter().for_each(|plane| prefetch(&plane.codes[row]));
             prefetch(&self.planes[plane].measures[row]);
         }
         self.starting[plane].push(Pair { request: request as u16, row: row as u16, sum: 0 });
