@@ -111,7 +111,7 @@ Release builds then ran in turn on an AMD EPYC without AVX-512, with three other
 | HTTP/1.1, twice | 99, 88, 114 | 4.1, 2.1, 3.4 | 108, 111, 129 | 0, 0, 0 |
 
 Late answers are nearly gone, and no run collapsed. Keywords at twice the rate stay at the roofline above: a refusal takes about 60 µs, a third each in the kernel, in hyper with the listener, and in the router.
-**The closed loop of the default mix is a sixth slower than in `c7f73982`,** which flatters its shares. We did not find the cause.
+**The closed loop of the default mix is a sixth slower than in `c7f73982`,** which flatters its shares. [That loss has since gone](small-collections.md).
 
 ## The fixed cost, again
 
@@ -127,3 +127,33 @@ Single runs on the busy machine differed by half. So all programs ran side by si
 In the release builds above, a lone search took 351, 369 and 352 µs against 366, 361 and 363. Among 64 it took 217, 209 and 232 against 211, 241 and 188 over HTTP/1.1, and 183, 221 and 190 against 175, 212 and 158 over HTTP/2.
 So the ratio is 0.97 to 1.09, with the new features, and the target of half is missed. Among 64, the socket is 21% and the signature 12%. Copying was 8%, allocation about as much, and the node's messages to itself 5%.
 The rest is hundreds of functions. That LTO gains more than any of our changes suggests that fetching code is the limit, so a profile-guided build is what we would try next.
+
+## Needless wake-ups
+
+A lone search has nothing to do in parallel, yet it switched threads six times. Call stacks of the wake-ups showed three causes.
+
+| cause | cure |
+|---|---|
+| hyper's HTTP/1.1 connection and its request share a task, and wake each other to pass the body. Tokio takes that for a yield, and wakes a second thread. | The connection's waker polls again at once, up to twice. |
+| `FuturesUnordered` yields after it has polled each member once, and every read of the log raced its routes in one. | `try_join_all` |
+| openraft publishes its full metrics after every read, which woke the task that waits for the leader to be deposed. | That task waits for the server's state alone. |
+
+A search now switches three times. The rest is tokio's too: after three tasks that each woke the next, it wakes a second thread, and a search passes through six.
+On a very busy Zen 5, without LTO and under `perf`, one client got 2,530 and 2,461 searches a second over HTTP/1.1, against 1,879 and 2,149.
+Over HTTP/2, which only the last two cures touch, it got 2,607 and 2,352, against 1,608 and 1,933.
+
+Other measurements showed less. Nine short turns each gave these medians, in µs of CPU, which differ by a tenth or more by chance.
+
+| without LTO, before and after | alone, HTTP/1.1 | alone, HTTP/2 | among 64, HTTP/1.1 | among 64, HTTP/2 |
+|---|---|---|---|---|
+| Plain | 283, 262 | 332, 297 | 144, 158 | 133, 148 |
+| With TLS, a key and the audit log | 414, 341 | 412, 426 | 219, 178 | 187, 204 |
+
+In [release builds](small-collections.md#results), a lone search took 318, 365 and 381 µs, against 403, 329 and 467 for `c7f73982`. Among 64 it took 189, 260 and 195 against 281, 185 and 181 over HTTP/1.1,
+and 169, 227 and 180 against 217, 167 and 189 over HTTP/2. So a lone search gains about a tenth, one among many nothing, and the target of half stays missed.
+
+**The floor.** Among 64, the kernel takes 23% and the signature about 13%, which is 70 of 195 µs. Half would leave under 30 µs for HTTP, JSON, the key, admission, the log, the proof and the scan together.
+HTTP and the router alone take 40 in a refusal. TLS, the key and the audit log add 20 to 75. So half is out of reach while each answer has a packet and a signature of its own.
+
+For the same reason a refusal can't fall to the 18 µs that serving 90% at twice the rate would need. Over HTTP/1.1, three runs served 59, 73 and 83% at 1.25 times the rate, and 58, 55 and 61% at twice.
+Over HTTP/2 they served 113, 98 and 106%, and 72, 80 and 104%. At most 0.5% were late.

@@ -143,3 +143,29 @@ The worst runs on the busy machine had one or two bad seconds, whose cause we do
 
 In exchange for the new rule, the factor that lowered a heavy user's concurrency limit has gone (8c7d0ef0). In the simulation nobody else misses a search without it, but 11% of a flooding user's own answers are late, against 5%.
 Yielding is the best next step. We left it out because it costs the greedy user up to a third, and we had no second mechanism to remove for it.
+
+## Yielding after all
+
+One run with a p99 of 824 ms explained the bad seconds. They are the benchmark's bursts. The slow searches then waited for the log and the network, and hardly for turns, and the voters even replaced their leader as late.
+So the async threads were behind. Linux gave them half of each core, and the greedy user's turns the other half, since the fair queue can't see that other users wait elsewhere.
+
+These are runs of 6 s in turn on a busy Zen 5 without LTO, with three nodes of two cores, 20,000 documents each, and 1,300 searches a second. Nobody missed a search, and no answers were checked.
+Without the greedy user, p99 was 40 to 53 ms at 1,820 a second.
+
+| a thread yields its core | others' p99, ms | the one's searches a second |
+|---|---|---|
+| Never | 204, 366, 257, 195, 364, 230 | 212 to 258 |
+| Before the turn of a user who is over their share | 289, 387, 212, 132, 100, 129 | 145 to 223 |
+| Before every turn (58705f0e) | 76, 89, 67, 106, 131, 117 | 140 to 206 |
+| Never, in a later series | 240, 166, 306, 490, 191, 210 | 193 to 255 |
+| **Before the turn of a user who is 5 ms ahead, while others are served too** (f54b9766) | 136, 106, 334, 166, 75, 62 | 130 to 238 |
+
+Our first rule was unreliable, probably because a greedy user hovers around the allowed lead of 10 ms, and so is often just within it. Yielding always is the best for latency,
+but it cost a lone user's closed loop on one core up to 21% in a release build. The kept rule takes half the allowed lead as its sign. A lead never shrinks while its user is alone,
+so the rule also ends after 50 ms in which nobody else was charged.
+
+It halves the median p99, and takes about a sixth from the greedy user. Beside wildcard counts, p99 was 29 and 30 ms against 52 and 109, and the one kept 29% of their rate alone, against 40%.
+Closed loops of 1, 3 and 500 users ran at 0.87 to 1.06 times their rates, where a cell that never yields gave 0.93.
+
+Near the highest rate, yielding may not help. Release builds ran side by side on a slower machine, with 66,000 documents a node, where the others' 1,190 searches a second took 60% of the cores on average.
+Their p99 was 1,644, 1,028 and 1,059 ms with `c7f73982`, which missed 1 to 6%. It was 600, 657 and 565 without yielding, and 478, 985 and 520 with the first rule. The kept rule has not run there.
