@@ -81,7 +81,7 @@ After that lock was removed.
 | 3 | `8c3319c` | 1,533 | 47.9 | 690 | 1 of 15,367 | 17.8 |
 | | `977c70a` | 11,439 | 357.5 | 848 | 286 of 116,051 | 2.4 |
 
-The medians are 47.9 and 350.4, a ratio of 7.3; the worst new run against the best old one is 6.8. The baseline too was a tenth faster than last time, so half of the rise from 288 may be this machine.
+The medians are 47.9 and 350.4, a ratio of 7.3; the worst new run against the best old one is 6.8. The baseline too was a tenth faster than last time, so half of the rise from 288 may be the machine's doing.
 All 40 answers that each run checked were right. The four steps that failed, at 1.08 to 1.16 times the highest rate, served 97 to 109% of it.
 
 ## Three commits in turn, at `fbeee42`

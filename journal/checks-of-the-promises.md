@@ -119,10 +119,10 @@ Someone who had written none of it extended the recorded check to splits, zones,
 | Cancelling a split stalled the writes in flight for 5 s, and then failed them | Cured in 96a2bcc1 |
 | A purge that raced a hold on one matter was refused as `overloaded` | Cured in 96a2bcc1 |
 | So was a cancellation that raced the end of its split | Cured in e5e12a32 |
-| A resumed backup had not ended after 120 s (small thresholds, seed 8890811) | Open |
+| A resumed backup had not ended after 120 s (small thresholds, seed 8890811) | Cured in a1a5065b |
 
 In the last, the draft had kept a gap for the one old shard, which was then read from 54 in tiny pages. That took about 90 s, and a node's errand is given up after 91 and begun anew.
-That cause is from logs and reading. We have not tried the cures, which are to end a run at a time limit, or to divide old gaps by the present shards.
+That cause is from logs and reading. Old gaps are now divided by the present shards, and [a run outlasts its request](runs-as-jobs.md).
 
 The runs after the cures used development builds. Tokens, encrypted archives and the restore of one shard were not checked under faults. One rule was loosened after it had failed:
 a search that a purge cuts off no longer counts against the promise that a split fails no request.

@@ -70,7 +70,7 @@ CPU is that of all three nodes. The builds ran in turn, three times each.
 | 400,000 documents of about 4 words, in batches of 5,000: µs of CPU each | 27.1, 25.6, 28.4 | 26.7, 23.4, 28.8 |
 | Their journal | 0.2 | 5.2 |
 
-The difference in CPU is below this machine's noise, which for small writes is a quarter. A small write's entry shrinks, since five bytes replace sixteen.
+The difference in CPU is below the machine's noise, which for small writes is a quarter. A small write's entry shrinks, since five bytes replace sixteen.
 With `"if_unchanged_since": 0`, which asks the shards, the two loads took 297, 254 and 272 µs, and 29.7, 29.7 and 28.8 µs.
 
 Every node gets every hash. At 400 nodes that is 2 kB of traffic for each document, about as much as storing a short one three times. That has not been measured.

@@ -540,7 +540,7 @@ Read by someone who had changed none of them.
   no node rests in one now. Nothing replaces the tests that slow nodes don't excuse an unready one, or that a node which is seldom late keeps its work. The tests of whole nodes in an overload are unchanged.
 - **A light search beside a heavy one** now takes a search of many terms as the heavy one, where it took a top-10,000. That case has no direct test any more.
   The slow filter's test went with its mechanism, and `a_costly_expression_takes_many_turns_and_can_be_cancelled_between_them` covers the new one.
-- **Three of those cases have tests again,** and a second reader found each still weaker than the old one. A late node is left out in an overload, but it is tried again only as its lateness fades, not in a share
+- **Three of those cases have tests again,** and a second reading found each still weaker than the old one. A late node is left out in an overload, but it is tried again only as its lateness fades, not in a share
   of all searches. The test of an unready node supplies the verdicts of its checks. A short search beside a top-10,000 may now wait out a turn. A node that is seldom late still has no test.
 - **The small page of the log** was raised from 1,600 to 2,400 bytes, so that the test of calls under steady commits passes. That is tuning a setting to a test, but the setting is new and the
   assertions are the old ones. At 1,600 every other test of the log's clusters passes, and this one counts 38 calls against its 30. A page still holds fewer commits than the feed keeps.

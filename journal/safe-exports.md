@@ -56,5 +56,5 @@ command and the node were development builds, and the old command a release buil
 
 ## What it misses
 
-A mark in other words, such as `tags=legal`, or in free text. The first vocabulary missed more. A second reader's trial of 50 columns got past it with `ACP`, `Withhold`, `Atty-Client`
+A mark in other words, such as `tags=legal`, or in free text. The first vocabulary missed more. A later trial of 50 columns got past it with `ACP`, `Withhold`, `Atty-Client`
 and `doc_type=Privileged`. And "No; Privileged: Yes" was read as a denial, so `no` now denies only at the start of a value.

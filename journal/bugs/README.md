@@ -308,6 +308,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
 - [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
 - [A purge that raced with a hold on one scope was called an overload](archives-and-purges/bug-purge-races-a-hold-on-a-scope.md)
+- [A filter hid the moves of a very large write](archives-and-purges/bug-filter-hides-a-move.md)
 
 ## Access and connections
 

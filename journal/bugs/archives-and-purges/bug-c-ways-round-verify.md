@@ -2,7 +2,7 @@
 
 It was found in the fix of [C7](bug-c7-forged-content.md).
 
-**How it showed.** A second reader found three ways round the comparison: a field that is given twice, a `profile` within a
+**How it showed.** A second reading found three ways round the comparison: a field that is given twice, a `profile` within a
 hit, and anything that stands beside the receipt once `hits` has been renamed or removed.
 
 **Fix.** They are refused too.
