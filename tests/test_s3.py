@@ -128,6 +128,22 @@ def test_a_backup_to_s3_is_refused_if_another_has_just_replaced_the_manifest(cas
     assert case.found() == ["a", "b", "c"]
 
 
+@pytest.mark.parametrize(("method", "suffix"), [("PUT", ".bodies"), ("GET", ".heads")])
+def test_an_overtaken_backup_says_that_it_may_have_left_purged_documents(cluster, bucket, method, suffix):
+    case, once = Case(cluster, shards=1), threading.Lock()
+    case.write("a", "secret")
+
+    def overtake(request, forward):
+        if request.command == method and request.path.endswith(suffix) and once.acquire(blocking=False):
+            case.purge("a")
+            case.backup(bucket.archive)
+        return forward()
+
+    assert "purged since it began. Back up again" in bucket.backup(case, overtake).stderr
+    case.backup(bucket.archive)
+    assert not bucket.runs()
+
+
 @pytest.mark.parametrize("loss", ["hang-up", "silence", "error"])
 def test_a_backup_finishes_and_erases_although_the_first_answer_to_each_change_is_lost(case, bucket, loss):
     seen = set()

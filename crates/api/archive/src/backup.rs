@@ -28,7 +28,7 @@ use crate::plan::{Progress, plan, with_retries};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
 use crate::sequel::{inherited_recipients, require_sequel};
-use crate::store::{Archive, Claim};
+use crate::store::{Archive, Claim, OVERTAKEN};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal, or because the signing keys have changed since.
@@ -137,6 +137,10 @@ pub async fn backup(
         Err(error) => {
             // If this fails too, the next backup copies more, or deletes the files.
             _ = backup.give_up(&error, &files_before).await;
+            // A backup that ends first deletes this one's files, which then fail their check.
+            if error.is::<Unsound>() && archive.has_other_manifest(collection, claim).await.unwrap_or(false) {
+                bail!(OVERTAKEN);
+            }
             Err(error)
         }
     }
@@ -319,7 +323,7 @@ impl Backup<'_> {
         }
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
-        ensure!(are_all_there, "another backup is writing to this archive");
+        ensure!(are_all_there, OVERTAKEN);
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
         self.reading_key.forget();
         for name in files.keys() {

@@ -21,6 +21,9 @@ use crate::s3::{self, Prefix};
 
 const FORBIDDEN: u16 = 403;
 const NOT_IMPLEMENTED: u16 = 501;
+/// The error of a backup that had no lock, and has lost to another. It deletes none of its files, which others may need.
+pub(crate) const OVERTAKEN: &str = "another backup is writing to this archive. This one may have left files there, even \
+                                    with documents that have been purged since it began. Back up again to delete them";
 
 /// The backup of one collection, in a local folder or in an object store.
 #[derive(Clone)]
@@ -153,12 +156,14 @@ impl Archive {
         Ok(Claim { manifest: self.get(collection, MANIFEST).await?, lock, condition })
     }
 
+    /// Whether another backup has replaced the manifest since the claim.
+    pub(crate) async fn has_other_manifest(&self, collection: &str, claim: &Claim) -> Result<bool> {
+        Ok(self.get(collection, MANIFEST).await? != claim.manifest)
+    }
+
     pub(crate) async fn put_manifest(&self, collection: &str, json: Vec<u8>, claim: &Claim) -> Result<()> {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
-        ensure!(
-            self.get(collection, MANIFEST).await? == claim.manifest,
-            "another backup is writing to this archive"
-        );
+        ensure!(!self.has_other_manifest(collection, claim).await?, OVERTAKEN);
         if self.folder.is_some() {
             return self.put(collection, MANIFEST, json).await;
         }
@@ -174,7 +179,7 @@ impl Archive {
             self.get(collection, MANIFEST).await.context("the manifest may have been replaced, or not")?;
         match error {
             _ if stored == Some(json) => Ok(()),
-            AlreadyExists { .. } | Precondition { .. } => bail!("another backup is writing to this archive"),
+            AlreadyExists { .. } | Precondition { .. } => bail!(OVERTAKEN),
             _ if s3::status(&error) == Some(NOT_IMPLEMENTED) => Err(error).context(
                 "the store has no conditional writes: set AWS_CONDITIONAL_PUT=disabled, and run one backup at a time",
             ),
