@@ -52,7 +52,6 @@ A leak could not be undone.
 A retired key is valid up to a snapshot, but a root has its own `as_of`, which nothing bounded. So its thief could sign an old snapshot with a root that covers invented later writes,
 as the seal or as one more receipt, and the exit code was 0.
 
-## Still open
+## The list of signers
 
-After a rotation or a restore, the list of signers has an unsalted digest of each attribute's name and type. Salting those with the collection's secret would fail for the archives that lack it,
-which are the old ones that the digests are there to confirm. The guide says to leave them out of the list for a package.
+After a rotation or a restore it had an unsalted digest of each attribute's name and type. Those are now [masked](masked-chains.md).

@@ -57,7 +57,7 @@ so commits were refused and sent again: 151,000 entries for 9,000 writes, 100 wr
 2. A large write looked its homes up before it was stored, which takes seconds. Now it does so afterwards.
 3. The window had one size. It now has a million ids for each 50 nodes, up to four million.
 
-Loads that touch every shard are still compared with each other, at an estimated 20 µs a pair. A table from a hash to its last rehoming, kept by voters alone, would make that linear.
+Loads that touch every shard needed [a cure of their own](unsorted-loads.md).
 
 ## Four things that the design needed, and the code doesn't
 
@@ -106,6 +106,9 @@ The shares are `perf`'s samples in the chains' own functions and in SHA-256. The
 
 Whole programs, in turn, differ by more: a load went from 97–108 to 108–123 µs, a patch from 7.7–10.3 to 11.2–12.3 before the galloping, and a small write from 2.0–2.1 to 2.4–2.6 ms.
 Those programs also differ in writes' authors and much else, and the machine was overloaded, so **that gap is not explained.** The call that a coordinator without a replica makes has not been measured.
+
+A later pair of runs with `perf` on both programs gave 155 µs for a loaded document at c7f73982 and 139 now, 10.0 and 11.8 for a patched one, and 2.8 and 3.1 ms for a small write.
+In the load SHA-256 has 2.8%. In the patch the chains have about 10%: 4.2 points to look up homes, about 2 to compare ids, and the rest to hash. The small write was not profiled.
 
 | a matter with 1% of the documents, on 4 cores, three runs | of 20,000 | of 200,000 |
 |---|---|---|
