@@ -119,6 +119,8 @@ In the load SHA-256 has 2.8%. In the patch the chains have about 10%: 4.2 points
 | Its share of the bytes | 1.00% | 1.02% |
 
 **The target of 3% of the time is missed at both sizes.** About 65 ms are fixed, and the rest is 2.9%.
+Syncing the files beside the verification changed nothing that could be measured: 0.127–0.188 s and 0.046–0.061 s against 3.79 + 1.10 s, or 3.9%.
+The profile is flat, with SHA-256 first at 12%. A package is hashed three times: to make it, to check it before it gets its name, and by the other side.
 
 ## Not built
 
