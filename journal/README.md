@@ -139,6 +139,8 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [A backup's runs are jobs with a lease](runs-as-jobs.md): a slow store stalls nothing, and a killed backup brings no purged content back.
 - [Scopes' hash chains, and `disclose`](scope-chains.md): packages that prove one matter alone.
 - [A linear `verify`](linear-verify.md): it joins changes by id once, and shares one pass among all receipts.
+- [Masking the hash chain](masked-chains.md): lists of signers and scoped receipts confirm no guess.
+- [Unsorted bulk loads](unsorted-loads.md): large writes queue before their look-ups, and not at the log.
 - [Trying to forge packages, exports and archives](forging-packages.md): the chains held, and what lay between the commands did not.
 - [Single sign-on](single-sign-on.md): one grant for each request, and what a token costs.
 - [Two grants across two requests](self-admission.md): the second step is refused, by the document's history.
