@@ -129,7 +129,7 @@ def test_a_backup_to_s3_is_refused_if_another_has_just_replaced_the_manifest(cas
 
 
 @pytest.mark.parametrize(("method", "suffix"), [("PUT", ".bodies"), ("GET", ".heads")])
-def test_an_overtaken_backup_says_that_it_may_have_left_purged_documents(cluster, bucket, method, suffix):
+def test_an_overtaken_backup_leaves_no_purged_document(cluster, bucket, method, suffix):
     case, once = Case(cluster, shards=1), threading.Lock()
     case.write("a", "secret")
 
@@ -139,8 +139,7 @@ def test_an_overtaken_backup_says_that_it_may_have_left_purged_documents(cluster
             case.backup(bucket.archive)
         return forward()
 
-    assert "purged since it began. Back up again" in bucket.backup(case, overtake).stderr
-    case.backup(bucket.archive)
+    assert bucket.backup(case, overtake).returncode == 0 and once.locked()
     assert not bucket.runs()
 
 

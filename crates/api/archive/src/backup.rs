@@ -28,7 +28,8 @@ use crate::plan::{Progress, plan, with_retries};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
 use crate::sequel::{inherited_recipients, require_sequel};
-use crate::store::{Archive, Claim, OVERTAKEN};
+use crate::store::{Archive, Claim, Overtaken};
+use crate::wire::Plan;
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal, or because the signing keys have changed since.
@@ -86,16 +87,36 @@ struct Backup<'a> {
 }
 
 /// Brings the archive up to date with a collection. Of two backups of a collection that write to an
-/// archive at once, one fails.
+/// archive at once, one fails. It begins anew instead if there has been a purge meanwhile, since it may
+/// have stored content that the other one has erased.
 pub async fn backup(
     client: &Client,
     collection: &str,
     archive: &Archive,
-    mut options: BackupOptions,
+    options: BackupOptions,
 ) -> Result<BackupSummary> {
     // This comes before the claim, so that a misspelt name leaves no folder in the archive. It comes before the seal,
     // and each page is compared with it, so that the seal and the pages are of one history.
-    let plan = &plan(client, collection, archive).await?;
+    let mut planned = plan(client, collection, archive).await?;
+    loop {
+        let outcome = try_backup(client, collection, archive, &planned, options.clone()).await;
+        if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+            return outcome;
+        }
+        match plan(client, collection, archive).await {
+            Ok(now) if now.last_purge != planned.last_purge => planned = now,
+            _ => return outcome,
+        }
+    }
+}
+
+async fn try_backup(
+    client: &Client,
+    collection: &str,
+    archive: &Archive,
+    plan: &Plan,
+    mut options: BackupOptions,
+) -> Result<BackupSummary> {
     let claim = &archive.claim(collection).await?;
     let old = claim.manifest.as_ref().map(|json| Reader::decode(archive, collection, json)).transpose();
     let old = old.context(
@@ -139,7 +160,7 @@ pub async fn backup(
             _ = backup.give_up(&error, &files_before).await;
             // A backup that ends first deletes this one's files, which then fail their check.
             if error.is::<Unsound>() && archive.has_other_manifest(collection, claim).await.unwrap_or(false) {
-                bail!(OVERTAKEN);
+                bail!(Overtaken);
             }
             Err(error)
         }
@@ -323,7 +344,7 @@ impl Backup<'_> {
         }
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
-        ensure!(are_all_there, OVERTAKEN);
+        ensure!(are_all_there, Overtaken);
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
         self.reading_key.forget();
         for name in files.keys() {

@@ -22,8 +22,14 @@ use crate::s3::{self, Prefix};
 const FORBIDDEN: u16 = 403;
 const NOT_IMPLEMENTED: u16 = 501;
 /// The error of a backup that had no lock, and has lost to another. It deletes none of its files, which others may need.
-pub(crate) const OVERTAKEN: &str = "another backup is writing to this archive. This one may have left files there, even \
-                                    with documents that have been purged since it began. Back up again to delete them";
+#[derive(Debug)]
+pub(crate) struct Overtaken;
+
+impl std::fmt::Display for Overtaken {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("another backup is writing to this archive. The next one deletes what this one has left")
+    }
+}
 
 /// The backup of one collection, in a local folder or in an object store.
 #[derive(Clone)]
@@ -163,7 +169,7 @@ impl Archive {
 
     pub(crate) async fn put_manifest(&self, collection: &str, json: Vec<u8>, claim: &Claim) -> Result<()> {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
-        ensure!(!self.has_other_manifest(collection, claim).await?, OVERTAKEN);
+        ensure!(!self.has_other_manifest(collection, claim).await?, Overtaken);
         if self.folder.is_some() {
             return self.put(collection, MANIFEST, json).await;
         }
@@ -179,7 +185,7 @@ impl Archive {
             self.get(collection, MANIFEST).await.context("the manifest may have been replaced, or not")?;
         match error {
             _ if stored == Some(json) => Ok(()),
-            AlreadyExists { .. } | Precondition { .. } => bail!(OVERTAKEN),
+            AlreadyExists { .. } | Precondition { .. } => bail!(Overtaken),
             _ if s3::status(&error) == Some(NOT_IMPLEMENTED) => Err(error).context(
                 "the store has no conditional writes: set AWS_CONDITIONAL_PUT=disabled, and run one backup at a time",
             ),
