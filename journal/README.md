@@ -45,6 +45,8 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
 - [A full shard, measured again](full-shard-measured-again.md): the new codes and format beside 0.6.0, and the targets that they miss.
 - [Scouting](scouting.md): a cutoff before the first sweep, and the profile of a full shard.
+- [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
+- [What a full shard has left](what-a-full-shard-has-left.md): its last measurement, the profiles of the missed targets, and trials that gained nothing.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
 - [Passages](passages.md): hidden inside the block of codes, so that no floor can count them.
