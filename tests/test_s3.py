@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import quote, unquote
@@ -141,6 +142,46 @@ def test_an_overtaken_backup_leaves_no_purged_document(cluster, bucket, method, 
 
     assert bucket.backup(case, overtake).returncode == 0 and once.locked()
     assert not bucket.runs()
+
+
+@pytest.mark.parametrize("deletes_first", [True, False])
+def test_a_backup_that_deletes_anothers_leftovers_late_leaves_the_archive_whole(
+    cluster, bucket, deletes_first
+):
+    """The loser begins anew, and writes one shard's files again while the winner is about to delete them."""
+    case = Case(cluster, shards=2)
+    has_sealed, has_copied, is_deleting, may_delete = (threading.Event() for _ in range(4))
+
+    def win(request, forward):
+        if request.command == "PUT":
+            has_sealed.set()
+            has_copied.wait(TIMEOUT_S)
+        elif request.command in ("DELETE", "POST"):
+            is_deleting.set()
+            may_delete.wait(TIMEOUT_S)
+        return forward()
+
+    def lose(request, forward):
+        if puts_manifest(request) and not has_copied.is_set():
+            has_copied.set()
+            is_deleting.wait(TIMEOUT_S)
+            case.purge("a")
+        elif puts_manifest(request) and deletes_first:
+            may_delete.set()
+            winner.result()
+        return forward()
+
+    case.write("a")
+    with ThreadPoolExecutor() as pool:
+        winner = pool.submit(bucket.backup, case, win)
+        assert has_sealed.wait(TIMEOUT_S)
+        for name in "bcde":
+            case.write(name)
+        loser = bucket.backup(case, lose)
+        may_delete.set()
+    assert (winner.result().returncode, loser.returncode) == (0, 0), (winner.result().stderr, loser.stderr)
+    case.drop_and_restore(bucket.archive)
+    assert case.found() == list("bcde")
 
 
 @pytest.mark.parametrize("loss", ["hang-up", "silence", "error"])

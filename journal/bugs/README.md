@@ -309,6 +309,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
 - [A purge that raced with a hold on one scope was called an overload](archives-and-purges/bug-purge-races-a-hold-on-a-scope.md)
 - [A filter hid the moves of a very large write](archives-and-purges/bug-filter-hides-a-move.md)
+- [A backup's late deletion broke the next one](archives-and-purges/bug-a-late-deletion.md)
 
 ## Access and connections
 

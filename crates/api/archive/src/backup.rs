@@ -86,6 +86,17 @@ struct Backup<'a> {
     summary: BackupSummary,
 }
 
+/// The error of a backup that had no lock, and whose end overlapped with another's. The earlier one may have deleted a
+/// leftover file that the later one has written again under the same name. One more backup puts that back.
+#[derive(Debug)]
+struct Crossed;
+
+impl std::fmt::Display for Crossed {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("another backup is writing to this archive, which may now lack a file. Back up again")
+    }
+}
+
 /// Brings the archive up to date with a collection. Of two backups of a collection that write to an
 /// archive at once, one fails. It begins anew instead if there has been a purge meanwhile, since it may
 /// have stored content that the other one has erased.
@@ -100,11 +111,12 @@ pub async fn backup(
     let mut planned = plan(client, collection, archive).await?;
     loop {
         let outcome = try_backup(client, collection, archive, &planned, options.clone()).await;
-        if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+        let is_crossed = outcome.as_ref().is_err_and(|error| error.is::<Crossed>());
+        if !is_crossed && !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
             return outcome;
         }
         match plan(client, collection, archive).await {
-            Ok(now) if now.last_purge != planned.last_purge => planned = now,
+            Ok(now) if is_crossed || now.last_purge != planned.last_purge => planned = now,
             _ => return outcome,
         }
     }
@@ -345,7 +357,8 @@ impl Backup<'_> {
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
         ensure!(are_all_there, Overtaken);
-        archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
+        let json = serde_json::to_vec_pretty(&manifest)?;
+        archive.put_manifest(collection, json.clone(), self.claim).await?;
         self.reading_key.forget();
         for name in files.keys() {
             let Some(has_documents) = holds_documents(name) else { continue };
@@ -353,6 +366,12 @@ impl Backup<'_> {
                 Err(error) if has_documents && must_erase => return Err(error),
                 deleted => self.summary.undeleted += u64::from(deleted.is_err()),
             }
+        }
+        // A deletion before the later manifest is noticed by the later backup, and one after it by the earlier backup.
+        if self.claim.lock.is_none() {
+            let files = archive.files(collection).await?;
+            let is_whole = manifest.files().all(|(name, _)| files.contains_key(&name));
+            ensure!(is_whole && archive.get(collection, MANIFEST).await? == Some(json), Crossed);
         }
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,

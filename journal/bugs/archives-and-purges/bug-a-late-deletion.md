@@ -1,0 +1,18 @@
+# A backup's late deletion broke the next one
+
+**How it showed.** It was found by reading, and then staged. Two backups to S3 both succeeded, and the archive lacked two files until a third.
+
+**Cause.** A backup lists the files before it replaces the manifest, and then deletes those that it doesn't need. We thought that this kept a later backup's files safe.
+But a file is named by its content. A backup that had been overtaken, and began anew because of a purge, wrote one of its leftovers again while the winner was about to delete it.
+
+| option | verdict |
+|---|---|
+| Give each file a random name | It would prevent the loss, but changes the archive's format. |
+| Read the manifest before each deletion | The deletion can still come just before the other's manifest. |
+| **Without a lock, end by checking that the manifest is still one's own and has all its files, or else back up again** | Chosen. The later backup notices a deletion from before its manifest, and the earlier one any after it. |
+
+**What is left.** If the backup that should notice is killed first, the file is missing until the next backup. `check-archive` names it.
+
+**Cost.** One more listing, and one more read of the manifest.
+
+**Test.** `test_a_backup_that_deletes_anothers_leftovers_late_leaves_the_archive_whole`
