@@ -595,3 +595,15 @@ Read by someone who had changed none of them. No fault test's limits, timing or 
 - **The protocol's hostile runs and its model** keep their old cases, random draws and limits, and add cases with backup requests. The model races the replicas of only one shard.
 - **The small thresholds now send backup requests,** so the simulation's seeds and the tests of whole nodes are other runs than before. None of their assertions changed.
 - **Moved, and otherwise the same:** the simulation's ports and settings, and the checker's rule for a read's snapshot. The check for import cycles now exempts no crate.
+
+### From `0d1e653` to release 0.7.0
+
+Read by someone who had changed none of them.
+
+- **The tests of memory limits count the program's own pages as 40 MiB.** That is what they were when the tests were written, and they had grown to between 50 and 55. So the tests allow that much more than just before, and
+  as much as at 0.6.0. That release still fails the test of a move, with 144 and 149 MiB. In eleven runs each, the three cases that come nearest to their 128 MiB reached 114 to 116, 117 to 118, and 106 to 119.
+- **The tests' HTTP client** lends each request a pool of its own. It repeats no request, and no test depended on its reading an answer late.
+- **The harness of the log** now stands in for the launcher, and tells a node whether its marks are its own. A test of real processes covers the launcher's half.
+- **Changed with the rule that they test:** foreign folders without a setup id must now wait, and the first page of `related` must now be answered. Its later pages are still refused.
+- **Deleted:** a test of one split during `disclose`, whose twin now has two.
+- **The simulation's old scenarios** keep their random draws.
