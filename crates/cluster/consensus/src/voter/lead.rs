@@ -55,8 +55,7 @@ impl Voter {
                 let Some(&Command::Once { ticket, .. }) = commands.first().map(Arc::as_ref) else {
                     return self.propose(&raft, commands).await;
                 };
-                let term = raft.metrics().borrow_watched().current_term;
-                self.leadership.proposals.share((term, ticket), self.propose(&raft, commands)).await
+                self.propose_once(&raft, ticket, commands).await
             }
             LeaderRequest::Read => self
                 .leadership
@@ -113,6 +112,26 @@ impl Voter {
                 room.map_err(LeaderError::Refused)
             }
         }
+    }
+
+    /// Takes the outcomes of another copy of this commit if one is under way, and otherwise proposes it.
+    async fn propose_once(
+        &self,
+        raft: &Raft,
+        ticket: Ticket,
+        commands: Vec<Arc<Command>>,
+    ) -> Result<Vec<Outcome>, LeaderError> {
+        let term = raft.metrics().borrow_watched().current_term;
+        let mut has_own_entries = false;
+        let propose = async {
+            has_own_entries = true;
+            self.propose(raft, commands).await
+        };
+        let outcomes = self.leadership.proposals.share((term, ticket), propose).await?;
+        // The sender raises an alarm if the reply is behind what it had seen when it asked. Another copy's entries
+        // may be older than that, and a follower may apply the log sooner than its leader.
+        let is_up_to_date = has_own_entries || self.leadership.confirmations.share(confirm(raft)).await;
+        is_up_to_date.then_some(outcomes).ok_or(LeaderError::Unsure)
     }
 
     /// Appends the commands to the log, and waits for their outcomes.
