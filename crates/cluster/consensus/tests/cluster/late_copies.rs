@@ -5,8 +5,9 @@ use std::time::Duration;
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId};
 use tideline_runtime::DiskFault;
 use tideline_state::Command;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::A_WHILE;
 use crate::harness::Cluster;
 
 const DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(1500)];
@@ -144,4 +145,26 @@ async fn a_refusal_by_a_leader_that_names_no_process_is_an_unknown_outcome() {
     cluster.create(1, "doubtful").await.unwrap_err();
     assert_eq!(cluster.create(1, "new").await.unwrap_err().code, ErrorCode::DiskFull);
     assert_eq!(cluster.create(2, "new").await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+}
+
+/// A sender that gets a reply from a state behind its own raises an alarm. So a leader must show that it is up to
+/// date after the request has come, even if another copy has the outcome already.
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_shares_an_older_entry_is_answered_only_by_a_confirmed_leader() {
+    for is_cut_off in [false, true] {
+        let cluster = Cluster::ready(3, 3, 0).await;
+        let (leader, sender) = (cluster.leader(), cluster.leader() % 3 + 1);
+        cluster.record_calls();
+        cluster.create(sender, "cases").await.unwrap();
+        let (log, call) = (cluster.log(leader), cluster.recorded_call_with("Commit"));
+        let mut first = Box::pin(log.handle(NodeId(sender), call.clone()));
+        assert!(futures::poll!(&mut first).is_pending());
+        sleep(A_WHILE).await;
+        cluster.cut_off(is_cut_off.then_some(leader).as_slice());
+        let second = timeout(A_WHILE, log.handle(NodeId(sender), call));
+        let (second, _) = tokio::join!(biased; second, first);
+        let has_a_state =
+            second.ok().flatten().is_some_and(|reply| reply.windows(4).any(|field| field == b"head"));
+        assert_eq!(has_a_state, !is_cut_off);
+    }
 }
