@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::copy::RunWriter;
 use crate::draft::DraftKey;
-use crate::plan::{ask, with_retries};
+use crate::plan::{ask, ask_with_retries};
 use crate::wire::{CopiedRun, JOB_LEASE, Message, PageEnd, PageRequest, Plan, RunReply, RunRequest, Stretch};
 
 /// After so many failures of the nodes, a run goes through the command.
@@ -51,7 +51,7 @@ impl<'a> Copier<'a> {
     }
 
     pub async fn page(&self, request: PageRequest) -> Result<Message<PageEnd>> {
-        let reply = with_retries(|| ask(self.client, self.writer.collection, "page", &request)).await?;
+        let reply = ask_with_retries(self.client, self.writer.collection, "page", &request).await?;
         Message::decode(&reply.into(), |_| 2)
     }
 

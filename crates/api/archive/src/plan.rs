@@ -41,14 +41,25 @@ pub async fn ask(
     client.exchange(collection, ["backup", step], serde_json::to_vec(request).expect("plain data")).await
 }
 
-pub async fn plan(client: &Client, collection: &str, archive: &Archive) -> Result<Plan> {
-    let request = PlanRequest { location: archive.address()? };
-    match with_retries(|| ask(client, collection, "plan", &request)).await {
+/// Sends one of a backup's requests until it is answered. During an upgrade, any of them may reach a node that lacks
+/// the route.
+pub async fn ask_with_retries(
+    client: &Client,
+    collection: &str,
+    step: &str,
+    request: &impl Serialize,
+) -> tideline_client::Result<Vec<u8>> {
+    match with_retries(|| ask(client, collection, step, request)).await {
         Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
             with_retries(|| client.collection(collection)).await?;
             let message = "the node at --url is of an earlier release: name an upgraded one, or use that release's command";
-            Err(Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message)).into())
+            Err(Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message)))
         }
-        reply => Ok(serde_json::from_slice(&reply?)?),
+        reply => reply,
     }
+}
+
+pub async fn plan(client: &Client, collection: &str, archive: &Archive) -> Result<Plan> {
+    let request = PlanRequest { location: archive.address()? };
+    Ok(serde_json::from_slice(&ask_with_retries(client, collection, "plan", &request).await?)?)
 }
