@@ -136,6 +136,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A collection was planned before all nodes had joined](log-and-replicas/bug-g-collection-before-all-have-joined.md)
 - [A restarted Raft had a snapshot ahead of its state machine](log-and-replicas/bug-g-snapshot-ahead-of-the-state-machine.md)
 - [A cancelled split made the writes in flight fail](log-and-replicas/bug-cancelled-split-fails-writes.md)
+- [A salvage took one write with two numbers for a fork](log-and-replicas/bug-salvage-revived-write.md)
+- [A salvage read the wrong one of two partly erased copies](log-and-replicas/bug-salvage-tied-copies.md)
 
 ## Import and export
 

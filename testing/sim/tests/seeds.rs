@@ -139,6 +139,16 @@ fn a_copy_of_a_part_that_was_erased_for_want_of_its_note_hides_no_intact_one() {
 }
 
 #[test]
+fn a_salvage_joins_copies_of_a_part_in_which_different_changes_are_erased() {
+    run(160_094_077, Scenario::LostLog).unwrap();
+}
+
+#[test]
+fn a_write_that_a_rollback_has_given_another_number_hides_no_later_one_from_a_salvage() {
+    run(160_113_112, Scenario::LostLog).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
         assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")

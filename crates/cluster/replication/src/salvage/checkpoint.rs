@@ -31,6 +31,7 @@ pub(super) struct Checkpoint {
     pub erased: BTreeSet<Digest>,
     /// The names of the parts that brought its writes.
     pub parts: BTreeSet<Digest>,
+    part_of_write: BTreeMap<Snapshot, Digest>,
 }
 
 impl Checkpoint {
@@ -50,9 +51,11 @@ impl Checkpoint {
         has_uid: bool,
         is_own: impl Fn(&DocId) -> bool,
     ) -> Result<Self> {
-        let parts = view.part_names(Snapshot(0)..=view.snapshot())?.into_values().collect();
+        let part_of_write = view.part_names(Snapshot(0)..=view.snapshot())?;
+        let parts = part_of_write.values().copied().collect();
         let (chains, writes_to, purges, erased) = Default::default();
-        let mut checkpoint = Self { path, rank, has_uid, view, chains, writes_to, purges, erased, parts };
+        let mut checkpoint =
+            Self { path, rank, has_uid, view, chains, writes_to, purges, erased, parts, part_of_write };
         for_each_write(&checkpoint.view.clone(), |number, mut changes| {
             changes.retain(|change| is_own(change.id()));
             if !changes.is_empty() {
@@ -98,6 +101,12 @@ impl Checkpoint {
     /// The last write to the id, up to the write `through`.
     pub fn last_write_to(&self, id: &DocId, through: Snapshot) -> Option<ChainLink> {
         self.writes_to.get(id)?.iter().rfind(|&&number| number <= through).map(|&number| self.link(number))
+    }
+
+    /// The parts' names of the writes to the id, up to the write `through`. Before version 5, the chain stands for one.
+    pub fn names_of_writes_to(&self, id: &DocId, through: Snapshot) -> Vec<Digest> {
+        let numbers = self.writes_to.get(id).into_iter().flatten().filter(|&&number| number <= through);
+        numbers.map(|number| *self.part_of_write.get(number).unwrap_or(&self.chains[number])).collect()
     }
 
     fn link(&self, number: Snapshot) -> ChainLink {

@@ -142,10 +142,12 @@ impl Evidence {
 }
 
 impl NotedWrite {
-    /// Joins what two generations know of one write. As of two copies of a part, the fuller is read.
+    /// Joins what two generations know of one write.
     fn merged(self, other: Self) -> Self {
         let (rank, is_beside_note) = (self.rank.max(other.rank), self.is_beside_note || other.is_beside_note);
         let erased = |write: &Self| write.changes.iter().filter(|change| is_erased(change)).count();
-        Self { rank, is_beside_note, ..std::cmp::min_by_key(self, other, erased) }
+        let (mut fuller, copy) = if erased(&other) < erased(&self) { (other, self) } else { (self, other) };
+        super::fill_in(fuller.changes.iter_mut(), copy.changes);
+        Self { rank, is_beside_note, ..fuller }
     }
 }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_index::View;
-use tideline_model::{Change, DocId, Document, ErrorCode, Result, Snapshot};
+use tideline_model::{Change, Digest, DocId, Document, ErrorCode, Result, Snapshot};
 use tideline_state::ChainLink;
 
 use super::checkpoint::{Checkpoint, Rank};
@@ -16,6 +16,7 @@ use super::is_erased;
 /// A write that a commit note confirms, and that no checkpoint holds.
 pub(super) struct NotedWrite {
     pub after: ChainLink,
+    pub part: Digest,
     pub changes: Vec<Change>,
     pub rank: Rank,
     /// Whether one disk has both the part and the note. A majority have, if the write was acknowledged.
@@ -41,7 +42,8 @@ pub(super) struct History<'a> {
     /// The changes that are left out because their content was erased only as a precaution.
     pub blanks: Vec<(Snapshot, &'a DocId)>,
     pub last: ChainLink,
-    noted: BTreeSet<ChainLink>,
+    /// The noted writes, and the names of their parts.
+    noted: BTreeMap<ChainLink, Digest>,
     /// The noted changes to each id, oldest first.
     changes: BTreeMap<&'a DocId, Vec<(ChainLink, &'a Change)>>,
     rank: Rank,
@@ -73,7 +75,7 @@ impl<'a> History<'a> {
         let before_gap = checkpoints.iter().filter(|it| gap > Some(it.last().number));
         let base = exact.or(before_gap.max_by_key(|it| it.last().number));
         let base = base.map(|it| (it, it.view.earlier(first.number.min(it.view.snapshot()))));
-        let noted = writes.iter().map(|&(link, _)| link).collect();
+        let noted = writes.iter().map(|&(link, write)| (link, write.part)).collect();
         Self { base, gap, blanks: Vec::new(), last, noted, changes, rank }
     }
 
@@ -97,12 +99,24 @@ impl<'a> History<'a> {
     fn has(&self, link: ChainLink) -> bool {
         let is_saved =
             |(checkpoint, view): &(&Checkpoint, View)| link.number <= view.snapshot() && checkpoint.has(link);
-        self.noted.contains(&link) || self.base.as_ref().is_some_and(is_saved)
+        self.noted.contains_key(&link) || self.base.as_ref().is_some_and(is_saved)
     }
 
     fn last_write_to(&self, id: &DocId) -> Option<ChainLink> {
         let saved = || self.base.as_ref().and_then(|(it, view)| it.last_write_to(id, view.snapshot()));
         self.changes.get(id).and_then(|changes| Some(changes.last()?.0)).or_else(saved)
+    }
+
+    fn names_of_writes_to(&self, id: &DocId) -> Vec<Digest> {
+        let saved = self.base.iter().flat_map(|(it, view)| it.names_of_writes_to(id, view.snapshot()));
+        saved.chain(self.changes.get(id).into_iter().flatten().map(|(link, _)| self.noted[link])).collect()
+    }
+
+    /// Whether it has the other's writes to the id, and then more. They may have other numbers here, since a log that
+    /// has gone back can commit an earlier try of a write, which this history's log had dropped.
+    fn continues(&self, other: &Self, id: &DocId) -> bool {
+        let (own, others) = (self.names_of_writes_to(id), other.names_of_writes_to(id));
+        own.len() > others.len() && own.starts_with(&others)
     }
 
     fn version_of(&self, id: &DocId) -> Result<Version> {
@@ -185,7 +199,9 @@ impl<'a> Histories<'a> {
         let lasts = Vec::from_iter(self.all.iter().filter_map(|it| Some((it, it.last_write_to(id)?))));
         let mut versions = Vec::new();
         for &(history, last) in &lasts {
-            if lasts.iter().any(|&(other, its_last)| its_last != last && other.has(last)) {
+            if lasts.iter().any(|&(other, its_last)| {
+                its_last != last && (other.has(last) || other.continues(history, id))
+            }) {
                 continue;
             }
             let may_be_purged = self.has_missed_a_purge(history, id) && !self.has_purged_last(history, id);

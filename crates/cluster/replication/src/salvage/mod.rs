@@ -277,7 +277,7 @@ impl Salvage {
 
 impl Evidence {
     fn read<'a>(finds: impl Iterator<Item = &'a Find>, damage: &mut Vec<String>) -> Self {
-        let (mut evidence, mut names) = (Self::default(), BTreeSet::new());
+        let (mut evidence, mut names, mut places) = (Self::default(), BTreeSet::new(), BTreeMap::new());
         for Find { folder, disk, uid, rank, item } in finds {
             match item {
                 Item::Replica(path) => {
@@ -289,7 +289,17 @@ impl Evidence {
                 }
                 Item::Part(record) if names.contains(&record.name()) => {}
                 Item::Part(record) => match record.read(&**disk).and_then(|part| part.decode()) {
-                    Ok(part) => evidence.parts.extend(names.insert(record.name()).then_some(part)),
+                    Ok(part) => {
+                        names.insert(record.name());
+                        let place = *places.entry(part.first_name).or_insert(evidence.parts.len());
+                        match evidence.parts.get_mut(place) {
+                            Some(first) => fill_in(
+                                first.shares.iter_mut().flat_map(|share| &mut share.changes),
+                                part.shares.into_iter().flat_map(|share| share.changes),
+                            ),
+                            None => evidence.parts.push(part),
+                        }
+                    }
                     Err(error) => damage.push(format!("{folder}: {error}")),
                 },
                 Item::Note(note) => evidence.notes.push((*note, *rank)),
@@ -314,13 +324,7 @@ impl Evidence {
         in_descendants: &BTreeSet<tideline_state::ChainLink>,
         damage: &mut Vec<String>,
     ) -> NotedWrites {
-        // Of two copies of a part, the fuller comes last, and so is read. A node that lacks a part's note can't tell
-        // that it came after a purge, and erases more than it need. The histories know which purges count.
-        let mut parts = Vec::from_iter(&self.parts);
-        parts.sort_by_key(|part| {
-            part.shares.iter().flat_map(|it| &it.changes).filter(|it| !is_erased(it)).count()
-        });
-        let parts = BTreeMap::from_iter(parts.into_iter().map(|part| (part.first_name, part)));
+        let parts = BTreeMap::from_iter(self.parts.iter().map(|part| (part.first_name, part)));
         let mut notes = Vec::from_iter(self.notes.iter().filter(|(note, _)| !self.has_saved(note.write)));
         notes.retain(|(note, _)| !in_descendants.contains(&note.write));
         notes.sort_by_key(|(note, rank)| std::cmp::Reverse((parts.contains_key(&note.part), *rank)));
@@ -335,7 +339,13 @@ impl Evidence {
                 if !self.has_saved(link) {
                     writes.insert(
                         link,
-                        NotedWrite { after, changes: share.changes.clone(), rank, is_beside_note },
+                        NotedWrite {
+                            after,
+                            part: note.part,
+                            changes: share.changes.clone(),
+                            rank,
+                            is_beside_note,
+                        },
                     );
                 }
                 after = link;
@@ -344,7 +354,13 @@ impl Evidence {
                 damage.push(format!("the part of write {} is on none of these disks", note.write.number));
                 writes.insert(
                     note.write,
-                    NotedWrite { after: note.after, changes: Vec::new(), rank, is_beside_note },
+                    NotedWrite {
+                        after: note.after,
+                        part: note.part,
+                        changes: Vec::new(),
+                        rank,
+                        is_beside_note,
+                    },
                 );
             }
         }
@@ -422,6 +438,16 @@ fn findings_of(
     }
     findings.extend(document.map(Salvaged::Document));
     Ok(findings)
+}
+
+/// Takes from another copy of a part what is erased in this one. A node that lacks a part's note can't tell that it
+/// came after a purge, and erases more than it need. The histories know which purges count.
+fn fill_in<'a>(changes: impl Iterator<Item = &'a mut Change>, copy: impl IntoIterator<Item = Change>) {
+    for (change, other) in changes.zip(copy) {
+        if is_erased(change) && change.digest() == other.digest() {
+            *change = other;
+        }
+    }
 }
 
 fn is_erased(change: &Change) -> bool {
