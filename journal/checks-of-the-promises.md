@@ -1,12 +1,75 @@
 # Checks of the promises
 
 The promises are checked from outside, by someone who wrote none of the code. [The list of promises](../docs/reference/promises.md#the-fixed-list-and-its-latest-verdicts) keeps only the latest verdicts.
-This entry keeps the runs behind them, newest first.
+This entry keeps the runs behind them. The latest come first.
+
+## The check of 0.7.0
+
+No run lost a write or gave a wrong answer. The worst find was a false alarm that stopped a healthy cluster under load, which is cured. One breach stays: a purge can't finish on a disk with less than about 40 MiB free.
+
+These ran with release builds, side by side on one machine of 32 cores (AMD EPYC, Zen 5), whose load average was 70 to 120. Each cell has the seed, the faults, and the answers that were checked. None had a breach unless it says so.
+
+| run | `a9a3e30a` |
+|---|---|
+| 3 nodes | 740365815; 73; 3,230 |
+| 5 nodes, small thresholds, jumping clocks | 740365624; 50; 2,727 |
+| 34 nodes | 740365562; 22; 4,212 |
+| 3 nodes on ext4: power cuts, frozen and failing disks | 740365718; 31; 1,408; **P2** |
+| 5 nodes, two old disks at once | 740365827; 8; 648 |
+| 5 nodes, an old and an empty disk at once | 740365365; 8; 921 |
+| 14 nodes: power cuts with a node away, or an old one | 740366000; 7; 3,063 |
+| 10 nodes: the same, with `go-on-without` | 740365454; 5; 1,917 |
+| 18 nodes in three zones that fail whole | 740365403; 30; 16,316 |
+| 36 nodes, failing hubs | 740365940; 30; 21,755 |
+| 16 nodes, failing hubs, small thresholds | 740365730; 26; 13,384 |
+| 5 nodes: passages, `collapse` and batches | 740365546; 46; 1,477 |
+| 5 nodes: splits, packages and reviewers | 740365392; 33; 1,980 |
+| The same on 6, with small thresholds | 740366106; 49; 1,442 |
+| The same on 5, with power cuts | 740366252; 63; 1,852 |
+| The same with no fault, where no request may fail | 740365757; 0; 5,739 |
+| 5 nodes: encrypted archives, exports, lost shards, splits without room | 740365903; 40; 2,009 |
+| The same on 4, through the client, with power cuts | 740366206; 49; 1,885 |
+| 5 nodes: tokens, changing grants, keys that expire, a provider that fails | 740365974; 50; 1,982 |
+| 3 nodes whose files exceed their memory | 740365357; 43; 1,465 |
+| 3 nodes, one disk held at 60 MiB free | 740365715; 35; 2,637 |
+| The same at 40 MiB | 740365819; 34; 2,801; **P54** |
+| `chaos run --drills`, with overlapping losses of disks | 740366141; 21; 8,373 |
+| `chaos run --races` | 740365673; 34; 2,958 |
+| `chaos run --splits --drills` | 740365297; 28; 3,694 |
+| `chaos run`, upgrading from `c7f73982` | 740366177; 49; 2,611; **a breach** |
+| The same with drills and small thresholds | 740365455; 43; 5,026 |
+
+With `a9a3e30a`, all 99 reproductions of earlier bugs held, as did the 31 cases of outside files and stores and the 11 of scale. Four of the five conformance checks passed, and that of the limits failed in two of its eight scenarios.
+
+### What it found
+
+| find | cause | state |
+|---|---|---|
+| Under load and with no fault, a cluster said that its log had lost changes, and waited for an operator. This failed both scenarios of the limits | Since 34c63e46, the copies of a slow commit share one entry. A later copy could be answered before the leader had applied what its sender had already seen, and the sender took that for a log that had gone back | Cured in 56fd54b3: such a copy waits for a confirmation, as a read does |
+| During an upgrade, a backup failed with "there is no route" | It began at an upgraded node and went on at an older one. Only its first request explained that | Cured in a2f3755c |
+| A node that was behind refused a search for good, because of a grant that had been revoked (P114) | It checked a 403 against the log, but not a 400 | Cured in 517ac35c |
+| Uploads to S3 that shared a slow link were cut off | The HTTP library gave up a connection whose window had been closed for 30 s | Cured in a1a5065b |
+| After `restore --lost-shard`, no purge of any collection ended (P54) | The damaged files are kept, and no purge can reach them. The steps didn't say to delete them | They say so now, and the run takes that step |
+| With 40 MiB free, a node deleted its replicas to erase a purge, and was still named in `erasing` (P54) | To clear its log of recent writes, it needs 32 MiB beside a copy of the unsaved ones, which were 7 MB | Open, and stated in [the limits](../docs/reference/limits.md#disk). The erasure ended once the disk had room |
+
+The cause of the first is from reading. Its test shows that the old code answered without a confirmation, but doesn't stage the alarm. None of the recorded runs met it, since it takes a commit that is slower than 600 ms and a leader that applies later than a follower.
+
+### What changed in the checker
+
+- **P111 was weaker than its promise.** It let a write stall for 90 s, and believed any error that blamed a purge or a cancellation. Those must now be in the record, and ten seconds without an answer are a breach.
+  A trial run then failed once, on one search that missed its 2 s. No split was under way, and 17 development builds shared six busy cores.
+- **The breach of P2 was the checker's.** A request had gone to a dead node, which it took for running because that node's disk had just thawed. It now keeps the kinds of absence apart. A second reader checked that, and the same record then had no breach.
+- The checker is itself checked by lies that are planted in a true record. It caught all of them: 42 for splits, 45 for archives, 30 for tokens and 28 for large files, which each include the 26 common ones.
+
+### What it left out
+
+All nodes shared one machine and one kind of processor. The runs with hubs don't show that hubs carried searches while they failed. No recorded run had S3, a real identity provider, an import, a restore that is interrupted,
+a forced recovery, or the disks of another cluster. The reproductions and cases have some of those, without load.
+
+## The check of 0.6.0
 
 Someone who had written none of the code checked them at `91a3a26`, which has all the code of 0.6.0, and before that at `20f3a30`, `280170e`, `17af6eb` and `f55e34c`. Earlier checks had found breaches of
 [P67](bugs/access/bug-f-unchecked-key-is-incomplete.md) and [P65](bugs/access/bug-f-revoked-key-on-a-full-disk.md), which are fixed.
-
-## The runs
 
 These ran on one busy machine, with the release build of `91a3a26`. None found a breach. Cases that were staged beside them show the known issues of P11, P49, P74 and P82, and found [one more of P54](bugs/archives-and-purges/bug-f-no-memory-to-erase.md).
 One more run, with a node that stays dead, was first counted against P80. Its check waited for a moment when no shard named that node, while new collections kept being placed on it. Its record shows
