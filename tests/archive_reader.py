@@ -152,9 +152,8 @@ def texts(folder):
         if not (listed := run[kind]):
             return Input()
         modulus, residue = run["partition"]
-        file = (
-            folder / f"{modulus}-{residue}-{run['last_write']:016}-{listed['digest'][:16]}.{kind}"
-        ).read_bytes()
+        name = listed["digest"][:16] + (f"{listed['nonce']:08x}" if "nonce" in listed else "")
+        file = (folder / f"{modulus}-{residue}-{run['last_write']:016}-{name}.{kind}").read_bytes()
         assert blake3(file).hexdigest() == listed["digest"]
         return Input(file)
 

@@ -7,12 +7,8 @@ But a file is named by its content. A backup that had been overtaken, and began 
 
 | option | verdict |
 |---|---|
-| Give each file a random name | It would prevent the loss, but changes the archive's format. |
 | Read the manifest before each deletion | The deletion can still come just before the other's manifest. |
-| **Without a lock, end by checking that the manifest is still one's own and has all its files, or else back up again** | Chosen. The later backup notices a deletion from before its manifest, and the earlier one any after it. |
-
-**What is left.** If the backup that should notice is killed first, the file is missing until the next backup. `check-archive` names it.
-
-**Cost.** One more listing, and one more read of the manifest.
+| End by checking that the manifest is still one's own and has all its files, or else back up again | Built in `5c176c5d`, and removed. If the backup that should notice was killed first, the file stayed missing. |
+| **In an object store, end each file's name with a random number** | Chosen. No backup writes a name that another has listed. It adds one optional field to the manifest. |
 
 **Test.** `test_a_backup_that_deletes_anothers_leftovers_late_leaves_the_archive_whole`

@@ -86,17 +86,6 @@ struct Backup<'a> {
     summary: BackupSummary,
 }
 
-/// The error of a backup that had no lock, and whose end overlapped with another's. The earlier one may have deleted a
-/// leftover file that the later one has written again under the same name. One more backup puts that back.
-#[derive(Debug)]
-struct Crossed;
-
-impl std::fmt::Display for Crossed {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("another backup is writing to this archive, which may now lack a file. Back up again")
-    }
-}
-
 /// Brings the archive up to date with a collection. Of two backups of a collection that write to an
 /// archive at once, one fails. It begins anew instead if there has been a purge meanwhile, since it may
 /// have stored content that the other one has erased.
@@ -111,12 +100,11 @@ pub async fn backup(
     let mut planned = plan(client, collection, archive).await?;
     loop {
         let outcome = try_backup(client, collection, archive, &planned, options.clone()).await;
-        let is_crossed = outcome.as_ref().is_err_and(|error| error.is::<Crossed>());
-        if !is_crossed && !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+        if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
             return outcome;
         }
         match plan(client, collection, archive).await {
-            Ok(now) if is_crossed || now.last_purge != planned.last_purge => planned = now,
+            Ok(now) if now.last_purge != planned.last_purge => planned = now,
             _ => return outcome,
         }
     }
@@ -311,7 +299,7 @@ impl Backup<'_> {
 
     async fn put_side_file(&self, prefix: &str, plain: Option<Vec<u8>>) -> Result<Option<ListedFile>> {
         let (writer, Some(plain)) = (&self.copier.writer, plain) else { return Ok(None) };
-        let (listed, file) = copy::finish(writer.recipients, vec![plain.into()]).await?;
+        let (listed, file) = copy::finish(writer.archive, writer.recipients, vec![plain.into()]).await?;
         writer.archive.put(writer.collection, &listed.name(prefix, ""), file).await?;
         Ok(Some(listed))
     }
@@ -357,8 +345,7 @@ impl Backup<'_> {
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
         ensure!(are_all_there, Overtaken);
-        let json = serde_json::to_vec_pretty(&manifest)?;
-        archive.put_manifest(collection, json.clone(), self.claim).await?;
+        archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
         self.reading_key.forget();
         for name in files.keys() {
             let Some(has_documents) = holds_documents(name) else { continue };
@@ -366,12 +353,6 @@ impl Backup<'_> {
                 Err(error) if has_documents && must_erase => return Err(error),
                 deleted => self.summary.undeleted += u64::from(deleted.is_err()),
             }
-        }
-        // A deletion before the later manifest is noticed by the later backup, and one after it by the earlier backup.
-        if self.claim.lock.is_none() {
-            let files = archive.files(collection).await?;
-            let is_whole = manifest.files().all(|(name, _)| files.contains_key(&name));
-            ensure!(is_whole && archive.get(collection, MANIFEST).await? == Some(json), Crossed);
         }
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,

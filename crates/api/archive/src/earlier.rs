@@ -109,10 +109,9 @@ impl ArchiveManifest {
 
     /// Every file that the manifest lists, with its name.
     pub fn files(&self) -> impl Iterator<Item = (String, ListedFile)> {
-        let runs = self
-            .runs
-            .iter()
-            .map(|it| (it.file_name(), ListedFile { bytes: it.bytes, digest: it.digest.clone() }));
+        let runs = self.runs.iter().map(|it| {
+            (it.file_name(), ListedFile { bytes: it.bytes, digest: it.digest.clone(), nonce: None })
+        });
         runs.chain(self.idempotency_keys.clone().map(|it| (it.name(KEYS, ""), it)))
     }
 }
@@ -179,7 +178,7 @@ mod tests {
         let mut blanks = Vec::new();
         zstd::stream::copy_encode(std::io::repeat(b' ').take(length as u64), &mut blanks, 1).unwrap();
         let file = [blanks, line].concat();
-        let ListedFile { bytes, digest } = ListedFile::of(&file);
+        let ListedFile { bytes, digest, .. } = ListedFile::of(&file);
         let run = Run { last_write: number, chain, changes: 1, bytes, digest };
         assert_eq!(run.decode(&file, ChainHead::default(), &Schema::default()).unwrap().len(), 1);
     }

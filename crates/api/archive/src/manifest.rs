@@ -44,6 +44,10 @@ pub struct Manifest {
 pub struct ListedFile {
     pub bytes: u64,
     pub digest: String,
+    /// A random number in the name of a file in an object store. That has no lock, so a backup may still be deleting
+    /// leftovers while the next one writes the same content again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<u32>,
 }
 
 /// All the changes that some consecutive writes made to one partition.
@@ -116,7 +120,7 @@ impl Manifest {
 
 impl ListedFile {
     pub fn of(file: &[u8]) -> Self {
-        Self { bytes: file.len() as u64, digest: Digest::of(file).to_string() }
+        Self { bytes: file.len() as u64, digest: Digest::of(file).to_string(), nonce: None }
     }
 
     fn pair(self) -> (u64, String) {
@@ -124,12 +128,13 @@ impl ListedFile {
     }
 
     pub fn name(&self, prefix: &str, suffix: &str) -> String {
-        format!("{prefix}-{:.16}{suffix}", self.digest)
+        let nonce = self.nonce.map(|it| format!("{it:08x}")).unwrap_or_default();
+        format!("{prefix}-{:.16}{nonce}{suffix}", self.digest)
     }
 
     pub fn check(&self, file: &[u8]) -> Result<()> {
         ensure!(file.len() as u64 == self.bytes, "its length is not the one in the manifest");
-        ensure!(Self::of(file) == *self, "its checksum is not the one in the manifest");
+        ensure!(Self::of(file).digest == self.digest, "its checksum is not the one in the manifest");
         Ok(())
     }
 }

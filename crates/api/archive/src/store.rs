@@ -162,6 +162,10 @@ impl Archive {
         Ok(Claim { manifest: self.get(collection, MANIFEST).await?, lock, condition })
     }
 
+    pub(crate) fn is_object_store(&self) -> bool {
+        self.folder.is_none()
+    }
+
     /// Whether another backup has replaced the manifest since the claim.
     pub(crate) async fn has_other_manifest(&self, collection: &str, claim: &Claim) -> Result<bool> {
         Ok(self.get(collection, MANIFEST).await? != claim.manifest)
