@@ -138,6 +138,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A cancelled split made the writes in flight fail](log-and-replicas/bug-cancelled-split-fails-writes.md)
 - [A salvage took one write with two numbers for a fork](log-and-replicas/bug-salvage-revived-write.md)
 - [A salvage read the wrong one of two partly erased copies](log-and-replicas/bug-salvage-tied-copies.md)
+- [A salvage gave purged content from behind a gap](log-and-replicas/bug-salvage-purge-before-a-gap.md)
+- [A write across a split extended the wrong scope's chain](log-and-replicas/bug-homes-across-a-split.md)
 
 ## Import and export
 

@@ -149,6 +149,18 @@ fn a_write_that_a_rollback_has_given_another_number_hides_no_later_one_from_a_sa
 }
 
 #[test]
+fn a_salvage_gives_no_purged_content_from_behind_a_gap() {
+    run(160_269_020, Scenario::SplitsAndLostLog).unwrap();
+}
+
+#[test]
+fn a_write_whose_homes_were_looked_up_before_a_split_extends_the_right_scopes() {
+    for seed in [170_021_086, 170_097_071] {
+        run(seed, Scenario::Splits).unwrap();
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..12).into_par_iter().for_each(|seed| {
         assert_eq!(run(seed, Scenario::Ordinary), run(seed, Scenario::Ordinary), "seed {seed}")

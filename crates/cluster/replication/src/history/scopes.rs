@@ -83,8 +83,9 @@ impl Replication {
             let (cluster_state, shards) =
                 (log.cluster_state(), steps.of_shards.iter().map(|(shard, _)| *shard));
             let newest = cluster_state.collection_by_id(id)?;
-            let stand =
-                cluster_state.has_spared_in(newest, shards, (Some(&ids), Concern::Homes), links.homes_at);
+            // A parent that a split has replaced meanwhile knows nothing of the later writes.
+            let stand = shards.clone().all(|shard| newest.serves(shard))
+                && cluster_state.has_spared_in(newest, shards, (Some(&ids), Concern::Homes), links.homes_at);
             if stand {
                 Arc::make_mut(&mut links).homes_at = links.homes_at.max(newest.last_write);
             }

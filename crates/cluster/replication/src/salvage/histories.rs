@@ -174,8 +174,12 @@ impl<'a> Histories<'a> {
         self.all.iter().any(|history| self.has_missed_a_purge(history, id))
     }
 
+    /// The checkpoint before a gap may be of any branch, so its purges count only if every history has them.
     fn has_missed_a_purge(&self, history: &History, id: &DocId) -> bool {
-        self.purges.get(id).into_iter().flatten().any(|&purge| !history.has(purge))
+        let is_before_gap = |purge| history.gap.is_some() && !history.noted.contains_key(&purge);
+        self.purges.get(id).into_iter().flatten().any(|&purge| {
+            !history.has(purge) || is_before_gap(purge) && self.all.iter().any(|other| !other.has(purge))
+        })
     }
 
     /// Whether the history has purged the id after it parted from each of the others, and is surely the latest. What
