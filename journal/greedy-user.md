@@ -169,3 +169,17 @@ Closed loops of 1, 3 and 500 users ran at 0.87 to 1.06 times their rates, where 
 
 Near the highest rate, yielding may not help. Release builds ran side by side on a slower machine, with 66,000 documents a node, where the others' 1,190 searches a second took 60% of the cores on average.
 Their p99 was 1,644, 1,028 and 1,059 ms with `c7f73982`, which missed 1 to 6%. It was 600, 657 and 565 without yielding, and 478, 985 and 520 with the first rule. The kept rule has not run there.
+
+## The kept rule in a release build
+
+`benchmarks/load.py --programs OLD NEW --highest 2376 --cases deep --seconds 10 --check` ran release builds of `c7f73982` and `a9a3e30a` in turn, on an AMD EPYC (Zen 3, no AVX-512).
+That is three nodes of two cores with 66,000 documents each, and 500 users at 1,188 searches a second. We kept R from an earlier machine of that kind. Other benchmarks ran on the other 24 cores, and each run's 64 sampled answers were right.
+
+| beside 300 deep searches | `c7f73982` | `a9a3e30a` |
+|---|---|---|
+| The others' p99, ms | 720, 886, 597 | 308, 178, 84 |
+| Their searches missed | 0.36%, 0.33%, 0.24% | none |
+| The one's searches a second | 133, 94, 116 | 73, 72, 118 |
+| The same, alone | 242, 208, 180 | 251, 260, 282 |
+
+The median p99 is a quarter of the old one, and the greedy user gets 37% less. Two runs meet the target of 256 ms, and the first, just after the load, misses it. These runs compare whole releases, so they don't say what yielding gains by itself.

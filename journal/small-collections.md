@@ -63,3 +63,40 @@ A lone write takes 2.9 ms in place of 2.4, which fits the third sync of [commit 
 and making the notes about 1% each. We found nothing to remove that doesn't protect data.
 
 One old cost went. Ten times a second, the check for compaction visited every command of the log to add up their sizes, which was 1.4 to 5% of the profiles of writes. The log now remembers each size.
+
+## The figures of release 0.7.0
+
+Release builds of `c7f73982` and `a9a3e30a` took turns on 32 cores of an AMD EPYC (Zen 3, no AVX-512). First came `tideline bench --class-ms 0 --seconds 7`, with nothing beside it. Each run's 64 sampled answers were right.
+
+| run, in order | searches a second per core | p99, ms | seconds that the cores waited for their host, in all |
+|---|---|---|---|
+| old | 295 | 509 | 1 |
+| new | 316 | 590 | at most 3 |
+| old | 303 | 836 | 16 |
+| new | 238 | 339 | 42 |
+| old | 277 | 466 | 143 |
+| new | 330 | 879 | 60 |
+
+The medians are 295 and 316. That is one step of the search for the rate, and the new program has both the best and the worst run, so it shows no gain.
+In the worst run, 8,518 a second missed 5.8% just after 9,712 had missed only 1.1%. We don't know whether the host or the program caused that. Both programs were nearly twice as fast as in the single runs above, which we put down to that machine.
+
+Then `benchmarks/closed_loops.py OLD NEW --cores 2 --seconds 2` ran, with the rows side by side on separate cores, and [a greedy user's cluster](greedy-user.md#the-kept-rule-in-a-release-build) on eight more. All shared one disk.
+Each cell is the median of three turns, old and then new. The script prints only medians.
+
+| documents | load | 1 client | 4 | 16 | 64 | 256 |
+|---|---|---|---|---|---|---|
+| 200,000 | vector | 274, 298 | 644, 701 | 962, 1,213 | 1,210, 1,878 | 1,519, 1,964 |
+| | keyword | 1,439, 1,360 | 3,973, 4,312 | 4,876, 5,321 | 4,983, 5,105 | 5,252, 5,534 |
+| | filtered | 961, 908 | 1,395, 2,282 | 2,263, 3,167 | 3,271, 3,527 | 3,782, 4,514 |
+| | mix | 486, 427 | 642, 719 | 1,017, 1,285 | 1,404, 1,476 | 1,599, 1,883 |
+| 30,000 | **writes of one document** | **323, 288** | **763, 629** | **1,881, 1,382** | **3,123, 2,016** | **3,340, 2,578** |
+
+From four clients on, searches run at 1.02 to 1.64 times their old rate. A lone client gets 0.88 to 1.09, and less than before in three rows of four. Writes get 0.65 to 0.89.
+
+Beside those, the first part of `benchmarks/cheap_searches.py` ran three times with the new program.
+
+| CPU of a search that matches nothing | µs |
+|---|---|
+| Alone | 351, 356, 364 |
+| Among 64, over HTTP/1.1 | 196, 220, 251 |
+| Among 64, over HTTP/2 | 175, 222, 211 |
