@@ -2,7 +2,7 @@
 
 A split may use any core that requests leave idle, and slows to a tenth of a core for each job while searches queue.
 Small writes give way to searches for one second, then get a share of their own, and are refused if they keep exceeding it.
-Near the highest rate no write waits for long any more, but a split there still gets some searches refused.
+Near the highest rate no write waits for long any more, but a split [still takes longer than loading](#the-figures-of-release-070), and gets some requests refused even at half of that rate.
 
 ## The problem
 
@@ -58,7 +58,39 @@ Each began from a copy of one cluster, whose load took **38.0 s**. The highest r
 | 3,217 | 15.0 | never | 51.8 s | 1,213 ms | 8.3% | 3.0 s | 0 |
 
 Pausing halves the refusals near the highest rate, but at 80 ms it also holds back a split that harms nobody. We took 200 ms, at which a coordinator already counts as overloaded.
-That lies between the mean waits of the second and third rows. **It was not measured at this size,** and neither was any row repeated.
+That lies between the mean waits of the second and third rows. We chose it before measuring it at this size, and repeated no row.
 
 No pace makes the third row clean. Each write is stored twice until the switch, and 16 shards cost a search more than 4 on the same nodes: in the last row, 17% were refused in the three seconds *after* the split.
 A cluster that is this full needs more nodes first.
+
+## The figures of release 0.7.0
+
+We had expected 200 ms to give figures between the rows above. **That guess was wrong, and the split is still slower than loading.**
+
+`benchmarks/split.py` ran a release build of `a9a3e30a` on 32 cores of an AMD EPYC (Zen 3, no AVX-512), with nothing beside it. Each run loaded a new cluster of the same size as above.
+The first run found a highest rate of 3,446, and the others reused that. The traffic lasted 80 s, or 90 s in the last run, and the split began after 10.
+
+| | run 1 | run 2 | run 3 | run 4 |
+|---|---|---|---|---|
+| Searches a second | 1,723 | 1,723 | 1,723 | 3,101 |
+| Load, s | 43.9 | 36.3 | 31.3 | 33.3 |
+| **Split, s** | **57.0** | **45.3** | **43.4** | **83.0**, the last 3 without traffic |
+| Split, times the load | 1.30 | 1.25 | 1.39 | 2.49 |
+| p99 of searches and of writes in 30 s without a split, ms | 217, 300 | 181, 205 | 157, 161 | 677, 1,373 |
+| Searches' p99 before, during and after the split, ms | 126, 820, 487 | 144, 2,003, 542 | 184, 819, 553 | 643, 999, none sent |
+| Searches during the split | 97,932 | 78,201 | 75,251 | 248,368 |
+| Of those, refused | 0 | 0 | 452 | 50,429 |
+| Of those, without an answer in 3 s | 0 | 13 | 0 | 1 |
+| Searches answered late, in all of the traffic | 313 | 4,940 | 246 | 2,291 |
+| Writes sent | 16,001 | 16,001 | 16,001 | 18,035 |
+| Of those, not acknowledged | 1,018 | 498 | 0 | 138 |
+| Writes' median and p99, ms | 263, never | 276, never | 172, 2,574 | 1,525, 3,909 |
+| Sampled answers, all right | 664 | 664 | 662 | 603 |
+| Acknowledged writes, all read back | 21,055 | 21,575 | 22,073 | 23,969 |
+
+The searches' p99 around the split counts a refusal by the time that it took, which flatters run 4. The failed writes of runs 1 and 2 were all `overloaded`. We didn't keep the cause for run 4.
+By the rule of `tideline bench`, that at most 1% of searches miss and 1% of writes fail, only run 3 held its rate.
+
+In runs 1 and 2, the slowest lone write took 4.3 and 3.1 s, in the second half of the split. A sync of an unrelated file then took up to 406 and 363 ms, against about 5 before.
+So the shared disk may be part of the cause. The refusals fit the rule for writes that are let in late for four goals, but we didn't trace them.
+The nodes also have less to spare than "half" suggests, since they kept 13 of their 16 cores busy before the split.

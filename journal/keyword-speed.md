@@ -76,3 +76,20 @@ the lever is the number of segments. Those under 32 MB on disk, or 512 KB in mem
 In the policy's own model of 1,000 checkpoints of 1 MB, a shard has 7.4 files on average where it had 10.9,
 and a byte is merged 5.8 times where it was 2.5. A load's checkpoints are larger, and are not affected. We did
 not time the gain; by that profile it is a few percent.
+
+## The figures of release 0.7.0
+
+`benchmarks/run.py text` ran a release build of `a9a3e30a` three times on an AMD EPYC (Zen 3, no AVX-512), with other benchmarks on other cores. The runs shared one loaded shard of a million documents. Each cell has milliseconds a search.
+
+| words | top 10: Tideline | tantivy | top 10,000: Tideline | tantivy | top 10,000 in the manual until now: Tideline, tantivy |
+|---|---|---|---|---|---|
+| 2 | 0.108, 0.129, 0.108 | 0.135, 0.157, 0.135 | 0.76, 0.75, 0.66 | 1.90, 1.86, 1.83 | 0.57, 1.8 |
+| 5 | 0.346, 0.312, 0.299 | 0.623, 0.582, 0.577 | 2.24, 1.76, 1.53 | 5.52, 4.59, 4.55 | 1.1, 4.6 |
+| 12 | 0.809, 0.695, 0.640 | 2.46, 2.28, 2.15 | 3.05, 2.83, 2.77 | 10.8, 10.6, 10.8 | 2.5, 10.6 |
+| 2, with stop words | 0.272, 0.269, 0.266 | 0.431, 0.434, 0.435 | 2.34, 2.40, 2.20 | 6.61, 6.66, 6.66 | 1.9, 6.6 |
+| 5, with stop words | 0.468, 0.455, 0.478 | 1.03, 1.02, 1.07 | 5.78, 5.79, 5.48 | 14.7, 14.8, 14.4 | 3.8, 14.2 |
+| 12, with stop words | 1.48, 1.30, 1.24 | 4.66, 4.24, 4.34 | 9.03, 9.34, 8.84 | 29.3, 30.4, 29.2 | 7.3, 28.9 |
+
+By the medians, Tideline is 1.2 to 3.4 times as fast as tantivy for the top 10, and 2.5 to 3.8 times for the top 10,000. The script checks only that both find as many hits.
+
+**The top 10,000 takes 1.1 to 1.6 times as long as in the figures of 57bbaef7,** while tantivy's times have hardly moved. We didn't run the older program in turn, or count the segments that this load left, so we don't know the cause or when it came.

@@ -111,3 +111,15 @@ about its id twice. Those segments are now passed over.
   and other searches of that tag wait for it.
 - Folds are not stored. Opening a shard replays its patches.
 - A patch of other attributes no longer overtakes the bulk patch of a key with a filter, but a steady stream of upserts still can.
+
+## The figures of release 0.7.0
+
+`benchmarks/patches.py bulk` ran a release build of `a9a3e30a` three times on an AMD EPYC (Zen 3, no AVX-512), with other benchmarks on other cores. The three nodes shared ten cores.
+Each run has 50 patches of 100,000 documents.
+
+| seconds until | median | worst |
+|---|---|---|
+| The reply | 0.42, 0.41, 0.39 | 0.54, 0.59, 0.53 |
+| A search of the new tag too | 0.47, 0.45, 0.43 | 0.60, 0.64, 0.59 |
+
+For each document and replica, a patch took 42 bytes in the log of parts and 64 in segments in every run, and 83, 80 and 76 in memory.

@@ -59,3 +59,13 @@ does nothing for a cluster of many nodes, where the values must travel as string
 
 Tallies first ran in one piece, on the threads of lowest priority, where a node busy with ordinary searches would have left them waiting.
 They now pause like any filter, and take short turns.
+
+## The figures of release 0.7.0
+
+`benchmarks/review.py related` ran a release build of `a9a3e30a` three times on an AMD EPYC (Zen 3, no AVX-512), with other benchmarks on other cores. Its checks of the counts passed.
+
+| CPU ms on one core | counted alone | with families |
+|---|---|---|
+| A word in 0.1% | 0.5, 0.5, 0.5 | 6.9, 6.0, 7.4 |
+| A word in 10% | 0.5, 0.5, 0.5 | 40.2, 40.2, 38.7 |
+| A filter that passes half | 1.5, 1.3, 1.4 | 94.8, 112.8, 96.2 |

@@ -62,3 +62,16 @@ size and not by the number of matches. For a small matter in a full shard that i
 | The top 20 families | | 84, 89, 87 |
 
 These are of `83dd909`, on an otherwise idle AMD EPYC.
+
+## The figures of release 0.7.0
+
+`benchmarks/review.py` ran a release build of `a9a3e30a` three times on an AMD EPYC (Zen 3, no AVX-512), with other benchmarks on other cores. Its checks of the answers passed.
+
+| search | CPU ms |
+|---|---|
+| The first 100 by date, with the count | 1.7, 1.8, 1.7 |
+| The first 100 by a boolean | 5.2, 4.9, 4.7 |
+| A sample of 100 | 62.2, 61.5, 60.9 |
+| Facets by custodian and month | 5.1, 5.2, 5.5 |
+| The top 20 recipients | 25.0, 23.8, 23.9 |
+| The top 20 families | 85.4, 88.3, 82.0 |

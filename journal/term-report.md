@@ -66,3 +66,13 @@ The last two read each segment's whole dictionary, since they begin with no lett
   protocol already finds an exact top 1,000 while shards withhold the rest, so it only needed a second source of keys.
 - Evaluating the terms was expected to be nearly all of the time, and so only that runs on several threads. The report uses about two of its eight
   cores on average, which suggests that the tables and the join, which is one thread, take much of the wait. That was not profiled, as the target is far off.
+
+## The figures of release 0.7.0
+
+`benchmarks/review.py terms` ran a release build of `a9a3e30a` three times on an AMD EPYC (Zen 3, no AVX-512), with other benchmarks on other cores. The node had eight cores.
+Each run drew 500 new terms, which hit 8.0, 7.1 and 5.7 million times. Its checks of the counts passed.
+
+| ms | median wait | worst wait | CPU |
+|---|---|---|---|
+| With families | 704, 623, 564 | 753, 712, 874 | 1,367, 1,338, 1,270 |
+| The same, by 300 custodians | 1,100, 998, 1,194 | 1,175, 1,009, 1,327 | 1,760, 1,687, 1,925 |
