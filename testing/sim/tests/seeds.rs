@@ -148,6 +148,13 @@ fn a_write_that_a_rollback_has_given_another_number_hides_no_later_one_from_a_sa
     run(160_113_112, Scenario::LostLog).unwrap();
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "a2-0 in key 142")]
+fn a_resent_write_whose_first_try_a_rollback_has_revived_is_no_fork() {
+    run(170_113_133, Scenario::LostLog).unwrap();
+}
+
 #[test]
 fn a_salvage_gives_no_purged_content_from_behind_a_gap() {
     run(160_269_020, Scenario::SplitsAndLostLog).unwrap();
