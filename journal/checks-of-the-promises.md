@@ -5,42 +5,43 @@ This entry keeps the runs behind them. The latest come first.
 
 ## The check of 0.7.0
 
-No run lost a write or gave a wrong answer. The worst find was a false alarm that stopped a healthy cluster under load, which is cured. One breach stays: a purge can't finish on a disk with less than about 40 MiB free.
+No run lost a write or gave a wrong answer. The worst find was a false alarm that stopped a healthy cluster under load, which is cured. One of their breaches stays: a purge can't finish on a disk with less than about 40 MiB free.
 
 These ran with release builds, side by side on one machine of 32 cores (AMD EPYC, Zen 5), whose load average was 70 to 120. Each cell has the seed, the faults, and the answers that were checked. None had a breach unless it says so.
 
-| run | `a9a3e30a` | `a2f3755c` |
-|---|---|---|
-| 3 nodes | 740365815; 73; 3,230 | 804495309; 73; 3,333 |
-| 5 nodes, small thresholds, jumping clocks | 740365624; 50; 2,727 | 804495118; 45; 2,177 |
-| 34 nodes | 740365562; 22; 4,212 | 804495056; 19; 2,499 |
-| 3 nodes on ext4: power cuts, frozen and failing disks | 740365718; 31; 1,408; **P2** | 804495212; 28; 1,294 |
-| 5 nodes, two old disks at once | 740365827; 8; 648 | 804495321; 10; 1,143 |
-| 5 nodes, an old and an empty disk at once | 740365365; 8; 921 | 804494859; 10; 973 |
-| 14 nodes: power cuts with a node away, or an old one | 740366000; 7; 3,063 | 804495494; 7; 3,035 |
-| 10 nodes: the same, with `go-on-without` | 740365454; 5; 1,917 | 804494948; 7; 2,422 |
-| 18 nodes in three zones that fail whole | 740365403; 30; 16,316 | 804494897; 27; 15,926 |
-| 36 nodes, failing hubs | 740365940; 30; 21,755 | not run |
-| 16 nodes, failing hubs, small thresholds | 740365730; 26; 13,384 | 804495224; 16; 7,111 |
-| 5 nodes: passages, `collapse` and batches | 740365546; 46; 1,477 | 804495040; 21; 1,057 |
-| 5 nodes: splits, packages and reviewers | 740365392; 33; 1,980 | 804494886; 46; 2,116 |
-| The same on 6, with small thresholds | 740366106; 49; 1,442 | 804495600; 33; 1,493 |
-| The same on 5, with power cuts | 740366252; 63; 1,852 | 804495746; 60; 2,093 |
-| The same with no fault, where no request may fail | 740365757; 0; 5,739 | not run |
-| 5 nodes: encrypted archives, exports, lost shards, splits without room | 740365903; 40; 2,009 | 804495397; 54; 2,512 |
-| The same on 4, through the client, with power cuts | 740366206; 49; 1,885 | 804495700; 61; 2,702 |
-| 5 nodes: tokens, changing grants, keys that expire, a provider that fails | 740365974; 50; 1,982 | 804495468; 55; 2,558 |
-| 3 nodes whose files exceed their memory | 740365357; 43; 1,465 | 804494851; 61; 2,217 |
-| 3 nodes, one disk held at 60 MiB free | 740365715; 35; 2,637 | 804495209; 34; 3,128 |
-| The same at 40 MiB | 740365819; 34; 2,801; **P54** | 804495313; 38; 3,922; **P54** |
-| `chaos run --drills`, with overlapping losses of disks | 740366141; 21; 8,373 | 804495635; 22; 7,070 |
-| `chaos run --races` | 740365673; 34; 2,958 | 804495167; 39; 5,183 |
-| `chaos run --splits --drills` | 740365297; 28; 3,694 | 804494791; 24; 3,684 |
-| `chaos run`, upgrading from `c7f73982` | 740366177; 49; 2,611; **a breach** | 804495671; 46; 3,779 |
-| The same with drills and small thresholds | 740365455; 43; 5,026 | 804494949; 34; 3,561 |
+| run | `a9a3e30a` | `a2f3755c` | `ebf68b27` |
+|---|---|---|---|
+| 3 nodes | 740365815; 73; 3,230 | 804495309; 73; 3,333 | 949076280; 52; 1,728 |
+| 5 nodes, small thresholds, jumping clocks | 740365624; 50; 2,727 | 804495118; 45; 2,177 | not run |
+| 34 nodes | 740365562; 22; 4,212 | 804495056; 19; 2,499 | not run |
+| 3 nodes on ext4: power cuts, frozen and failing disks | 740365718; 31; 1,408; **P2** | 804495212; 28; 1,294 | not run |
+| 5 nodes, two old disks at once | 740365827; 8; 648 | 804495321; 10; 1,143 | not run |
+| 5 nodes, an old and an empty disk at once | 740365365; 8; 921 | 804494859; 10; 973 | not run |
+| 14 nodes: power cuts with a node away, or an old one | 740366000; 7; 3,063 | 804495494; 7; 3,035 | 949076465; 5; 2,453 |
+| 10 nodes: the same, with `go-on-without` | 740365454; 5; 1,917 | 804494948; 7; 2,422 | not run |
+| 18 nodes in three zones that fail whole | 740365403; 30; 16,316 | 804494897; 27; 15,926 | not run |
+| 36 nodes, failing hubs | 740365940; 30; 21,755 | 804495434; 29; 21,426 | not run |
+| 16 nodes, failing hubs, small thresholds | 740365730; 26; 13,384 | 804495224; 16; 7,111 | not run |
+| 5 nodes: passages, `collapse` and batches | 740365546; 46; 1,477 | 804495040; 21; 1,057 | not run |
+| 5 nodes: splits, packages and reviewers | 740365392; 33; 1,980 | 804494886; 46; 2,116 | 949075857; 43; 1,859 |
+| The same on 6, with small thresholds | 740366106; 49; 1,442 | 804495600; 33; 1,493 | not run |
+| The same on 5, with power cuts | 740366252; 63; 1,852 | 804495746; 60; 2,093 | not run |
+| The same with no fault, where no request may fail | 740365757; 0; 5,739 | 804495251; 0; 6,020 | 949076222; 0; 2,993 |
+| 5 nodes: encrypted archives, exports, lost shards, splits without room | 740365903; 40; 2,009 | 804495397; 54; 2,512 | 949076367; 52; 2,464 |
+| The same on 4, through the client, with power cuts | 740366206; 49; 1,885 | 804495700; 61; 2,702 | not run |
+| 5 nodes: tokens, changing grants, keys that expire, a provider that fails | 740365974; 50; 1,982 | 804495468; 55; 2,558 | not run |
+| 3 nodes whose files exceed their memory | 740365357; 43; 1,465 | 804494851; 61; 2,217 | not run |
+| 3 nodes, one disk held at 60 MiB free | 740365715; 35; 2,637 | 804495209; 34; 3,128 | not run |
+| The same at 40 MiB | 740365819; 34; 2,801; **P54** | 804495313; 38; 3,922; **P54** | not run |
+| `chaos run --drills`, with overlapping losses of disks | 740366141; 21; 8,373 | 804495635; 22; 7,070 | not run |
+| `chaos run --races` | 740365673; 34; 2,958 | 804495167; 39; 5,183 | not run |
+| `chaos run --splits --drills` | 740365297; 28; 3,694 | 804494791; 24; 3,684 | not run |
+| `chaos run`, upgrading from `c7f73982` | 740366177; 49; 2,611; **a breach** | 804495671; 46; 3,779 | 949076642; 46; 4,562 |
+| The same with drills and small thresholds | 740365455; 43; 5,026 | 804494949; 34; 3,561 | not run |
 
 With `a9a3e30a`, all 99 reproductions of earlier bugs held, as did the 31 cases of outside files and stores and the 11 of scale. Four of the five conformance checks passed, and that of the limits failed in two of its eight scenarios.
 With `a2f3755c`, which has the cures, the reproductions, the 31 cases and all five checks passed, as did 11 cases of scale.
+`ebf68b27` has later cures of the salvage, of writes across a split, and of the names of files on S3. It was built without LTO, and only the runs in its column were repeated, on eight cores.
 
 ### What it found
 
@@ -65,7 +66,7 @@ The cause of the first is from reading. Its test shows that the old code answere
 ### What it left out
 
 All nodes shared one machine and one kind of processor. The runs with hubs don't show that hubs carried searches while they failed. No recorded run had S3, a real identity provider, an import, a restore that is interrupted,
-a forced recovery, or the disks of another cluster. The reproductions and cases have some of those, without load.
+a forced recovery, a salvage, or the disks of another cluster. The reproductions and cases have some of those, without load.
 
 ## The check of 0.6.0
 
