@@ -155,6 +155,13 @@ fn a_resent_write_whose_first_try_a_rollback_has_revived_is_no_fork() {
     run(170_113_133, Scenario::LostLog).unwrap();
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "a0-5 in key 351")]
+fn a_salvage_gives_a_document_that_was_purged_written_again_and_patched() {
+    run(180_075_192, Scenario::LostLog).unwrap();
+}
+
 #[test]
 fn a_salvage_gives_no_purged_content_from_behind_a_gap() {
     run(160_269_020, Scenario::SplitsAndLostLog).unwrap();
