@@ -76,7 +76,7 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             for index, waiting in [(0, "n2, n3"), (1, "n3")]:
                 install(cluster, index, PROGRAM)
                 check_answers()
-                assert f"Still to be upgraded to version 5: {waiting}\n" in cluster.run(
+                assert f"Still to be upgraded to version 6: {waiting}\n" in cluster.run(
                     "status", "--url", cluster.urls[index]
                 )
                 upgraded = cluster.client(cluster.urls[index]).collection("cases")
@@ -103,7 +103,7 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             )
             assert status(cluster)["version"] == 4
             install(cluster, 2, PROGRAM)
-            assert status(cluster, 2)["version"] == 5
+            assert status(cluster, 2)["version"] == 6
             # A condition also sees the writes that the old version made.
             cases.write(patch=[{"id": "D00001", "unset": ["date"]}], if_unchanged_since=before_patch)
             with pytest.raises(tideline.Conflict, match="D00003"):
@@ -146,7 +146,7 @@ def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_
         run_previous(cluster, "backup", "--archive=before-the-upgrade")
         for index in range(3):
             install(cluster, index, PROGRAM)
-        eventually("the new version", lambda: status(cluster)["version"] == 5)
+        eventually("the new version", lambda: status(cluster)["version"] == 6)
         cases.write([{"id": "late"}])
         Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
         cluster.run("backup", "--archive=archive")
@@ -173,7 +173,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         answer = cases.search(text="price")
         cases.raise_replicas(3)
         eventually("the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"]))
-        assert status(cluster)["version"] == 5
+        assert status(cluster)["version"] == 6
         # With small thresholds, these push the new commands out of the log and into its snapshot.
         for number in range(200):
             cases.write([{"id": f"later-{number}"}])
@@ -188,7 +188,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         cluster.start(2)
         log = Path(node["log"])
         # That program calls no peer until it has read its log.
-        by_peers = "the caller supports versions 2-4, and the node it called 5-5"
+        by_peers = "the caller supports versions 2-4, and the node it called 6-6"
         refusal = by_peers if disk == "empty" else "a later version of Tideline wrote it"
         eventually("the refusal", lambda: refusal in log.read_text())
         cases.write([{"id": "meanwhile"}])

@@ -23,6 +23,9 @@ impl Version {
     /// Records what earlier versions had to infer, such as which parts were committed. A cluster takes it
     /// as soon as all its nodes support it.
     pub const V5: Self = Self(5);
+    /// The rules, commands and fields that mend faults of version 5. A cluster takes it as soon as all its nodes
+    /// support it.
+    pub const V6: Self = Self(6);
 }
 
 /// A log that has never recorded a version is of version 1.
@@ -48,7 +51,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V4, newest: Version::V5 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V4, newest: Version::V6 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

@@ -283,7 +283,7 @@ async fn with_a_lost_write_at_version_4() -> (Cluster, DocId) {
 async fn upgrade(cluster: &mut Cluster) {
     cluster.versions = VersionRange::SUPPORTED;
     restart_with_log(cluster, cluster.node(VOTER).disk.copy()).await;
-    assert_eq!(cluster.node(SPARE).log.cluster_state().version(), Version::V5);
+    assert_eq!(cluster.node(SPARE).log.cluster_state().version(), VersionRange::SUPPORTED.newest);
 }
 
 #[tokio::test(start_paused = true)]
