@@ -7,12 +7,27 @@ use std::ops::Range;
 
 /// A body is looked for no further than this, since that is done for each hit of a search.
 const MAX_HEADING_BYTES: usize = 64 << 10;
-/// The headers that say nothing of what a message is about. So do all with a hyphen, such as `Message-ID`.
+/// The headers that say nothing of what a message is about.
 const ROUTING_HEADERS: [&str; 9] =
     ["from", "to", "cc", "bcc", "date", "sent", "sender", "received", "attachments"];
+/// How the names of the headers begin that only programs write and read.
+const TRANSPORT_PREFIXES: [&str; 11] = [
+    "x-",
+    "content-",
+    "mime-",
+    "message-id",
+    "reply-to",
+    "in-reply-to",
+    "return-path",
+    "resent-",
+    "list-id",
+    "thread-index",
+    "dkim-",
+];
 
-/// A text with each block of headers reduced to its subject. A block may also come after a banner, or begin a
-/// forwarded message. A text that would leave nothing stays whole.
+/// A text without its messages' headers, but for their subjects. A block of headers may also come after a banner, or
+/// begin a forwarded message. Any line among them that could be prose stays, since a search by meaning would miss
+/// what is left out here. A text that would leave nothing stays whole.
 pub struct Gist {
     text: String,
     /// For each stretch that was copied, where it begins here and where it lies in the original.
@@ -28,9 +43,11 @@ impl Gist {
         while !rest.is_empty() && gist.text.len() / 4 < max_characters {
             let block = Block::at(rest);
             if block.is_of_message() {
-                if let Some(subject) = block.subject.filter(|it| !it.is_empty()) {
-                    gist.copy(subject, original);
-                    gist.text.push_str("\n\n");
+                for part in block.said.iter().filter(|part| !part.trim().is_empty()) {
+                    gist.copy(part, original);
+                    if !part.ends_with('\n') {
+                        gist.text.push_str("\n\n");
+                    }
                 }
                 rest = block.rest.trim_start();
             } else {
@@ -86,26 +103,37 @@ struct Block<'a> {
     headers: usize,
     /// Whether one of them names a sender or a recipient.
     has_address: bool,
-    subject: Option<&'a str>,
+    has_subject: bool,
+    /// The subjects, and the lines that may be no headers at all. In a chat's export the messages stand between them.
+    said: Vec<&'a str>,
     rest: &'a str,
 }
 
 impl<'a> Block<'a> {
     fn at(text: &'a str) -> Self {
-        let mut block = Self { headers: 0, has_address: false, subject: None, rest: text };
+        let mut block =
+            Self { headers: 0, has_address: false, has_subject: false, said: Vec::new(), rest: text };
         while let Some((name, value, later)) = first_header(block.rest) {
-            if name == "subject" {
-                block.subject.get_or_insert(value.trim());
-            } else if !(ROUTING_HEADERS.contains(&name.as_str()) || name.contains('-')) {
+            if !(name == "subject" || ROUTING_HEADERS.contains(&name.as_str()) || name.contains('-')) {
                 break;
             }
+            block.has_subject |= name == "subject";
             block.has_address |= name == "from" || name == "to";
             block.headers += 1;
             // Text that was extracted from a page has wrapped lists of recipients, and may be double-spaced.
-            let spaced = Some(later.trim_start()).filter(|it| block.subject.is_none() && is_usual_header(it));
+            let spaced = Some(later.trim_start()).filter(|it| !block.has_subject && is_usual_header(it));
             let wrapped =
                 || ["to", "cc", "bcc"].contains(&name.as_str()).then(|| next_in_paragraph(later))?;
-            block.rest = spaced.or_else(wrapped).unwrap_or(later);
+            let rest = spaced.or_else(wrapped).unwrap_or(later);
+            let lines = block.rest[..block.rest.len() - rest.len()].split_inclusive('\n');
+            if name == "subject" {
+                block.said.push(value.trim());
+            } else if ROUTING_HEADERS.contains(&name.as_str()) {
+                block.said.extend(lines.skip(1).filter(|line| !is_list_of_people(line)));
+            } else if !TRANSPORT_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
+                block.said.extend(lines);
+            }
+            block.rest = rest;
         }
         block
     }
@@ -114,6 +142,16 @@ impl<'a> Block<'a> {
     fn is_of_message(&self) -> bool {
         self.headers >= 2 && self.has_address
     }
+}
+
+/// Whether the line has nothing but addresses and names, with an address or a semicolon to show it.
+fn is_list_of_people(line: &str) -> bool {
+    let is_name = |word: &str| word.chars().find(|it| it.is_alphanumeric()).is_none_or(char::is_uppercase);
+    let is_address =
+        |word: &str| word.is_ascii() && word.split_once('@').is_some_and(|(user, _)| !user.is_empty());
+    let words = || line.split_whitespace();
+    words().all(|word| is_address(word) || is_name(word))
+        && words().any(|word| word.ends_with(';') || is_address(word))
 }
 
 fn is_usual_header(text: &str) -> bool {
@@ -160,6 +198,22 @@ mod tests {
             ("From: a@x\nTo: Roe, Bob; Poe,\nCy; Doe\nSubject: Price\n\nHold", "Price\n\nHold"),
             ("From: a@x\n\nTo: b@x\n\nSubject: Price\n\nDate: Monday", "Price\n\nDate: Monday"),
             ("From: a@x\nTo: b@x\n\nSee\n--\nFrom: c@x\nTo: d@x\n\nHold", "See\n--\nHold"),
+        ] {
+            assert_eq!(Gist::of(text, 100).text(), expected);
+        }
+    }
+
+    #[test]
+    fn words_between_headers_stay() {
+        for (text, expected) in [
+            (
+                "From: a\nTo: b\nFix the bids.\nYou go north.\nFrom: b\nTo: a;\nOK\nDate: now",
+                "Fix the bids.\nYou go north.\nOK",
+            ),
+            ("From: a\nDate: now\n  Fix it\nFrom: b\nReceived: now\n\tGo to c@x", "  Fix it\n\tGo to c@x"),
+            ("From: a\nTo: b\nFollow-up: shred it\nSoon", "Follow-up: shred it\nSoon"),
+            ("From: a\nSubject: Price\nFrom: b\nSubject: Bids\nHold", "Price\n\nBids\n\nHold"),
+            ("From: a\nTo: b\n価格を固定する; 今\nCc: c\n\nHold", "価格を固定する; 今\nHold"),
         ] {
             assert_eq!(Gist::of(text, 100).text(), expected);
         }

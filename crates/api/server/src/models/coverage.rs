@@ -42,8 +42,25 @@ impl Coverage {
         self.waiting.is_empty()
     }
 
-    /// Takes the model's answer for the first waiting piece. What the model didn't read of that becomes a piece too.
-    pub fn accept(&mut self, embedded: Embedded, schema: &Schema, memory: &Memory) -> Result<()> {
+    /// Takes as many of a call's answers as it has waiting pieces, even if one of them makes it give the text up.
+    /// Those that it leaves are thus the next text's.
+    pub fn accept(
+        &mut self,
+        answers: impl Iterator<Item = Embedded>,
+        schema: &Schema,
+        memory: &Memory,
+    ) -> Result<()> {
+        for answer in answers.take(self.waiting.len()) {
+            if !self.is_finished() {
+                self.accept_one(answer, schema, memory)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the answer for the first waiting piece. What the model didn't read of that becomes a piece too. That
+    /// happens only in a call with one text, so no answer follows.
+    fn accept_one(&mut self, embedded: Embedded, schema: &Schema, memory: &Memory) -> Result<()> {
         let Reading { vector, bytes } = match embedded {
             Ok(reading) if self.passages.len() < Passage::MAX_PER_DOCUMENT => reading,
             failed => {

@@ -138,9 +138,10 @@ impl<'a> VectorSupply<'a> {
         begun: &mut VecDeque<(Digest, Coverage)>,
         schema: &Schema,
     ) -> Result<()> {
-        for answer in answers {
-            self.vector_bytes += answer.as_ref().map_or(0, |reading| size_of_val(&reading.vector[..]));
-            begun.front_mut().expect("a piece was sent").1.accept(answer, schema, &self.env.memory)?;
+        self.vector_bytes += answers.iter().flatten().map(|it| size_of_val(&it.vector[..])).sum::<usize>();
+        let mut answers = answers.into_iter();
+        while answers.len() > 0 {
+            begun.front_mut().expect("a piece was sent").1.accept(&mut answers, schema, &self.env.memory)?;
             self.embedded.extend(begun.pop_front_if(|(_, coverage)| coverage.is_finished()));
         }
         Ok(())
