@@ -3,7 +3,8 @@
 import asyncio
 import io
 import ssl
-from collections.abc import Coroutine, Mapping
+from collections.abc import Coroutine, Iterator, Mapping
+from contextlib import contextmanager
 from functools import cached_property
 from typing import Any, TypeVar
 
@@ -19,6 +20,24 @@ T = TypeVar("T")
 LARGEST_PLAIN_BODY = 1 << 20
 
 
+@contextmanager
+def _own_errors(url: object) -> Iterator[None]:
+    try:
+        yield
+    except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as fault:
+        raise NotSent(f"can't reach {url}: {fault}") from fault
+    except (aiohttp.ClientError, TimeoutError) as fault:
+        raise NoAnswer(f"no answer from {url}: {type(fault).__name__} {fault}") from fault
+
+
+async def _send_once(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """aiohttp sends a PUT or DELETE again after some of its own errors, so it must see none of them."""
+    with _own_errors(request.url):
+        return await send(request)
+
+
 class AsyncIo:
     def __init__(self, trust: ssl.SSLContext) -> None:
         self._trust = trust
@@ -27,7 +46,8 @@ class AsyncIo:
     def _session(self) -> aiohttp.ClientSession:
         """It is made at its first use, so that a client can be made before its event loop runs."""
         connector = aiohttp.TCPConnector(ssl=self._trust)
-        return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+        jar = aiohttp.DummyCookieJar()
+        return aiohttp.ClientSession(connector=connector, cookie_jar=jar, middlewares=[_send_once])
 
     async def request(
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
@@ -36,15 +56,11 @@ class AsyncIo:
         # The path is escaped already. Normalised again, the id `..` would be a step up.
         address = yarl.URL(url, encoded=True)
         body = io.BytesIO(content) if content and len(content) > LARGEST_PLAIN_BODY else content
-        try:
+        with _own_errors(url):
             async with self._session.request(
                 method, address, headers=headers, data=body, timeout=timeout, allow_redirects=False
             ) as response:
                 return response.status, await response.read()
-        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as fault:
-            raise NotSent(f"can't reach {url}: {fault}") from fault
-        except (aiohttp.ClientError, TimeoutError) as fault:
-            raise NoAnswer(f"no answer from {url}: {type(fault).__name__} {fault}") from fault
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

@@ -23,6 +23,7 @@ from .errors import BY_CODE, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknow
 DEFAULT_URL = "http://127.0.0.1:7700"
 #: It stands for a vector within `encoded`. It never leaves this process, so no text has it.
 PLACEHOLDER = uuid.uuid4().hex
+GROUP_HEADER = "Tideline-Group"
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 #: After these, a change may or may not have been made.
@@ -71,12 +72,13 @@ class Transport:
     def as_user(self, user: str | None, key: str | None) -> Self:
         view = copy.copy(self)
         view._key = self._key if key is None else key
-        view._headers = _headers(view._key, user)
+        group = given(**{GROUP_HEADER: self._headers.get(GROUP_HEADER)})
+        view._headers = _headers(view._key, user) | group
         return view
 
     def as_group(self, group: str) -> Self:
         view = copy.copy(self)
-        view._headers = self._headers | {"Tideline-Group": group}
+        view._headers = self._headers | {GROUP_HEADER: _one_line(group)}
         return view
 
     def get_blocking(self, path: str) -> Any:
@@ -158,7 +160,14 @@ class Transport:
 
 def _headers(key: str | None, user: str | None) -> dict[str, str]:
     headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
-    return headers | ({"Tideline-User": user} if user else {})
+    return headers | ({"Tideline-User": _one_line(user)} if user else {})
+
+
+def _one_line(name: str) -> str:
+    """The HTTP libraries refuse any other header, in a way that looks like a lost answer."""
+    if name != name.strip() or any(character < " " or character == "\x7f" for character in name):
+        raise ValueError(f"the name {name!r} has a control character, or a blank at one end")
+    return name
 
 
 @lru_cache
@@ -187,6 +196,10 @@ def encoded(body: Mapping[str, Any]) -> bytes:
 
 
 def _to_json(value: object) -> object:
+    if isinstance(value, np.datetime64 | date) and value != value:
+        raise ValueError("NaT is no date, and as a bound it would let every date pass")
+    if isinstance(value, np.datetime64) and np.datetime_data(value.dtype)[0] in ("Y", "M", "W"):
+        raise ValueError(f"{value!r} stands for several days, so give one of them")
     if isinstance(value, np.generic | np.ndarray):
         return value.tolist()
     if isinstance(value, date):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
@@ -11,9 +12,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._documents import OWN_FIELDS, batches, columns, document_body, last_records, packed
-from ._transport import Transport, given, path_of
+from ._transport import Transport, encoded, given, path_of
 from ._upload import Upload
-from .errors import InvalidRequest
+from .errors import InvalidRequest, TooLarge
 from .history import Change
 from .ranking import AsyncRanking, Pager
 from .reports import Explanation, TermReport
@@ -115,6 +116,8 @@ class AsyncCollection:
         """
         if isinstance(delete, str):
             raise TypeError("`delete` takes a list of ids, not one id")
+        if columns(delete):
+            raise TypeError("`delete` takes a list of ids, such as a table's column, and not the table")
         documents = [document_body(record) for record in upsert]
         changes = {"upsert": documents, "patch": [dict(each) for each in patch], "delete": list(delete)}
         body = changes | given(if_unchanged_since=if_unchanged_since)
@@ -217,19 +220,25 @@ class AsyncCollection:
     ) -> list[Answer]:
         """The answers of many searches at one snapshot. Each mapping has the arguments of `search`.
 
-        They are sent in batches of a thousand, each of which has `timeout_ms` to end.
+        They are sent in batches of up to a thousand, each of which has `timeout_ms` to end.
         """
         bodies = [_search_body(given(**search)) for search in searches]
-        # Like later pages, later batches must survive a colleague's mark.
-        for body in bodies[SEARCHES_PER_CALL:]:
-            body.setdefault("skip_hidden", True)
         answers: list[Answer] = []
-        for start in range(0, len(bodies), SEARCHES_PER_CALL):
-            options = given(snapshot=snapshot, timeout_ms=timeout_ms, request_id=request_id)
-            batch = {"searches": bodies[start : start + SEARCHES_PER_CALL]} | options
-            reply = await self._transport.read("POST", self._path("searches"), batch)
-            snapshot = reply["snapshot"]
-            answers += [Answer.from_json(answer, self._describe_blocking) for answer in reply["answers"]]
+        size = SEARCHES_PER_CALL
+        while part := bodies[len(answers) : len(answers) + size]:
+            # Like later pages, later batches must survive a colleague's mark.
+            part = [{"skip_hidden": True} | body for body in part] if answers else part
+            batch = {"searches": part} | given(
+                snapshot=snapshot, timeout_ms=timeout_ms, request_id=request_id
+            )
+            try:
+                reply = await self._transport.read("POST", self._path("searches"), batch)
+            except TooLarge:
+                if (size := len(part) // 2) == 0:
+                    raise
+            else:
+                snapshot = reply["snapshot"]
+                answers += [Answer.from_json(it, self._describe_blocking) for it in reply["answers"]]
         return answers
 
     async def ranking(
@@ -240,6 +249,9 @@ class AsyncCollection:
         Rank fusion ranks only the best hits by text and by vector. If that leaves matches out, this raises
         `ValueError`, unless you have asked for it by naming the `fusion`.
         """
+        # By the time of later pages, the caller may have changed its objects.
+        vector = None if query.get("vector") is None else np.array(query["vector"])
+        query = json.loads(encoded({**query, "vector": None})) | {"vector": vector}
         # A model may not give the same vector twice, and all pages must rank by one.
         if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
             query["vector"] = (await self.embed([sentence]))[0]

@@ -1,0 +1,66 @@
+"""The Python client sends what its caller gave, once, or refuses it."""
+
+import httpx
+import numpy as np
+import pandas as pd
+import pytest
+
+import tideline
+from support import Proxy
+from test_python_async import run
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda client, name: client.drop_collection(name),
+        lambda client, name: client.collection(name).release_hold("suit"),
+        lambda client, name: client.set_grant(name, role="read"),
+    ],
+)
+def test_the_asynchronous_client_sends_no_change_again_behind_its_back(cluster, empty, change):
+    paths = []
+    with Proxy(cluster, lambda path, *_: paths.append(path)) as proxy, pytest.raises(tideline.OutcomeUnknown):
+        run(cluster, lambda client: change(client, empty.name), proxy.url)
+    assert len(paths) == 1
+    cluster.http.delete(f"{cluster.urls[0]}/v1/grants/{empty.name}")
+
+
+def test_a_ranking_keeps_to_the_search_that_it_was_given(cases):
+    filter, vector = {"eq": {"custodian": "c0"}}, np.ones(8)
+    expected = list(cases.ranking(filter=filter, vector=vector))
+    ranking = cases.ranking(filter=filter, vector=vector, page_size=300)
+    filter["eq"]["custodian"], vector[0] = "c1", -1
+    assert list(ranking) == expected
+
+
+def test_a_batch_that_is_too_large_is_divided(cases):
+    answers = cases.search_all({"k": 2000 + number} for number in range(600))
+    assert [len(answer.hits) for answer in answers] == list(range(2000, 2600))
+    assert len({answer.snapshot for answer in answers}) == 1
+
+
+def test_a_table_is_no_list_of_ids(empty):
+    with pytest.raises(TypeError, match="list of ids"):
+        empty.write(delete=pd.DataFrame({"id": ["a"]}))
+
+
+@pytest.mark.parametrize("bound", [np.datetime64("2001-12"), np.datetime64("NaT", "D"), pd.NaT])
+def test_a_bound_that_is_no_one_day_is_refused(empty, bound):
+    empty.add_attributes({"sent": "date"})
+    with pytest.raises(ValueError, match="NaT|several days"):
+        empty.search(filter={"range": {"sent": {"lte": bound}}})
+
+
+def test_a_view_for_a_user_keeps_its_group(cluster, monkeypatch):
+    send, sent = httpx.HTTPTransport.handle_request, []
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda *it: sent.append(it[1]) or send(*it))
+    cluster.client().as_group("reviewers").as_user("ann").whoami()
+    assert [(it.headers["Tideline-Group"], it.headers["Tideline-User"]) for it in sent] == [
+        ("reviewers", "ann")
+    ]
+
+
+def test_a_name_that_fits_no_header_is_refused_before_any_write(cluster):
+    with pytest.raises(ValueError, match="control character"):
+        cluster.client().as_user("ann\nbob")
