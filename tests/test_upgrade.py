@@ -14,18 +14,31 @@ from support import PROGRAM, ROOT, SCHEMA, TIMEOUT_S, Cluster, corpus, eventuall
 from test_disclose import REQUESTS, Firm, assert_verdict, document
 
 NO_HISTORY = 3
+RELEASES = {"0.6.0": "c7f73982", "0.7.0": "c8e6a4d2"}
+
+
+def program_of(release):
+    if path := os.environ.get(f"TIDELINE_PROGRAM_{release.replace('.', '_')}"):
+        return path
+    build = subprocess.run(
+        [ROOT / "scripts/build-previous", RELEASES[release]], stdout=subprocess.PIPE, text=True
+    )
+    if build.returncode == NO_HISTORY:
+        pytest.skip(f"the history lacks release {release}")
+    build.check_returncode()
+    return build.stdout.strip()
 
 
 @pytest.fixture(scope="module")
 def previous():
-    """The path of the previous version's program."""
-    if path := os.environ.get("TIDELINE_PREVIOUS_PROGRAM"):
-        return path
-    build = subprocess.run([ROOT / "scripts/build-previous"], stdout=subprocess.PIPE, text=True)
-    if build.returncode == NO_HISTORY:
-        pytest.skip("the history lacks the previous version: set TIDELINE_PREVIOUS_PROGRAM to its program")
-    build.check_returncode()
-    return build.stdout.strip()
+    """The path of the last program of cluster version 4."""
+    return program_of("0.6.0")
+
+
+@pytest.fixture(scope="module", params=RELEASES)
+def earlier(request):
+    """The path of each program from which a cluster is upgraded one node at a time."""
+    return program_of(request.param)
 
 
 def status(cluster, index=0):
@@ -112,6 +125,47 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
 
         cluster.stop(0)
         assert [it.hits for it in searches(spread)] == [it.hits for it in answers]
+
+
+def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, tmp_path):
+    shown = [{"include": ["excerpt", "passage"]}, {"attributes": ["custodian"]}, {"include": ["vector"]}]
+
+    def check_receipts():
+        for answer in answers:
+            again = cluster.client(cluster.urls[0]).rerun(answer.receipt)
+            assert [(it.id, it.score_bits) for it in again] == [(it.id, it.score_bits) for it in answer]
+
+    with Cluster(tmp_path / "cluster", program=earlier) as cluster:
+        cases = cluster.client().create_collection("cases", **SCHEMA)
+        fill(cases, 100)
+        answers, version = searches(cases), status(cluster)["version"]
+        backup = [earlier, "backup", "--archive=archive"]
+        subprocess.run(backup, env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
+        shutil.copytree("archive", "old")
+        with requests_that_must_not_fail(cases, cases.search(text="price")):
+            for index in range(2):
+                install(cluster, index, PROGRAM)
+            upgraded = cluster.client(cluster.urls[0]).collection("cases")
+            answers += searches(upgraded) + [
+                upgraded.search(text="bid", vector=[1] * 8, **it) for it in shown
+            ]
+            for index in range(2):
+                install(cluster, index, earlier)
+            assert status(cluster)["version"] == version
+            check_receipts()
+            for index in range(3):
+                install(cluster, index, PROGRAM)
+            eventually("the new version", lambda: status(cluster)["version"] == 6)
+        check_receipts()
+        cluster.run("backup", "--archive=archive")
+        Path("signers.json").write_text(cluster.run("signers"))
+        for answer, archive in [(answers[0], "old"), (answers[0], "archive"), (answers[-1], "archive")]:
+            Path("receipt.json").write_text(json.dumps(answer.receipt))
+            cluster.run("verify", "receipt.json", f"--archive={archive}", "--signers=signers.json")
+    with Cluster(tmp_path / "restored", nodes=1) as cluster:
+        cluster.run("restore", "--archive=old", "--signers=signers.json")
+        del answers[5:]
+        check_receipts()
 
 
 def check_passages_and_groups_are_refused(cases, refusal):
@@ -210,8 +264,8 @@ def test_the_lab_upgrades_from_a_program_of_the_same_cluster_version(tmp_path):
     assert run.returncode == 0 and "all nodes are upgraded" in run.stdout, run.stdout + run.stderr
 
 
-def test_an_upgrade_amid_faults_keeps_the_promises(previous):
-    command = [PROGRAM, "chaos", "run", "--upgrade-from", previous, "--seed=3", "--seconds=30", "--rate=40"]
+def test_an_upgrade_amid_faults_keeps_the_promises(earlier):
+    command = [PROGRAM, "chaos", "run", "--upgrade-from", earlier, "--seed=3", "--seconds=30", "--rate=40"]
     run = subprocess.run(command, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
 

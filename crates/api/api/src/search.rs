@@ -120,7 +120,7 @@ pub enum Fusion {
 }
 object!(Fusion);
 
-/// The weights of a weighted sum of the two scores. Each must be above 0 and at most 1e6.
+/// The weights of a weighted sum of the two scores. Each must be above 0 and at most 1e6, and is rounded to f32.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct SumBody {
@@ -254,6 +254,13 @@ impl SearchRequest {
             watch: false,
             request_id: options.request_id.clone(),
         }
+    }
+
+    /// The request without the ways of showing a hit that a program of cluster version 4 can't read. None of them
+    /// bears on a receipt's digest.
+    pub fn for_version_4(mut self) -> Self {
+        self.include.retain(|part| !matches!(part, Included::Passage | Included::Excerpt));
+        Self { attributes: None, vector_encoding: None, ..self }
     }
 
     /// The request as a receipt records it: everything that affects the answer, with the vector in

@@ -2,8 +2,8 @@
 //!
 //! 1. The nodes get the new program one at a time. Halfway, one goes back to the old program for a while.
 //! 2. Before each of those steps, the cluster must still be at a version that the old program supports. That may be
-//!    the newest, since not every release has a version of its own. If it is not, a write that needs the
-//!    newest must be refused.
+//!    the newest, since not every release has a version of its own. Below version 5, a conditional write must be
+//!    refused.
 //! 3. Once every node is upgraded, the cluster must take the new version by itself.
 //! 4. The collections then get more replicas, and in the end every shard must have them.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tideline_client::Client;
 use tideline_launcher::LocalCluster;
-use tideline_model::{Change, ErrorCode, Snapshot, VersionRange, Write};
+use tideline_model::{Change, ErrorCode, Snapshot, Version, VersionRange, Write};
 use tokio::time::{Instant, sleep};
 
 const NEW_VERSION: u32 = VersionRange::SUPPORTED.newest.0;
@@ -133,7 +133,7 @@ impl Upgrade {
 
     /// Asks an upgraded node for a conditional write. It is `false` if a fault kept the node from answering.
     async fn refuses_new_feature(&self, client: &Client) -> Result<bool> {
-        if self.old_version == NEW_VERSION {
+        if self.old_version >= Version::V5.0 {
             return Ok(true);
         }
         let write = Write::new(vec![Change::Delete("never-written".into())]);
