@@ -240,7 +240,7 @@ impl Scrape {
             "How far this node has followed the log",
         );
         self.put("tideline_nodes_silent", log.silent.len(), "Nodes that the leader has not heard of lately");
-        let zones = tideline_state::zone_losses(&cluster_state, &log.voters, &log.silent);
+        let zones = node.log.zone_losses();
         let needed = zones.iter().filter(|loss| !loss.is_tolerated()).count();
         self.put(
             "tideline_zones",

@@ -18,7 +18,7 @@ use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tideline_client::{Client, Secret};
 use tideline_model::NodeId;
 use tideline_state::{NodeSpec, spread_votes};
@@ -59,7 +59,8 @@ pub enum Security {
 /// A folder with a cluster's certificate authority and the configuration of each of its nodes.
 pub struct ClusterFolder {
     path: PathBuf,
-    authority: Authority,
+    /// The authority's certificate. Its key is read only to add a node, since an operator may keep that elsewhere.
+    certificate: String,
     nodes: Vec<NodeFile>,
     /// The highest number that a node has had. Its folder, like any other, may have been deleted since.
     last_number: usize,
@@ -67,7 +68,7 @@ pub struct ClusterFolder {
 
 impl ClusterFolder {
     pub fn exists(path: &Path) -> bool {
-        path.join("authority.key").exists()
+        path.join("authority.key").exists() || path.join("authority.pem").exists() && has_nodes(path)
     }
 
     /// Writes the files of a new cluster, with one node at each site. The first few nodes are its
@@ -76,27 +77,28 @@ impl ClusterFolder {
         ensure!(!sites.is_empty(), "a cluster needs at least one node");
         ensure!(!Self::exists(path), "{} holds a cluster already", path.display());
         let path = std::path::absolute(path)?;
-        let mut folder = Self { path, authority: Authority::generate()?, nodes: Vec::new(), last_number: 0 };
+        require_unused(&path, sites.len())?;
+        let authority = Authority::generate()?;
+        let mut folder =
+            Self { path, certificate: authority.certificate.clone(), nodes: Vec::new(), last_number: 0 };
         let seeds = seeds_among(sites);
         let access = folder.write_keys(security)?;
         for site in sites {
-            folder.write_node(seeds.clone(), access.clone(), site)?;
+            folder.write_node(&authority, seeds.clone(), access.clone(), site)?;
         }
         folder.nodes.iter().try_for_each(|file| folder.write_peers(file))?;
         for seed in folder.nodes.iter().filter(|file| seeds.iter().any(|seed| seed.id == file.node.id)) {
             create_folder(&seed.marks)?;
             replace(&seed.marks.join(MAY_FOUND), "", ANYONE_READS)?;
         }
-        replace(&folder.path.join("authority.pem"), &folder.authority.certificate, ANYONE_READS)?;
-        // This file is written last, because its presence marks the folder as complete.
-        replace(&folder.path.join("authority.key"), &folder.authority.key, OWNER_ONLY)?;
+        replace(&folder.path.join("authority.key"), &authority.key, OWNER_ONLY)?;
+        replace(&folder.path.join("authority.pem"), &authority.certificate, ANYONE_READS)?;
         Ok(folder)
     }
 
     pub fn open(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let certificate = read(&path.join("authority.pem"))?;
-        let key = read(&path.join("authority.key"))?;
         let numbers = numbers_in(&path)?;
         let configs = numbers.iter().map(|number| path.join(format!("n{number}/node.toml")));
         let nodes: Vec<_> =
@@ -107,14 +109,16 @@ impl ClusterFolder {
         let recorded = recorded.map(|text| text.trim().parse()).transpose().context(LAST_NODE)?;
         let seeds = nodes.iter().flat_map(|file| &file.seeds).map(|seed| seed.id.0 as usize);
         let last_number = numbers.into_iter().chain(seeds).chain(recorded).max().unwrap_or_default();
-        Ok(Self { path, authority: Authority { certificate, key }, nodes, last_number })
+        Ok(Self { path, certificate, nodes, last_number })
     }
 
     /// Writes the files of one more node, and returns its index. The node joins the cluster when it
     /// is started.
     pub fn add(&mut self, site: &Site) -> Result<usize> {
         let NodeFile { seeds, access, .. } = self.nodes[0].clone();
-        self.write_node(seeds, Access { audit: None, ..access }, site)?;
+        let key = read(&self.path.join("authority.key")).context("a node can't be added without this key")?;
+        let authority = Authority { certificate: self.certificate.clone(), key };
+        self.write_node(&authority, seeds, Access { audit: None, ..access }, site)?;
         let is_seed = |file: &&NodeFile| file.seeds.iter().any(|seed| seed.id == file.node.id);
         self.nodes
             .iter()
@@ -137,6 +141,11 @@ impl ClusterFolder {
         &self.nodes
     }
 
+    /// Takes a node out of [`Self::nodes`]. Its files stay.
+    pub(crate) fn leave_out(&mut self, index: usize) {
+        self.nodes.remove(index);
+    }
+
     /// Whether this node is the only seed of a cluster that is yet to be founded, and so must be asked to found it.
     pub fn must_be_asked_to_found(&self, index: usize) -> bool {
         let file = &self.nodes[index];
@@ -152,7 +161,7 @@ impl ClusterFolder {
         let NodeFile { node, access, .. } = &self.nodes[index];
         let mut client = Client::new(&node.url)?;
         if access.tls_certificate.is_some() {
-            client = client.trusting(self.authority.certificate.as_bytes())?;
+            client = client.trusting(self.certificate.as_bytes())?;
         }
         let root_key = read(&self.path.join("root.key")).ok().and_then(|secret| secret.parse().ok());
         Ok(root_key.into_iter().fold(client, Client::with_key))
@@ -175,14 +184,20 @@ impl ClusterFolder {
 
     /// Writes one node's folder. If `access` names any certificate, the node gets its own for
     /// HTTPS.
-    fn write_node(&mut self, seeds: Vec<Seed>, mut access: Access, site: &Site) -> Result<()> {
+    fn write_node(
+        &mut self,
+        authority: &Authority,
+        seeds: Vec<Seed>,
+        mut access: Access,
+        site: &Site,
+    ) -> Result<()> {
         let mut node = site.member(self.last_number);
         let folder = self.path.join(&node.name);
         create_folder(&folder)?;
         self.last_number += 1;
         replace(&self.path.join(LAST_NODE), &format!("{}\n", self.last_number), ANYONE_READS)?;
         if access.tls_certificate.is_some() {
-            let https = self.authority.issue_for_https(&site.host)?;
+            let https = authority.issue_for_https(&site.host)?;
             replace(
                 &folder.join(access.tls_certificate.insert(HTTPS_CERTIFICATE.into())),
                 &https.certificate,
@@ -205,7 +220,7 @@ impl ClusterFolder {
             node,
             seeds,
         };
-        let credentials = self.authority.issue(file.node.id)?;
+        let credentials = authority.issue(file.node.id)?;
         replace(&folder.join(&file.authority), &credentials.authority, ANYONE_READS)?;
         replace(&folder.join(&file.certificate), &credentials.certificate, ANYONE_READS)?;
         replace(&folder.join(&file.key), &credentials.key, OWNER_ONLY)?;
@@ -234,6 +249,34 @@ impl Site {
             machine: self.host.clone(),
             zone: self.zone.clone(),
         }
+    }
+}
+
+fn has_nodes(path: &Path) -> bool {
+    numbers_in(path)
+        .is_ok_and(|numbers| numbers.iter().any(|it| path.join(format!("n{it}/node.toml")).exists()))
+}
+
+/// Fails if a new cluster of so many nodes would replace a file in `path`, or take over another's data.
+fn require_unused(path: &Path, nodes: usize) -> Result<()> {
+    let numbers = numbers_in(path).unwrap_or_default().into_iter().chain(1..=nodes);
+    let own = ["authority.pem", "root.key", "monitor.key", "cluster.json", LAST_NODE].map(String::from);
+    let names = own.into_iter().chain(numbers.map(|number| format!("n{number}")));
+    match names.into_iter().find_map(|name| first_file(path.join(name))) {
+        None => Ok(()),
+        Some(file) => bail!(
+            "{} exists, but {} has no whole cluster. If it had one, put its authority.pem back. Otherwise use an empty folder",
+            file.display(),
+            path.display()
+        ),
+    }
+}
+
+/// Any file at or below `path`. Empty folders, such as those of a newly mounted disk, don't count.
+fn first_file(path: PathBuf) -> Option<PathBuf> {
+    match fs::read_dir(&path) {
+        Ok(entries) => entries.flatten().find_map(|entry| first_file(entry.path())),
+        Err(_) => path.is_file().then_some(path),
     }
 }
 
@@ -312,6 +355,26 @@ mod tests {
             assert!(file.access.root_key_hash.is_some() && file.node.url.starts_with("https:"));
             assert_eq!(file.access.tls_key, Some(file.key.with_file_name("https.key")));
         }
+    }
+
+    #[test]
+    fn a_cluster_opens_without_its_secrets_and_no_remains_of_one_are_written_over() {
+        let root = tempfile::tempdir().unwrap();
+        let found = || ClusterFolder::found(root.path(), &[site(0)], Security::KeysAndTls).map(drop);
+        fs::create_dir_all(root.path().join("n1/data/lost+found")).unwrap();
+        found().unwrap();
+        let key = read(&root.path().join("n1/node.key")).unwrap();
+        for secret in ["authority.key", "root.key", "monitor.key"] {
+            fs::remove_file(root.path().join(secret)).unwrap();
+        }
+        assert!(ClusterFolder::exists(root.path()) && !ClusterFolder::exists(&root.path().join("n1")));
+        let refusal = ClusterFolder::open(root.path()).unwrap().add(&site(1)).unwrap_err();
+        assert!(format!("{refusal:#}").contains("authority.key") && !root.path().join("n2").exists());
+        for gone in ["authority.pem", LAST_NODE, "n1/node.toml"] {
+            fs::remove_file(root.path().join(gone)).unwrap();
+            assert!(found().unwrap_err().to_string().contains("has no whole cluster"));
+        }
+        assert_eq!(read(&root.path().join("n1/node.key")).unwrap(), key);
     }
 
     #[test]

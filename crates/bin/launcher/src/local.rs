@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 use tideline_client::Client;
+use tideline_state::HAS_BEEN_REMOVED;
 use tokio::time::{Instant, sleep};
 
 use crate::durable::{ANYONE_READS, replace};
@@ -77,13 +78,24 @@ impl LocalCluster {
         security: Security,
         flags: &[&str],
     ) -> Result<Self> {
+        Self::spawn(program, folder, nodes, security, flags)?.once_ready().await
+    }
+
+    /// Like [`Self::start_with`], but returns before the nodes are ready.
+    pub fn spawn(
+        program: &Path,
+        folder: &Path,
+        nodes: usize,
+        security: Security,
+        flags: &[&str],
+    ) -> Result<Self> {
         raise_open_file_limit();
         let (folder, reservations) = if ClusterFolder::exists(folder) {
             reopen(folder, nodes)?
         } else {
             found(folder, nodes, security, None)?
         };
-        Self::launch_all(program, flags, folder, reservations).await
+        Self::launch_all(program, flags, folder, reservations)
     }
 
     /// Creates a cluster whose first node listens on `port`, or on another port if that one is
@@ -96,10 +108,10 @@ impl LocalCluster {
         port: u16,
     ) -> Result<Self> {
         let (folder, reservations) = found(folder, nodes, Security::Loopback, Some(port))?;
-        Self::launch_all(program, flags, folder, reservations).await
+        Self::launch_all(program, flags, folder, reservations)?.once_ready().await
     }
 
-    async fn launch_all(
+    fn launch_all(
         program: &Path,
         flags: &[&str],
         folder: ClusterFolder,
@@ -112,9 +124,37 @@ impl LocalCluster {
         for ports in reservations {
             cluster.launch(ports)?;
         }
-        cluster.wait_ready().await?;
-        cluster.publish_listing()?;
         Ok(cluster)
+    }
+
+    async fn once_ready(mut self) -> Result<Self> {
+        self.wait_ready().await?;
+        self.publish_listing()?;
+        Ok(self)
+    }
+
+    /// Waits without a time limit until the nodes are ready, and then writes `cluster.json`. Those that have been removed
+    /// from the cluster are stopped and left out. Every `interval`, it says what a node is waiting for.
+    pub async fn wait_for_members(
+        &mut self,
+        interval: Duration,
+        say: impl Fn(&LocalNode, &str),
+    ) -> Result<()> {
+        let mut removed = Vec::new();
+        while let Some((index, reason)) = self.first_unready(interval, Some(HAS_BEEN_REMOVED)).await? {
+            say(&self.nodes[index], &reason);
+            if reason.contains(HAS_BEEN_REMOVED) {
+                self.kill(index);
+                removed.push(index);
+            }
+        }
+        removed.sort_unstable();
+        for &index in removed.iter().rev() {
+            self.nodes.remove(index);
+            self.processes.remove(index);
+            self.folder.leave_out(index);
+        }
+        self.publish_listing()
     }
 
     pub fn nodes(&self) -> &[LocalNode] {
@@ -131,7 +171,17 @@ impl LocalCluster {
 
     /// Waits until every running node is ready, and has a lone seed found its new cluster. It fails at once if one of them exits.
     pub async fn wait_ready(&mut self) -> Result<()> {
-        let deadline = Instant::now() + READY_WITHIN;
+        let Some((index, reason)) = self.first_unready(READY_WITHIN, None).await? else { return Ok(()) };
+        bail!("{} is not ready: {reason}{}", self.nodes[index].name, self.nodes[index].log_tail())
+    }
+
+    /// A running node that is not ready within `patience`, or whose reason has the words `hopeless`, with that reason.
+    async fn first_unready(
+        &mut self,
+        patience: Duration,
+        hopeless: Option<&str>,
+    ) -> Result<Option<(usize, String)>> {
+        let deadline = Instant::now() + patience;
         for index in 0..self.nodes.len() {
             let client = self.client(index).with_timeout(PROBE_TIMEOUT);
             while self.processes[index].child.is_some() {
@@ -143,17 +193,14 @@ impl LocalCluster {
                     // If this fails, the next probe gives the reason.
                     client.found_cluster().await.ok();
                 }
-                let node = &self.nodes[index];
-                ensure!(
-                    Instant::now() < deadline,
-                    "{} is not ready: {failure}{}",
-                    node.name,
-                    node.log_tail()
-                );
+                let reason = failure.to_string();
+                if Instant::now() >= deadline || hopeless.is_some_and(|words| reason.contains(words)) {
+                    return Ok(Some((index, reason)));
+                }
                 sleep(POLL_INTERVAL).await;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Starts one more node and waits until all are ready. Returns its index.

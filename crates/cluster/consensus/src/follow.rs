@@ -33,6 +33,7 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     let is_cut_off = context.liveness.recent_announcement(CUT_OFF_AFTER).is_none();
     context.callers.hear(from, &follow, is_cut_off);
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
+    context.liveness.full.note(follow.full);
     let mut changes = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
     // A stale announcement is not passed on, so it must not end the wait either.
@@ -197,15 +198,15 @@ impl Follower {
     /// Polls `source` once, and returns whether it answered.
     async fn poll(&mut self, source: NodeId) -> bool {
         let Context { me, config, liveness, tail, .. } = &*self.context;
-        let mut heard = Vec::new();
+        let (mut heard, mut full) = Default::default();
         if self.reported_at.elapsed() >= ANNOUNCE_INTERVAL / 2 {
-            heard = liveness.recently_heard();
+            (heard, full) = (liveness.recently_heard(), liveness.full.recent());
             self.reported_at = Instant::now();
         }
         let edition = liveness.announcement().map(|announcement| announcement.edition);
         let is_known = tail.cluster_state().node(*me).is_some_and(|it| it.spec.address == config.me.address);
         let address = (!is_known).then(|| config.me.address.clone());
-        let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard, address });
+        let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard, full, address });
         let Ok(Followed { update, announcement, absent }) =
             self.context.ask(source, request, POLL_TIMEOUT).await
         else {

@@ -56,7 +56,7 @@ use bytes::Bytes;
 use tideline_model::{Error, Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::{Disk, Env};
-use tideline_state::{ClusterId, ClusterState};
+use tideline_state::{ClusterId, ClusterState, HAS_BEEN_REMOVED, ZoneLoss, zone_losses};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -198,6 +198,19 @@ impl Log {
         }
     }
 
+    /// Says that this node can't take writes just now. That is forgotten after a few seconds, unless it is said again.
+    pub fn note_full(&self) {
+        self.context.liveness.full.note([(self.context.me, Duration::ZERO)]);
+    }
+
+    /// What the loss of each zone would stop. Without a recent announcement, the log may have stopped already.
+    pub fn zone_losses(&self) -> Vec<ZoneLoss> {
+        let LogStatus { leader, voters, silent, .. } = self.status();
+        let voters = if leader.is_some() { voters } else { BTreeSet::new() };
+        let full = self.context.liveness.announcement().map(|it| it.full.clone()).unwrap_or_default();
+        zone_losses(&self.cluster_state(), &voters, &silent, &full)
+    }
+
     /// Whether the voters surely need none of the nodes that `is_leaver` picks, so that those may be stopped. They
     /// must have been removed in this node's cluster state, since any other node may yet get a vote.
     pub async fn is_rid_of(&self, is_leaver: impl Fn(NodeId) -> bool) -> bool {
@@ -320,7 +333,8 @@ impl Log {
             return Some(obstacle);
         }
         if !self.has_joined() {
-            return Some("its place in the cluster, which a removed node never regains".into());
+            let is_removed = self.cluster_state().has_removed(self.context.me);
+            return Some(if is_removed { HAS_BEEN_REMOVED } else { "its place in the cluster" }.into());
         }
         (!self.context.has_marked.load(SeqCst)).then(|| "its marks to be written".into())
     }

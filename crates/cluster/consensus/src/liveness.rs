@@ -4,7 +4,7 @@
 //! an [`Announcement`], which travels down with the replies. None of this is trusted for safety: a mistake
 //! only sends a request the long way round, or moves a replica needlessly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -49,6 +49,9 @@ pub struct Announcement {
     pub membership: Arc<Membership>,
     /// The nodes that are silent or dead.
     pub missing: BTreeMap<NodeId, Health>,
+    /// The nodes that have lately said that they can't take writes.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub full: BTreeSet<NodeId>,
     #[serde(rename = "objection")]
     pub alarm: Option<Alarm>,
     /// The leader's process.
@@ -92,6 +95,33 @@ impl Absences {
     }
 }
 
+/// When something was last heard of each node. It is passed up the tree as ages, since clocks differ.
+#[derive(Default)]
+pub struct Sightings(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl Sightings {
+    /// Records that it was true of each of these nodes the given time ago.
+    pub fn note(&self, ages: impl IntoIterator<Item = (NodeId, Duration)>) {
+        let mut seen_at = self.0.lock();
+        let now = Instant::now();
+        for (node, at) in ages.into_iter().filter_map(|(node, age)| Some((node, now.checked_sub(age)?))) {
+            let known = seen_at.entry(node).or_insert(at);
+            *known = at.max(*known);
+        }
+    }
+
+    /// The nodes of which it was heard lately, each with the time since then.
+    pub fn recent(&self) -> Vec<(NodeId, Duration)> {
+        let seen_at = self.0.lock();
+        let now = Instant::now();
+        seen_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
+    }
+
+    fn age(&self, node: NodeId) -> Option<Duration> {
+        self.0.lock().get(&node).map(Instant::elapsed)
+    }
+}
+
 /// The latest leader and announcement that this node knows of, and when it last heard of the nodes below it
 /// in the tree.
 pub struct Liveness {
@@ -104,7 +134,9 @@ pub struct Liveness {
     first_announced_at: OnceLock<Instant>,
     /// The leader before the latest one, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
-    heard_at: Mutex<BTreeMap<NodeId, Instant>>,
+    alive: Sightings,
+    /// Of nodes that can't take writes.
+    pub full: Sightings,
     absences: Mutex<Absences>,
 }
 
@@ -117,7 +149,8 @@ impl Liveness {
             announced_at: Mutex::default(),
             first_announced_at: OnceLock::new(),
             deposed: Mutex::default(),
-            heard_at: Mutex::default(),
+            alive: Sightings::default(),
+            full: Sightings::default(),
             absences: Mutex::default(),
         }
     }
@@ -185,19 +218,12 @@ impl Liveness {
 
     /// Records that each of these nodes was alive the given time ago.
     pub fn hear_of_nodes(&self, ages: impl IntoIterator<Item = (NodeId, Duration)>) {
-        let mut heard_at = self.heard_at.lock();
-        let now = Instant::now();
-        for (node, at) in ages.into_iter().filter_map(|(node, age)| Some((node, now.checked_sub(age)?))) {
-            let known = heard_at.entry(node).or_insert(at);
-            *known = at.max(*known);
-        }
+        self.alive.note(ages);
     }
 
     /// The nodes that this one has heard of lately, each with the time since then. They are passed up the tree.
     pub fn recently_heard(&self) -> Vec<(NodeId, Duration)> {
-        let heard_at = self.heard_at.lock();
-        let now = Instant::now();
-        heard_at.iter().map(|(&node, &at)| (node, now - at)).filter(|(_, age)| *age < SILENT_AFTER).collect()
+        self.alive.recent()
     }
 
     /// Describes a missing node. It may be starting if this process has never heard of it, and has itself known a
@@ -205,7 +231,7 @@ impl Liveness {
     pub fn silence(&self, node: NodeId, health: Health, longest_start: Duration) -> Silence {
         let is_early = self.first_announced_at.get().is_none_or(|at| at.elapsed() < longest_start);
         let length = SILENT_AFTER + self.absences.lock().0.get(&node).copied().unwrap_or_default();
-        Silence { health, length, may_be_starting: is_early && !self.heard_at.lock().contains_key(&node) }
+        Silence { health, length, may_be_starting: is_early && self.alive.age(node).is_none() }
     }
 
     /// Decides the health of `node`, for a leader that has been listening for the time `listened`.
@@ -214,7 +240,7 @@ impl Liveness {
     /// leader, and that must not make dead nodes look alive again. Nor must changes of leader put off the
     /// verdict `Dead` for ever.
     pub fn judge(&self, node: NodeId, listened: Duration, dead_after: Duration) -> Health {
-        let silence = self.heard_at.lock().get(&node).map_or(Duration::MAX, Instant::elapsed);
+        let silence = self.alive.age(node).unwrap_or(Duration::MAX);
         if silence <= SILENT_AFTER {
             return Health::Alive;
         }

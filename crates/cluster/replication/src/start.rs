@@ -64,6 +64,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_pinning());
         tokio::spawn(self.clone().adopt_lowered_limit());
         tokio::spawn(self.clone().keep_emptying_stuck_replicas());
+        tokio::spawn(self.clone().keep_noting_lack_of_room());
         self.keep_replica_table(incarnation, on_disk).await;
     }
 

@@ -1,10 +1,14 @@
 //! What each node says of its load and its resources. It is only shown to operators, and decides nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tideline_consensus::LocalReplicas;
 use tideline_model::{CollectionId, NodeId};
+use tideline_runtime::Purpose;
+use tokio::time::sleep;
 
 use crate::Replication;
 use crate::messages::Request;
@@ -28,7 +32,24 @@ pub struct NodeUsage {
     pub collection_bytes: Vec<(CollectionId, u64)>,
 }
 
+/// Well within the time after which the log forgets that a node is full.
+const ROOM_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Replication {
+    /// Tells the log for as long as some replica here can't take writes, so that nobody counts on it when asking
+    /// whether a zone can be lost.
+    pub(crate) async fn keep_noting_lack_of_room(self: Arc<Self>) {
+        loop {
+            sleep(ROOM_INTERVAL).await;
+            let worst = self.replicas().into_iter().max_by_key(|replica| replica.lacks_room());
+            let Some(shard) = worst.map(|replica| replica.shard_ref) else { continue };
+            let lacks_memory = self.env.memory.reserve(1, Purpose::Growth).is_err();
+            if lacks_memory || !self.has_room_for(shard).await {
+                self.log.note_full();
+            }
+        }
+    }
+
     /// A node is left out if it doesn't answer promptly.
     pub async fn usage_everywhere(&self) -> BTreeMap<NodeId, NodeUsage> {
         self.ask_every_node(|| Request::Usage).await

@@ -55,7 +55,7 @@ pub use credentials::{ApiKey, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
-pub use node::{Incarnation, NodeSpec, NodeState};
+pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
 pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, can_move_to_erase,
     plan_moves, plan_voters, spread_votes, zone_losses,

@@ -85,3 +85,6 @@ impl NodeState {
         self.spec.may_hold_replicas()
     }
 }
+
+/// What a removed node says that it waits for. A launcher knows such a node by this.
+pub const HAS_BEEN_REMOVED: &str = "its place in the cluster, which a removed node never regains";

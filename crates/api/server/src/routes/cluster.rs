@@ -12,7 +12,7 @@ use tideline_api::{
 };
 use tideline_model::{Error, NodeId};
 use tideline_replication::{NodeUsage, ReplicaPhase, ReplicaStatus};
-use tideline_state::{ClusterState, Collection, Command, ReplicaAssignment, zone_losses};
+use tideline_state::{ClusterState, Collection, Command, ReplicaAssignment};
 
 use super::Shared;
 use super::health::waiting_for;
@@ -27,8 +27,14 @@ const LONGEST_PAUSE_SECONDS: u64 = 7 * 24 * 3600;
 /// Show nodes, shards and replicas
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterBody)))]
 pub async fn status(State(app): Shared) -> HandlerResult {
+    // Only a leader keeps track of who is silent, so without one the nodes are asked.
+    let answering = match app.node.log.status().leader {
+        None => Some(app.node.replication.usage_everywhere().await),
+        Some(_) => None,
+    };
     let cluster_state = app.node.log.cluster_state();
     let log = app.node.log.status();
+    let is_alive = |id| answering.as_ref().map_or(!log.silent.contains(&id), |all| all.contains_key(&id));
     let held = cluster_state.replicas_by_node();
     let nodes = cluster_state.nodes().map(|node| NodeBody {
         name: node.spec.name.clone(),
@@ -36,12 +42,12 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         machine: node.spec.machine.clone(),
         zone: node.spec.zone.clone(),
         voter: log.voters.contains(&node.spec.id),
-        alive: !log.silent.contains(&node.spec.id),
+        alive: is_alive(node.spec.id),
         draining: node.draining,
         supports_version: node.supported_version().0,
         replicas: held.get(&node.spec.id).copied().unwrap_or(0),
     });
-    let zones = zone_losses(&cluster_state, &log.voters, &log.silent).into_iter().map(|loss| ZoneBody {
+    let zones = app.node.log.zone_losses().into_iter().map(|loss| ZoneBody {
         can_be_lost: loss.is_tolerated(),
         stops_the_log: loss.stops_the_log,
         stopped_shards: loss.stopped_shards,
@@ -144,9 +150,9 @@ pub async fn pause_repairs(
 
 /// Go on without nodes that are absent after a restart
 ///
-/// Send this to any node. It answers once the cluster serves. It gives up no data, and fails with
-/// `conflict` if an absent node is not named, if too many voters are absent, or if a node knows of a
-/// write that the voters lack.
+/// Send this to any node. It answers once the cluster serves. It gives up no data, unless machines
+/// were put back from copies. It fails with `conflict` if an absent node is not named, if too many
+/// voters are absent, or if a node knows of a write that the voters lack.
 #[utoipa::path(post, path = "/v1/cluster/go-on-without", request_body = GoOnWithout,
     responses((status = 200, body = Done)))]
 pub async fn go_on_without(State(app): Shared, body: Body) -> HandlerResult {

@@ -3,11 +3,14 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tideline_cli::stop_signal;
-use tideline_launcher::{LocalCluster, Security};
+use tideline_launcher::{LocalCluster, LocalNode, Security};
 use tokio::signal::unix::{SignalKind, signal};
+
+const REMINDER_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,14 +33,20 @@ pub async fn run(Arguments { nodes, data, secure }: Arguments) -> Result<()> {
     crate::migrate::local_cluster(&data)?;
     let mut stop = pin!(stop_signal()?);
     let program = std::env::current_exe()?;
-    let cluster = tokio::select! {
-        cluster = LocalCluster::start_with(&program, &data, nodes.get(), security, &[]) => cluster?,
+    let mut cluster = LocalCluster::spawn(&program, &data, nodes.get(), security, &[])?;
+    // A node may be waiting for an operator's command, so the others must stay up however long that takes.
+    let say = |node: &LocalNode, reason: &str| {
+        tracing::warn!(node = node.name, url = node.url, "not ready: {reason}")
+    };
+    tokio::select! {
+        ready = cluster.wait_for_members(REMINDER_INTERVAL, say) => ready?,
         () = &mut stop => return Ok(()),
     };
     println!("Tideline {}, with its data in {}", env!("CARGO_PKG_VERSION"), data.display());
     for node in cluster.nodes() {
         println!("  {}  {}  pid {}", node.name, node.url, node.pid);
     }
+    ensure!(!cluster.nodes().is_empty(), "every node in {} has been removed", data.display());
     if cluster.nodes()[0].url.starts_with("https:") {
         super::setup::explain_keys(&data);
     } else {

@@ -212,7 +212,9 @@ impl Voter {
         let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
         let alarm = tail.alarm();
-        let announcement = Announcement { edition, membership, missing, alarm, process: Some(self.process) };
+        let full = liveness.full.recent().into_iter().map(|(node, _)| node).collect();
+        let announcement =
+            Announcement { edition, membership, missing, full, alarm, process: Some(self.process) };
         liveness.accept_announcement(Arc::new(announcement));
     }
 

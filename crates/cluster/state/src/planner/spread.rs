@@ -26,11 +26,13 @@ impl ZoneLoss {
     }
 }
 
-/// Says for each zone what its loss would stop. It is empty unless the cluster has several zones.
+/// Says for each zone what its loss would stop. It is empty unless the cluster has several zones. The nodes that are
+/// `full` still vote, but store no writes. `voters` is empty if no leader is known, since the log has then stopped already.
 pub fn zone_losses(
     state: &ClusterState,
     voters: &BTreeSet<NodeId>,
     silent: &BTreeSet<NodeId>,
+    full: &BTreeSet<NodeId>,
 ) -> Vec<ZoneLoss> {
     let zones = nodes_by_zone(state);
     if zones.len() < 2 {
@@ -41,7 +43,8 @@ pub fn zone_losses(
     let mut stopped = BTreeMap::<&str, usize>::new();
     for (_, shard) in state.shards() {
         for zone in BTreeSet::from_iter(shard.holders().filter_map(|replica| zone_of(replica.node))) {
-            *stopped.entry(zone).or_default() += usize::from(!shard.has_quorum(|it| outlasts(it.node, zone)));
+            *stopped.entry(zone).or_default() +=
+                usize::from(!shard.has_quorum(|it| outlasts(it.node, zone) && !full.contains(&it.node)));
         }
     }
     let loss = |zone| ZoneLoss {
@@ -84,6 +87,18 @@ pub(super) fn better_votes(nodes: &[&NodeSpec], voters: &BTreeSet<NodeId>) -> Op
     });
     let (_, from, to) = exchanges.min_by_key(|it| it.0).filter(|it| it.0 < crowded_pairs(&voting))?;
     Some(voters.iter().map(|&voter| if voter == from { to } else { voter }).collect())
+}
+
+/// Of four voters, three that lie on three machines or in three zones, if the four don't lie on four. Two of four
+/// votes are indispensable, whereas one of three is not.
+pub(super) fn three_of_four(nodes: &[&NodeSpec], voters: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
+    let voting = nodes.iter().copied().filter(|node| node.may_hold_replicas() && voters.contains(&node.id));
+    let four = Some(Vec::from_iter(voting)).filter(|it| it.len() == 4 && voters.len() == 4)?;
+    let without = |left: &&NodeSpec| Vec::from_iter(four.iter().copied().filter(|node| node.id != left.id));
+    let three = four.iter().rev().map(without).min_by_key(|three| crowded_pairs(three))?;
+    let (before, after) = (crowded_pairs(&four), crowded_pairs(&three));
+    let gains = before.0 > 0 && after.0 == 0 || before.1 > 0 && after.1 == 0;
+    gains.then(|| three.iter().map(|node| node.id).collect())
 }
 
 /// How many pairs of these nodes share a machine, and how many a zone.

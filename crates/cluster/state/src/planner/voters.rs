@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tideline_model::NodeId;
 
 use super::absences::Health;
-use super::spread::better_votes;
+use super::spread::{better_votes, three_of_four};
 use crate::ClusterState;
 use crate::placement::crowding;
 
@@ -16,7 +16,8 @@ const NODES_FOR_FIVE_VOTERS: usize = 10;
 
 /// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
 /// the set grows to `count`, or else to three or two, if there are enough live nodes. If nobody can replace a voter
-/// that has left, the set shrinks. If nothing else is to be done, one vote moves to spread them better.
+/// that has left, the set shrinks. If nothing else is to be done, one vote moves to spread them better,
+/// or a fourth that is in the way is given up.
 pub fn plan_voters(
     state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
@@ -44,7 +45,8 @@ pub fn plan_voters(
     let planned = [count, SAFE_VOTERS, 2, 0].into_iter().find_map(|size| fill(size.max(voters.len())));
     let planned = planned.or_else(|| without_a_leaver(state, &health, voters)).filter(|it| it != voters);
     let are_all_fit = fit.iter().filter(|node| voters.contains(&node.id)).count() == voters.len();
-    planned.or_else(|| better_votes(&fit, voters).filter(|_| are_all_fit)).unwrap_or_else(|| voters.clone())
+    let spread = || better_votes(&fit, voters).or_else(|| three_of_four(&fit, voters));
+    planned.or_else(|| spread().filter(|_| are_all_fit)).unwrap_or_else(|| voters.clone())
 }
 
 /// Takes the vote from one node that has been removed, or that has been drained and is not one of exactly three.

@@ -91,7 +91,7 @@ proptest! {
             let shares = zone.iter().map(|&node| collection.shards.iter().filter(|it| it.holder(node).is_some()).count());
             prop_assert!(shares.clone().max().unwrap() <= shares.min().unwrap() + 1);
         }
-        let losses = zone_losses(&state, &BTreeSet::new(), &BTreeSet::new());
+        let losses = zone_losses(&state, &BTreeSet::new(), &BTreeSet::new(), &BTreeSet::new());
         prop_assert_eq!(losses.iter().any(|loss| loss.stopped_shards > 0), losses.len() == 2);
     }
 

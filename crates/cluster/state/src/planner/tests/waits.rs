@@ -67,9 +67,23 @@ fn a_zone_cannot_be_lost_while_a_node_of_another_is_down() {
     let state = zoned(&ZONES[..6], &[(6, 1)]);
     let tolerated = |voters: &[u32], silent: &[u32]| {
         let [voters, silent] = [voters, silent].map(|ids| ids.iter().copied().map(NodeId).collect());
-        Vec::from_iter(zone_losses(&state, &voters, &silent).iter().map(ZoneLoss::is_tolerated))
+        Vec::from_iter(zone_losses(&state, &voters, &silent, &[].into()).iter().map(ZoneLoss::is_tolerated))
     };
     assert_eq!(tolerated(&[1, 2, 3], &[]), [true; 3]);
     assert_eq!(tolerated(&[1, 2, 4], &[]), [false, true, true]);
     assert_eq!(tolerated(&[1, 2, 3], &[4]), [true, false, false]);
+}
+
+#[test]
+fn a_fourth_vote_is_given_up_only_if_that_makes_each_zone_dispensable() {
+    let planned = |zones: &[u8]| {
+        let voters = (1..=4).map(NodeId).collect();
+        let planned = plan_voters(&zoned(zones, &[]), |_| Health::Alive, &voters, 5);
+        Vec::from_iter(planned.into_iter().map(|node| node.0))
+    };
+    assert_eq!(planned(&[0, 1, 2, 0]), [1, 2, 3]);
+    assert_eq!(planned(&[0, 0, 1, 2]), [1, 3, 4]);
+    for zones in [[0, 1, 2, 3], [0, 0, 1, 1], [0; 4]] {
+        assert_eq!(planned(&zones), [1, 2, 3, 4]);
+    }
 }
