@@ -134,7 +134,7 @@ impl Node {
     }
 
     /// Creates the collection that an archive is restored into. If a restore of the same archive was
-    /// interrupted, this returns its collection.
+    /// interrupted, this returns its collection, even if the archive has had a backup since.
     pub async fn begin_restore(
         &self,
         spec: CollectionSpec,
@@ -147,8 +147,10 @@ impl Node {
             self.log.require_version(Version::V5, "an archive with hash chains for its scopes").await?;
         }
         let mut cluster_state = self.log.read_index().await?;
+        let existing = cluster_state.collection(&spec.name).ok().cloned();
+        let extended = existing.as_ref().filter(|it| it.can_go_on_to(&origin));
         // The key may have been retired because it was stolen, and must not sign for the archive's snapshots.
-        if cluster_state.collection(&spec.name).is_err() && cluster_state.has_lost_a_rotation(&key_ends) {
+        if (existing.is_none() || extended.is_some()) && cluster_state.has_lost_a_rotation(&key_ends) {
             self.rotate_signers().await?;
             cluster_state = self.log.read_index().await?;
         }
@@ -160,7 +162,13 @@ impl Node {
             sealed_by: None,
             key_ends: key_ends.clone(),
         };
-        let collection = self.commit_creation(spec, begin).await?;
+        let collection = match extended {
+            Some(extended) => {
+                self.commit(begin(spec)).await?;
+                self.log.cluster_state().collection_by_id(extended.id)?.clone()
+            }
+            None => self.commit_creation(spec, begin).await?,
+        };
         if let Some(chains) = scope_chains.map(Arc::new).filter(|_| collection.scope_chains.is_none()) {
             self.commit(Command::ScopeChains(
                 collection.id,

@@ -91,12 +91,17 @@ impl ClusterState {
         namesakes.recent.push((dropped, collection.ancestors.iter().copied().filter(is_recent).collect()));
     }
 
-    /// Records the lost snapshots and the ancestors of the collection whose restore begins at `at`.
-    pub(crate) fn trace_lineage(&mut self, at: Snapshot, origin: &Origin, sealed_by: Option<&PublicKey>) {
+    /// Records the lost snapshots and the ancestors of the collection whose restore takes this origin at `at`.
+    pub(crate) fn trace_lineage(
+        &mut self,
+        id: CollectionId,
+        at: Snapshot,
+        origin: &Origin,
+        sealed_by: Option<&PublicKey>,
+    ) {
         if self.version < Version::V4 {
             return;
         }
-        let id = CollectionId(at.0);
         let name = &*self.collections[&id].name;
         let namesakes = self.namesakes.get(name);
         let unknown = if self.dropped.contains_key(name) { Snapshot(0) } else { origin.created };

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot, Version};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Schema, Snapshot, Version};
 use tideline_signature::PublicKey;
 
 use crate::placement::PlacementOrder;
@@ -27,6 +27,31 @@ impl Collection {
             shard.holders().filter(|it| it.may_keep_purged(shard) || shard.has_purged_parts())
         });
         owing.map(|replica| replica.node).chain(former).chain(self.holders_beyond_purges()).collect()
+    }
+
+    /// Whether the collection is being restored from an earlier backup of the history that `later` describes.
+    pub fn can_go_on_to(&self, later: &Origin) -> bool {
+        let Some(begun) = self.origin.as_deref().filter(|_| self.is_restoring) else { return false };
+        begun != later
+            && begun.created == later.created
+            && begun.through <= later.through
+            && begun.signers.is_subset(&later.signers)
+            && (begun.chain == later.chain || begun.last_write < later.last_write)
+            && !later.lost.iter().any(|&(first, last)| (first..=last).contains(&begun.last_write))
+    }
+
+    /// Releases no hold. One whose label the archive has for something else comes to cover the whole collection.
+    fn add_holds_of(&mut self, at: Snapshot, origin: &Origin) {
+        let (holds, scopes) = (Arc::make_mut(&mut self.holds), Arc::make_mut(&mut self.hold_scopes));
+        for label in &origin.holds {
+            let scope = origin.hold_scopes.get(label);
+            if !holds.contains_key(label) {
+                holds.insert(label.clone(), at);
+                scopes.extend(scope.map(|scope| (label.clone(), scope.clone())));
+            } else if scopes.get(label) != scope {
+                scopes.remove(label);
+            }
+        }
     }
 
     /// Opens the collection once its hash chain equals that of the archive.
@@ -127,7 +152,7 @@ impl ClusterState {
     }
 
     /// Creates the collection for an archive, and skips the position past all of the archive's snapshots.
-    /// Repeating the command for the same archive changes nothing.
+    /// Repeating the command for the same archive changes nothing. After a later backup into it, the restore goes on.
     pub(crate) fn begin_restore(
         &mut self,
         at: Snapshot,
@@ -138,6 +163,9 @@ impl ClusterState {
         order: PlacementOrder,
     ) -> Outcome {
         if let Ok(existing) = self.collection(&spec.name) {
+            if self.version >= Version::V6 && existing.can_go_on_to(origin) {
+                return self.extend_restore(at, spec, origin);
+            }
             let message = format!("collection {} exists, and is not a restore of this archive", spec.name);
             let is_same = existing.origin.as_deref() == Some(origin);
             is_same.then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))?;
@@ -145,7 +173,7 @@ impl ClusterState {
         }
         self.create_collection(at, spec, seen, order)?;
         self.skip_past(at, origin.through);
-        self.trace_lineage(at, origin, sealed_by);
+        self.trace_lineage(CollectionId(at.0), at, origin, sealed_by);
         let collection = self.collection_mut(CollectionId(at.0));
         collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
         collection.hold_scopes = Arc::new(origin.hold_scopes.clone());
@@ -153,6 +181,27 @@ impl ClusterState {
         collection.is_restoring = true;
         collection.last_write = origin.created;
         collection.end_restore_if_whole();
+        Ok(at)
+    }
+
+    /// Makes a later backup the goal of a restore. The writes so far stay, and the next batch must continue their chain.
+    fn extend_restore(&mut self, at: Snapshot, spec: &CollectionSpec, origin: &Origin) -> Outcome {
+        let existing = self.collection(&spec.name)?;
+        let (id, schema) = (existing.id, (*existing.schema).clone());
+        let keeps_attributes =
+            schema.attributes.iter().all(|(name, kind)| spec.schema.attributes.get(name) == Some(kind));
+        let begun_with = Schema { attributes: schema.attributes, ..spec.schema.clone() };
+        if !keeps_attributes || !existing.satisfies(&CollectionSpec { schema: begun_with, ..spec.clone() }) {
+            let message = format!("collection {} exists with other settings", spec.name);
+            return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        self.skip_past(at, origin.through);
+        self.trace_lineage(id, at, origin, None);
+        let collection = self.collection_mut(id);
+        collection.add_holds_of(at, origin);
+        collection.schema = Arc::new(spec.schema.clone());
+        collection.origin = Some(Arc::new(origin.clone()));
+        collection.scope_chains = None;
         Ok(at)
     }
 

@@ -12,8 +12,8 @@ use crate::placement::{PlacementOrder, Placer};
 use crate::replica_count::DEFAULT_REPLICAS;
 use crate::{
     Backlog, CheckpointProgress, ClusterState, Collection, CollectionSpec, Command, Commit, Concern,
-    Incarnation, KeyEnds, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment,
-    ShardRef, ShardState,
+    Incarnation, Move, NodeSpec, NodeState, Outcome, PartCopies, Refusal, ReplicaAssignment, ShardRef,
+    ShardState,
 };
 
 /// A few shards let a single node index in parallel, and let the cluster grow later. Many shards would make
@@ -77,7 +77,9 @@ impl ClusterState {
             Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {
                 let outcome =
                     self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring);
-                self.keep_key_ends(at, key_ends);
+                if outcome == Ok(at) {
+                    self.collection_mut(self.collection(&spec.name)?.id).key_ends = key_ends.clone();
+                }
                 outcome
             }
             Command::BeginRestoreInGroups { spec, seen, origin } => {
@@ -102,13 +104,6 @@ impl ClusterState {
         }?;
         self.position = self.position.max(effective);
         Ok(effective)
-    }
-
-    fn keep_key_ends(&mut self, at: Snapshot, key_ends: &Arc<KeyEnds>) {
-        // A command that was refused or repeated has made no collection.
-        if let Some(collection) = self.collections.get_mut(&CollectionId(at.0)) {
-            Arc::make_mut(collection).key_ends = key_ends.clone();
-        }
     }
 
     fn add_nodes(&mut self, at: Snapshot, specs: &[NodeSpec]) -> Outcome {
