@@ -2,23 +2,27 @@
 //!
 //! The command makes it from the heads alone. The node that takes it decodes the blocks and joins the writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tideline_client::Client;
-use tideline_model::{Schema, Write};
+use tideline_model::{Change, Schema, Write};
 
 use crate::allowed::AllowedArchives;
-use crate::block::{Block, ChainHead};
+use crate::block::{Block, CHANGE_WEIGHT, ChainHead, EncodedBlocks};
 use crate::merge::CheckedWrite;
 use crate::reader::Reader;
 use crate::wire::{BatchReply, BatchRequest, LostShard, Message};
 
 const MOST_WRITES: usize = 2048;
 const READS_AT_ONCE: usize = 32;
+/// A batch whose blocks repeat so much of their edits is encoded anew, with each edit once.
+const MOST_REPEATED_BYTES: u64 = 4 << 20;
+/// No change of a write was admitted with less memory than this, besides twice its content.
+const LEAST_BYTES_PER_CHANGE: u64 = 128;
 
 /// The writes that follow `after`.
 #[derive(Default)]
@@ -80,6 +84,28 @@ impl Batch {
         is_read_by_nodes: bool,
         lost_shard: Option<LostShard>,
     ) -> Result<Message<BatchRequest>> {
+        if self.writes.iter().map(|write| write.repeated_bytes).sum::<u64>() < MOST_REPEATED_BYTES {
+            return self.as_stored(reader, is_read_by_nodes, lost_shard).await;
+        }
+        let (stored, reader) = (self.as_stored(reader, false, lost_shard).await?, reader.clone());
+        let encode = move || {
+            let (mut header, schema) = (stored.header.clone(), reader.schema());
+            header.files.truncate(1);
+            header.shares_edits = true;
+            let writes = stored.into_writes(&reader.seal().collection, schema)?;
+            let EncodedBlocks { heads, bodies } =
+                EncodedBlocks::sharing_edits(writes, schema.cluster_by.as_deref());
+            Ok(Message { header, attachments: vec![heads.into(), bodies.into()] })
+        };
+        tokio::task::spawn_blocking(encode).await?
+    }
+
+    async fn as_stored(
+        &self,
+        reader: &Reader,
+        is_read_by_nodes: bool,
+        lost_shard: Option<LostShard>,
+    ) -> Result<Message<BatchRequest>> {
         let attach = |(&place, blocks): (&usize, &Vec<Arc<Block>>)| {
             let blocks = Vec::from_iter(blocks.iter().map(|block| Block::clone(block)));
             async move {
@@ -101,8 +127,15 @@ impl Batch {
             .map(|(&place, blocks)| (reader.bodies_name(place), blocks[0].bodies.start))
             .collect();
         let location = is_read_by_nodes.then(|| reader.archive.address()).transpose()?;
-        let header =
-            BatchRequest { after, through, files, location, is_encrypted: reader.is_encrypted(), lost_shard };
+        let header = BatchRequest {
+            after,
+            through,
+            files,
+            location,
+            is_encrypted: reader.is_encrypted(),
+            lost_shard,
+            shares_edits: false,
+        };
         Ok(Message { header, attachments: attachments.try_concat().await? })
     }
 }
@@ -132,6 +165,20 @@ impl Message<BatchRequest> {
         self.attachments.iter().step_by(2).map(of_file).sum()
     }
 
+    /// The memory for decoding the batch and making its parts, besides that of the message. A write can't be divided,
+    /// so the second figure counts the last one no higher than the node did which once accepted it.
+    pub fn memory_bytes(&self) -> Result<[u64; 2]> {
+        let mut changes = 0;
+        for heads in self.attachments.iter().step_by(2) {
+            let blocks = Block::list(heads)?.into_iter();
+            changes +=
+                blocks.filter(|it| it.first_write == self.header.through.0).map(|it| it.changes).sum::<u64>();
+        }
+        let (weight, held) = (self.weight()?, self.attachments.iter().map(|it| it.len() as u64).sum::<u64>());
+        let wanted = 2 * weight - held.min(weight);
+        Ok([wanted, wanted.saturating_sub(changes * (2 * CHANGE_WEIGHT - LEAST_BYTES_PER_CHANGE))])
+    }
+
     /// Attaches the bodies, if the command has left it to the node to read them.
     pub async fn read_bodies(&mut self, archives: &AllowedArchives, collection: &str) -> Result<()> {
         let Some(location) = self.header.location.take() else { return Ok(()) };
@@ -152,18 +199,28 @@ impl Message<BatchRequest> {
 
     /// The batch's writes, oldest first, with each document checked against its head.
     pub fn into_writes(self, collection: &str, schema: &Schema) -> Result<Vec<(ChainHead, Write)>> {
-        let (BatchRequest { after, through, files, .. }, mut writes) = (self.header, BTreeMap::new());
+        let (BatchRequest { after, through, files, shares_edits, .. }, mut writes) =
+            (self.header, BTreeMap::new());
+        let (mut earlier_edits, mut first_copies) = (Vec::new(), HashMap::new());
         for ((name, _), [heads, bodies]) in files.iter().zip(self.attachments.as_chunks().0) {
             for block in Block::list(heads)? {
+                if !shares_edits {
+                    earlier_edits.clear();
+                }
                 let own = bodies
                     .get(block.bodies.start as usize..block.bodies.end as usize)
                     .context("it ends too early");
                 let shares = own
-                    .and_then(|own| block.writes(own, schema))
+                    .and_then(|own| block.writes_after(&mut earlier_edits, own, schema))
                     .with_context(|| format!("{collection}/{name}"))?;
-                for (at, share) in
+                for (at, mut share) in
                     shares.into_iter().filter(|(at, _)| after.0 < at.number && at.number <= through.0)
                 {
+                    for change in &mut share.changes {
+                        let Change::Patch(patch) = change else { continue };
+                        patch.edit =
+                            first_copies.entry(patch.edit.digest()).or_insert(patch.edit.clone()).clone();
+                    }
                     let first = || (at, Write { changes: Vec::new(), author: share.author });
                     writes.entry(at.number).or_insert_with(first).1.changes.extend(share.changes);
                 }

@@ -17,10 +17,11 @@ use crate::binary::{Input, Output};
 
 /// A block of this weight ends with its write, so that a reader of some writes decodes little else.
 const USUAL_WEIGHT: u64 = 128 << 10;
-/// A block of this weight ends even within a write, so that no reader needs a whole write in memory.
+/// A block of this weight ends even within a write, so that no reader needs a whole write in memory. Its largest edit
+/// doesn't count, since the next block would only need that again.
 const MOST_WEIGHT: u64 = 1 << 20;
 /// What a change weighs besides its content. A weight is about the memory that decoded changes take.
-const CHANGE_WEIGHT: u64 = 256;
+pub(crate) const CHANGE_WEIGHT: u64 = 256;
 const MAX_NAME_BYTES: usize = 1024;
 
 const UPSERT: u8 = 1;
@@ -87,18 +88,30 @@ struct OpenBlock {
     records: Output,
     vectors: Vec<[u8; 4]>,
     edits: HashMap<Digest, usize>,
+    largest_edit_bytes: u64,
+    /// Whether the places of edits go on from one block to the next. They never do in an archive.
+    shares_edits: bool,
 }
 
 impl EncodedBlocks {
     /// Encodes consecutive writes, or their shares of one partition.
     pub fn of(writes: impl IntoIterator<Item = (ChainHead, Write)>, cluster_by: Option<&str>) -> Self {
-        let (mut blocks, mut open) = (Self::default(), OpenBlock::default());
-        let writes = Vec::from_iter(writes);
+        Self::encode(Vec::from_iter(writes), cluster_by, OpenBlock::default())
+    }
+
+    /// Like [`Self::of`], but each edit is there only once. So the blocks can be read only in turn, by [`Block::writes_after`].
+    pub(crate) fn sharing_edits(writes: Vec<(ChainHead, Write)>, cluster_by: Option<&str>) -> Self {
+        Self::encode(writes, cluster_by, OpenBlock { shares_edits: true, ..OpenBlock::default() })
+    }
+
+    fn encode(writes: Vec<(ChainHead, Write)>, cluster_by: Option<&str>, mut open: OpenBlock) -> Self {
+        let mut blocks = Self::default();
         let documents = writes.iter().flat_map(|(_, write)| &write.changes).filter_map(Change::document);
         blocks.bodies.reserve(documents.map(Document::content_bytes).sum());
         for (at, write) in writes {
             for (place, change) in write.changes.iter().enumerate() {
-                if open.weight >= if place == 0 { USUAL_WEIGHT } else { MOST_WEIGHT } {
+                let most = if place == 0 { USUAL_WEIGHT } else { MOST_WEIGHT + open.largest_edit_bytes };
+                if open.weight >= most {
                     open.end(&mut blocks);
                 }
                 if place == 0 || open.changes == 0 {
@@ -142,6 +155,7 @@ impl OpenBlock {
                 if place == count {
                     heads.edit(edit);
                     self.weight += edit.bytes() as u64;
+                    self.largest_edit_bytes = self.largest_edit_bytes.max(edit.bytes() as u64);
                 }
             }
             Change::Erased { content, scope, traces, .. } => {
@@ -183,11 +197,13 @@ impl OpenBlock {
         heads.number(self.first_write.0).number(self.last_write.0).number(self.changes).number(self.weight);
         heads.count(own.len()).raw(&Digest::of(own).0).compressed(&self.heads.0);
         *blocks = EncodedBlocks { heads: heads.0, bodies: bodies.0 };
-        (self.changes, self.weight) = (0, 0);
+        (self.changes, self.weight, self.largest_edit_bytes) = (0, 0, 0);
         self.heads.0.clear();
         self.records.0.clear();
         self.vectors.clear();
-        self.edits.clear();
+        if !self.shares_edits {
+            self.edits.clear();
+        }
     }
 }
 
@@ -225,8 +241,12 @@ impl Block {
 
     /// The block's heads, oldest first, validated against the schema.
     pub fn heads(&self, schema: &Schema) -> Result<Vec<WriteHeads>> {
+        self.heads_after(&mut Vec::new(), schema)
+    }
+
+    fn heads_after(&self, edits: &mut Vec<Arc<Edit>>, schema: &Schema) -> Result<Vec<WriteHeads>> {
         let plain = Input(&self.section).compressed()?;
-        let (mut input, mut writes, mut edits) = (Input(&plain), Vec::<WriteHeads>::new(), Vec::new());
+        let (mut input, mut writes) = (Input(&plain), Vec::<WriteHeads>::new());
         for _ in 0..self.changes {
             let mut kind = input.byte()?;
             if kind == 0 {
@@ -235,7 +255,7 @@ impl Block {
                 writes.push(WriteHeads { at, author, heads: Vec::new() });
                 kind = input.byte()?;
             }
-            let head = Head { change: read_change(&mut input, kind, &mut edits)?, has_body: kind == UPSERT };
+            let head = Head { change: read_change(&mut input, kind, edits)?, has_body: kind == UPSERT };
             writes.last_mut().context("a change belongs to no write")?.heads.push(head);
         }
         input.finish()?;
@@ -250,11 +270,21 @@ impl Block {
 
     /// The block's changes, with their content. Each document is checked against its head.
     pub fn writes(&self, bodies: &[u8], schema: &Schema) -> Result<Vec<(ChainHead, Write)>> {
+        self.writes_after(&mut Vec::new(), bodies, schema)
+    }
+
+    /// Like [`Self::writes`], for a block that may use the `edits` of earlier ones. It adds its own to them.
+    pub(crate) fn writes_after(
+        &self,
+        edits: &mut Vec<Arc<Edit>>,
+        bodies: &[u8],
+        schema: &Schema,
+    ) -> Result<Vec<(ChainHead, Write)>> {
         ensure!(Digest::of(bodies) == self.bodies_digest, "a block's checksum is not the one in its heads");
         let mut vectors = Input(bodies);
         let records = if bodies.is_empty() { Vec::new() } else { vectors.compressed()? };
         let (mut records, mut writes) = (Input(&records), Vec::new());
-        for WriteHeads { at, author, heads } in self.heads(schema)? {
+        for WriteHeads { at, author, heads } in self.heads_after(edits, schema)? {
             let whole = |Head { change, has_body }: &Head| match has_body {
                 true => read_body(change.id(), &mut records, &mut vectors, schema).map(Change::Upsert),
                 false => Ok(change.clone()),

@@ -16,6 +16,8 @@ use crate::reader::Reader;
 
 /// How many runs are read ahead of those that are being merged.
 const READ_AHEAD: usize = 16;
+/// A shorter edit takes little, however many blocks repeat it.
+const LONG_EDIT_BYTES: usize = 1024;
 
 /// A write whose changes lead from the hash chain before it to its own.
 #[derive(Clone)]
@@ -24,6 +26,8 @@ pub struct CheckedWrite {
     pub digest: Digest,
     pub changes: u64,
     pub has_patches: bool,
+    /// The size of the long edits that its blocks hold besides the first copy of each.
+    pub repeated_bytes: u64,
     /// The blocks that hold its changes, each with the place of its run.
     pub blocks: Vec<(usize, Arc<Block>)>,
 }
@@ -34,6 +38,8 @@ struct Share {
     block: (usize, Arc<Block>),
     digests: Vec<Digest>,
     has_patches: bool,
+    /// The digest and the size of each.
+    long_edits: BTreeMap<Digest, u64>,
     erased: Vec<DocId>,
     purged: Vec<DocId>,
 }
@@ -92,8 +98,20 @@ async fn shares_of_run(reader: Reader, place: usize) -> Result<Vec<Share>> {
 impl Share {
     fn new(WriteHeads { at, heads, .. }: WriteHeads, block: (usize, Arc<Block>)) -> Self {
         let digests = heads.iter().map(|head| head.change.digest()).collect();
-        let mut share =
-            Self { at, block, digests, has_patches: false, erased: Vec::new(), purged: Vec::new() };
+        let edits = heads.iter().filter_map(|head| Some(&head.change.patch()?.edit));
+        let long_edits = edits
+            .filter(|it| it.bytes() >= LONG_EDIT_BYTES)
+            .map(|it| (it.digest(), it.bytes() as u64))
+            .collect();
+        let mut share = Self {
+            at,
+            block,
+            digests,
+            has_patches: false,
+            long_edits,
+            erased: Vec::new(),
+            purged: Vec::new(),
+        };
         for Head { change, has_body } in heads {
             share.has_patches |= matches!(change, Change::Patch(_) | Change::ErasedPatch { .. });
             match change {
@@ -129,8 +147,15 @@ impl Merge {
     fn join(&mut self, number: Snapshot, shares: Vec<Share>) -> Result<CheckedWrite> {
         let digest = Digest::of_set(shares.iter().flat_map(|share| &share.digests).copied());
         self.head = ChainHead { number, chain: self.head.chain.then(number, digest) };
-        let mut write =
-            CheckedWrite { at: self.head, digest, changes: 0, has_patches: false, blocks: Vec::new() };
+        let mut write = CheckedWrite {
+            at: self.head,
+            digest,
+            changes: 0,
+            has_patches: false,
+            repeated_bytes: 0,
+            blocks: Vec::new(),
+        };
+        let mut edits = BTreeSet::new();
         for share in shares {
             ensure!(
                 share.at == self.head,
@@ -141,6 +166,8 @@ impl Merge {
             self.unexplained.extend(share.erased);
             write.changes += share.digests.len() as u64;
             write.has_patches |= share.has_patches;
+            let repeated = share.long_edits.into_iter().filter(|(digest, _)| !edits.insert(*digest));
+            write.repeated_bytes += repeated.map(|(_, bytes)| bytes).sum::<u64>();
             write.blocks.push(share.block);
         }
         Ok(write)

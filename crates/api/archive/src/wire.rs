@@ -123,6 +123,9 @@ pub struct BatchRequest {
     pub location: Option<String>,
     pub is_encrypted: bool,
     pub lost_shard: Option<LostShard>,
+    /// Whether a block may use the edits of those before it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shares_edits: bool,
 }
 
 /// Says that a batch is only for one shard of a collection that exists.

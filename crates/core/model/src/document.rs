@@ -163,6 +163,12 @@ fn patch_digest(id: &DocId, content: Digest) -> Digest {
 }
 
 impl Change {
+    /// The size of a patch's edit if the `other` change holds the very same one, which then takes its room only once.
+    pub fn bytes_shared_with(&self, other: Option<&Self>) -> usize {
+        let both = self.patch().zip(other.and_then(Self::patch));
+        both.filter(|(own, other)| Arc::ptr_eq(&own.edit, &other.edit)).map_or(0, |(own, _)| own.edit.bytes())
+    }
+
     pub fn id(&self) -> &DocId {
         match self {
             Change::Upsert(document) => &document.id,

@@ -165,8 +165,9 @@ impl View {
             let segment = &self.all_segments()[place as usize];
             let reader = readers.entry(place).or_insert_with(|| segment.row_reader());
             let change = self.erased_if_purged(segment.change(reader, ordinal)?, number)?;
-            size += rough_bytes(&change);
-            page.writes.last_mut().expect("a write was begun").1.changes.push(change);
+            let changes = &mut page.writes.last_mut().expect("a write was begun").1.changes;
+            size += rough_bytes(&change) - change.bytes_shared_with(changes.last());
+            changes.push(change);
         }
         Ok(page)
     }
@@ -191,7 +192,7 @@ impl View {
                 break;
             }
             let change = segments[place as usize].change(&mut readers[place as usize], ordinal)?;
-            size += rough_bytes(&change);
+            size += rough_bytes(&change) - change.bytes_shared_with(piece.changes.last());
             piece.changes.push(self.erased_if_purged(change, number)?);
         }
         page.writes.extend((!piece.changes.is_empty()).then_some((number, piece)));

@@ -48,9 +48,9 @@ impl Archiving {
         let (after, chain) = (ChainLink { number: after.0, chain: after.1.parse()? }, through.1.parse()?);
         let _stream = self.streams.acquire().await.expect("the semaphore is never closed");
         let collection = self.node.collection(name).await?;
-        let (writes, _memory) = self.decode(&collection, message).await?;
+        let (writes, memory) = self.decode(&collection, message).await?;
         let writes = writes.into_iter().map(|(at, write)| (at.number, write)).collect();
-        self.node.replication.store_batch(&collection, after, writes, chain).await
+        self.node.replication.store_batch(&collection, after, (writes, memory), chain).await
     }
 
     async fn decode(
@@ -58,8 +58,9 @@ impl Archiving {
         collection: &Arc<Collection>,
         mut message: Message<BatchRequest>,
     ) -> Result<(Vec<(ChainHead, Write)>, Charge)> {
-        // The blocks, and the changes that are decoded from them. Later the changes, and their parts.
-        let memory = self.node.env.memory.reserve(2 * message.weight().map_err(refusal)?, Purpose::Write)?;
+        let [wanted, least] = message.memory_bytes().map_err(refusal)?;
+        let reserve = |bytes| self.node.env.memory.reserve(bytes, Purpose::Write);
+        let memory = reserve(wanted).or_else(|_| reserve(least))?;
         message
             .read_bodies(&self.archives, &collection.name)
             .await
@@ -93,7 +94,10 @@ impl Archiving {
         let LostShard { index, has, .. } = lost.ok_or_else(|| Error::invalid("there is no such shard"))?;
         let (shard, last_write) =
             (collection.shard_id(index), collection.shards[index as usize].last_write());
-        let ((writes, _memory), mut own) = (self.decode(&collection, message).await?, Vec::new());
+        let [_, least] = message.memory_bytes().map_err(refusal)?;
+        let ((writes, mut memory), mut own) = (self.decode(&collection, message).await?, Vec::new());
+        // The replica reserves for itself what it makes of the changes.
+        memory.resize(least);
         for (ChainHead { number, chain }, mut write) in writes {
             write.changes.retain(|change| number <= last_write && collection.shard_of(change.id()) == shard);
             own.extend((!write.changes.is_empty()).then_some((ChainLink { number, chain }, write)));

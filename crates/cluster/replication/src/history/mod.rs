@@ -194,7 +194,8 @@ impl Replication {
 }
 
 fn bytes_of(write: &Write) -> u64 {
-    (write.total_bytes() + write.changes.len() * size_of::<Change>()) as u64
+    let shared: usize = write.changes.windows(2).map(|pair| pair[1].bytes_shared_with(pair.first())).sum();
+    (write.total_bytes() - shared + write.changes.len() * size_of::<Change>()) as u64
 }
 
 impl JoinedPages {

@@ -85,18 +85,21 @@ impl Replication {
     }
 
     /// The first half of [`Self::restore`], for the writes that follow `after`. It is nearly all the work, and doesn't
-    /// wait until the collection has got that far, so many nodes can store batches at once.
+    /// wait until the collection has got that far, so many nodes can store batches at once. The writes come with their
+    /// memory, most of which is given back before the replicas need theirs.
     pub async fn store_batch(
         self: &Arc<Self>,
         collection: &Arc<Collection>,
         after: ChainLink,
-        writes: Vec<(Snapshot, Write)>,
+        (writes, mut decoded): (Vec<(Snapshot, Write)>, Charge),
         chain: Digest,
     ) -> Result<StoredBatch> {
         let mut batch = StoredBatch { collection: collection.id, news: None };
         if let Some((split, summary, key, _memory)) =
             self.split_batch(collection, after, writes, chain).await?
         {
+            decoded.resize(decoded.bytes().min(split.bytes()));
+            self.env.memory.refresh();
             let (_permit, cluster_state) =
                 (self.writer.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
             let expires = cluster_state.expiry_after(self.settings.part_lifetime);
