@@ -56,5 +56,4 @@ were never promised. The rules for ancestors stay in `state/src/lineage.rs`, bec
 
 - A collection that 0.6.0 restored keeps its unchecked keys for the rest of their day.
 - Whoever can change an older archive can remove keys, or point a guessed key at a write that has exactly the content of a future one.
-- In the third case above, the archive's own keys are missing from that backup, so a resend of one of its writes is applied again. The next backup is refused as another history.
 - A program that sends keys to `POST .../idempotency` by itself must make the check itself.

@@ -65,16 +65,14 @@ def test_the_same_goes_after_a_force(own_cluster):
 
 def test_keys_that_a_backup_reads_from_another_history_swallow_nothing(case):
     def tag(key):
-        case.ok(
-            "POST", "/write", {"patch": [{"id": "first", "add": {"tags": [key]}}], "idempotency_key": key}
-        )
+        patch = {"patch": [{"id": "first", "add": {"tags": [key]}}], "idempotency_key": key}
+        return case.ok("POST", "/write", patch)["snapshot"]
 
     def add_tags(keys):
         case.cluster.client().collection(case.name).add_attributes({"tags": "keywords"})
-        for key in keys:
-            tag(key)
+        return {key: tag(key) for key in keys}
 
-    add_tags(f"lost-{number}" for number in range(20))
+    archived = add_tags(f"lost-{number}" for number in range(20))
     case.backup()
     keys = [f"since-{number}" for number in range(20)]
 
@@ -85,11 +83,13 @@ def test_keys_that_a_backup_reads_from_another_history_swallow_nothing(case):
         return answer
 
     with Proxy(case.cluster, go_back_after_the_seal) as proxy:
-        assert case.backup_through(proxy).returncode == 0
+        failure = case.backup_through(proxy).stderr
     case.drop_and_restore()
+    assert {key: tag(key) for key in archived} == archived
     for key in keys:
         tag(key)
     assert set(keys) <= set(case.ok("GET", "/documents/first")["attributes"]["tags"])
+    assert "not backed up" in failure
 
 
 @pytest.mark.parametrize("lost", ["signing key", "attribute", "retirement"])

@@ -120,6 +120,9 @@ def test_nodes_on_separate_machines_are_migrated_in_three_steps_and_one_may_come
             run("migrate", "inspect", config, f"--out={node}")
         assert "n3 votes, and is missing" in run("migrate", "plan", "n1", "n2", "--out=plan", status=1)
         assert "before the cluster serves: n4." in run("migrate", "plan", *NODES[:3], "--out=plan")
+        assert "left as it is" in run(
+            "migrate", "inspect", configs[0], f"--out={folder}/n1/node.toml", status=1
+        )
         assert "it is no plan" in run("migrate", "apply", "n1", configs[0], status=1)
         assert contents(folder) == before
 

@@ -70,9 +70,7 @@ fn verify_archive([manifest, answers, list]: [&[u8]; 3]) -> Result<Vec<Verdict>>
     write_archive(&manifest, &folder.path().join(live::COLLECTION))?;
     let archive = Archive::open(&folder.path().display().to_string())?;
     live::runtime().block_on(async {
-        let reader = archive.reader(live::COLLECTION).await?;
-        reader.damaged_files(&Progress::default()).await;
-        let checked = reader.check_content(&Progress::default()).await;
+        let checked = archive.check(live::COLLECTION, &Progress::default()).await;
         let verdicts =
             tideline_archive::verify(answers, &archive, Some(&list), NonZero::new(1 << 20).context("zero")?);
         checked.and(verdicts.await.into_iter().collect())

@@ -19,15 +19,14 @@ use crate::block::ChainHead;
 use crate::copier::Copier;
 use crate::copy::{self, RunWriter};
 use crate::draft::{DRAFT, Draft, DraftKey};
-use crate::earlier::RUN_SUFFIX;
 use crate::encryption::Recipients;
-use crate::folder::drafted;
 use crate::keys;
-use crate::manifest::{BODIES, HEADS, KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
+use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
+use crate::names::{FileKind, kind_of};
 use crate::plan::{Progress, plan, with_retries};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
-use crate::sequel::{inherited_recipients, require_sequel};
+use crate::sequel::{has_history_of, inherited_recipients, require_sequel};
 use crate::store::{Archive, Claim, Overtaken};
 use crate::wire::Plan;
 
@@ -44,6 +43,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 pub struct BackupOptions {
     /// The keys to encrypt for. With none, the archive keeps those that it has.
     pub recipients: Recipients,
+    /// Whether the archive's other collections are backed up too. One that is plain then takes their recipients, so
+    /// that an encryption which was interrupted is carried through.
+    pub is_one_of_all: bool,
     /// Reads all old files, and replaces the damaged ones. Those that are missing or cut are replaced anyway.
     pub mends: bool,
     /// A private folder outside the archive, without which an encrypted backup can't be resumed.
@@ -82,6 +84,8 @@ struct Backup<'a> {
     base: Option<&'a Manifest>,
     reading_key: &'a ReadingKey,
     draft: Draft,
+    /// The last write that has been copied since the idempotency keys were read.
+    copied_since_keys: Snapshot,
     save_at: Instant,
     summary: BackupSummary,
 }
@@ -125,7 +129,8 @@ async fn try_backup(
     let current = old.as_ref().and_then(Reader::manifest);
     let seal = with_retries(|| client.seal(collection)).await?;
     if options.recipients.is_empty() {
-        options.recipients = inherited_recipients(archive, old.as_ref(), &seal).await?;
+        options.recipients =
+            inherited_recipients(archive, old.as_ref(), &seal, options.is_one_of_all).await?;
     }
     let recipients = &options.recipients.clone();
     let reading_key =
@@ -144,17 +149,17 @@ async fn try_backup(
     };
     let copier = &Copier::new(client, writer, plan, draft_key);
     if let Some(old) = &old {
-        require_sequel(old, &seal, |stretch| copier.page(copier.first_page(stretch, seal.last_write)))
-            .await?;
+        require_sequel(old, &seal, copier).await?;
     }
     let base = current.filter(|it| it.recipients == options.recipients);
-    let (draft, summary) = Default::default();
+    let (draft, copied_since_keys, summary) = Default::default();
     let save_at = Instant::now() + SAVE_EVERY;
-    let mut backup = Backup { copier, claim, options, base, reading_key, draft, save_at, summary };
+    let mut backup =
+        Backup { copier, claim, options, base, reading_key, draft, copied_since_keys, save_at, summary };
     let files_before = archive.files(collection).await?;
     backup.begin(old.as_ref(), &seal, &files_before).await?;
     match backup.write_files(seal).await {
-        Ok(manifest) => backup.finish(manifest).await,
+        Ok(manifest) => backup.finish(manifest, old.as_ref()).await,
         Err(error) => {
             // If this fails too, the next backup copies more, or deletes the files.
             _ = backup.give_up(&error, &files_before).await;
@@ -193,7 +198,7 @@ impl Backup<'_> {
         let mut damaged = BTreeMap::new();
         match old {
             Some(old) if self.base.is_none() => self.summary.replaced = old.runs().len() as u64,
-            Some(old) if self.options.mends => damaged = old.damaged_files(&Progress::default()).await,
+            Some(old) if self.options.mends => damaged = old.damaged_files().await,
             _ => {}
         }
         let is_sound = |(name, file): (String, &ListedFile)| {
@@ -219,6 +224,7 @@ impl Backup<'_> {
             if !is_overtaken {
                 if seal.last_write != keys_through {
                     (keys, keys_through) = (keys::fetch(client, &seal).await?, seal.last_write);
+                    self.copied_since_keys = Snapshot(0);
                 }
                 if let Some(manifest) = self.signed_manifest(seal.clone(), keys.clone()).await? {
                     return Ok(manifest);
@@ -252,7 +258,10 @@ impl Backup<'_> {
             }
             let Some((gap, copied)) = running.try_next().await? else { break };
             is_overtaken |= copied.end.is_overtaken;
-            copied.run.iter().for_each(|run| self.summary.add(run));
+            if let Some(run) = &copied.run {
+                self.summary.add(run);
+                self.copied_since_keys = self.copied_since_keys.max(run.last_write);
+            }
             waiting.extend(self.draft.fill(gap, copied, self.draft.gaps.len() < streams));
             (self.options.progress.0)(1.0 - self.draft.work_left() / work, self.summary.changes);
             if Instant::now() >= self.save_at {
@@ -289,12 +298,26 @@ impl Backup<'_> {
             Err(error) if error.is::<object_store::Error>() => return Err(error),
             checked => checked.context(Unsound)?,
         }
+        self.require_own_keys(&manifest).await?;
         let request = SealFiles { seal: manifest.seal.clone(), files: manifest.files_digest().to_string() };
         match with_retries(|| self.copier.client.seal_files(&request)).await {
             Err(failure) if failure.code() == Some(ErrorCode::Conflict) => return Ok(None),
             signed => manifest.seal = signed?,
         }
         Ok(Some(manifest))
+    }
+
+    /// The keys are those of the sealed history only if the cluster still had all of that after they were read. A copy of
+    /// its last write shows so. Without one, the cluster is asked.
+    async fn require_own_keys(&self, manifest: &Manifest) -> Result<()> {
+        if self.copied_since_keys < last_change(manifest) {
+            let reader = Reader::of(self.copier.writer.archive, manifest.clone());
+            let message =
+                format!("the cluster has lost writes of {} during the backup", manifest.seal.collection);
+            let is_whole = has_history_of(&reader, &manifest.seal, self.copier).await?;
+            ensure!(is_whole, Failure::Refused(Error::new(ErrorCode::Conflict, message)));
+        }
+        Ok(())
     }
 
     async fn put_side_file(&self, prefix: &str, plain: Option<Vec<u8>>) -> Result<Option<ListedFile>> {
@@ -334,7 +357,7 @@ impl Backup<'_> {
 
     /// Replaces the manifest, and deletes the files that it doesn't need. They are listed first, so
     /// that those of a backup which begins just afterwards are safe even without a lock.
-    async fn finish(mut self, manifest: Manifest) -> Result<BackupSummary> {
+    async fn finish(mut self, manifest: Manifest, old: Option<&Reader>) -> Result<BackupSummary> {
         let Copier { writer: RunWriter { archive, collection, .. }, plan, failure_of_nodes, .. } =
             self.copier;
         let is_newly_encrypted = self.base.is_none() && !manifest.recipients.is_empty();
@@ -347,10 +370,11 @@ impl Backup<'_> {
         ensure!(are_all_there, Overtaken);
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
         self.reading_key.forget();
-        for name in files.keys() {
-            let Some(has_documents) = holds_documents(name) else { continue };
+        // Version 1 has its keys under a name without a digest.
+        let has_plain_keys = old.is_some_and(|old| !old.signs_files());
+        for name in files.keys().filter(|&name| kind_of(name).is_some() || has_plain_keys && name == KEYS) {
             match archive.delete(collection, name).await {
-                Err(error) if has_documents && must_erase => return Err(error),
+                Err(error) if must_erase && kind_of(name) == Some(FileKind::Run) => return Err(error),
                 deleted => self.summary.undeleted += u64::from(deleted.is_err()),
             }
         }
@@ -377,7 +401,7 @@ impl Backup<'_> {
         self.copier.outlast_strays().await;
         self.reading_key.forget();
         let is_own = |name: &String| {
-            self.claim.lock.is_some() && !files_before.contains_key(name) && holds_documents(name).is_some()
+            self.claim.lock.is_some() && !files_before.contains_key(name) && kind_of(name).is_some()
         };
         let names = BTreeSet::from_iter(archive.files(collection).await?.into_keys());
         for name in names.iter().filter(|&name| *name == draft_key.file_name() || is_own(name)) {
@@ -410,12 +434,4 @@ impl BackupSummary {
 /// The seal's last write may be a later one that has changed nothing, and whose number a forced recovery has reused.
 fn last_change(manifest: &Manifest) -> Snapshot {
     manifest.runs.iter().map(|run| run.last_write).max().unwrap_or_default()
-}
-
-/// Whether a file of this name holds documents, or `None` if no backup would have left such a file behind.
-fn holds_documents(name: &str) -> Option<bool> {
-    let meant = drafted(name).unwrap_or(name);
-    let is_run = [HEADS, BODIES, RUN_SUFFIX].iter().any(|suffix| meant.ends_with(suffix));
-    let is_other = [KEYS, SCOPE_CHAINS, DRAFT].iter().any(|prefix| meant.starts_with(prefix));
-    (is_run || is_other || drafted(name) == Some(MANIFEST)).then_some(is_run)
 }

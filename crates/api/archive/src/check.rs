@@ -1,6 +1,8 @@
 //! Checks an archive's files, without a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display, Formatter};
+use std::io;
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,21 +11,101 @@ use tokio::task::spawn_blocking;
 use crate::manifest::{KEYS, ListedFile};
 use crate::plan::Progress;
 use crate::reader::Reader;
+use crate::store::Archive;
 
 const FILES_AT_ONCE: usize = 16;
 
+/// The error for files that are not those which the seal signs. It says what is wrong with each.
+#[derive(Debug)]
+pub struct Damaged(pub Vec<anyhow::Error>);
+
+/// The context of an error that says nothing about the archive's soundness.
+#[derive(Debug)]
+pub struct Unchecked;
+
+/// What a check has found sound so far. A backup that ends meanwhile keeps most files, which need no second reading.
+#[derive(Default)]
+struct Sound {
+    /// The files' names, each with its digest.
+    files: BTreeSet<(String, String)>,
+    /// The runs whose documents are sound, by the paths of their heads and their bodies.
+    runs: BTreeSet<[String; 2]>,
+}
+
+impl Display for Damaged {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{} files are missing or damaged; `tideline backup --mend` replaces them", self.0.len())
+    }
+}
+
+impl Display for Unchecked {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str("the archive could not be read")
+    }
+}
+
+impl Archive {
+    /// Checks every file of a collection, and every document unless it lacks a secret key for that. Returns the backup
+    /// that it has found sound, which may be one that has ended meanwhile.
+    pub async fn check(&self, collection: &str, progress: &Progress) -> Result<Reader> {
+        let check = async {
+            let (mut reader, mut sound) = (self.reader(collection).await?, Sound::default());
+            while let Err(error) = reader.check(&mut sound, progress).await {
+                reader = reader.successor(error).await?;
+            }
+            Ok(reader)
+        };
+        check
+            .await
+            .map_err(|error| if self.is_unreachable(&error) { error.context(Unchecked) } else { error })
+    }
+
+    /// Whether the error lies on the way to a file. Any other failure of a disk is damage.
+    fn is_unreachable(&self, error: &anyhow::Error) -> bool {
+        let is_forbidden = |cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied;
+        match error.downcast_ref() {
+            None | Some(object_store::Error::NotFound { .. }) => false,
+            Some(_) => {
+                self.is_object_store() || error.chain().filter_map(|it| it.downcast_ref()).any(is_forbidden)
+            }
+        }
+    }
+}
+
 impl Reader {
+    async fn check(&self, sound: &mut Sound, progress: &Progress) -> Result<()> {
+        let failures = self.check_files(sound, progress).await.into_values();
+        let (mut unread, damaged): (Vec<_>, Vec<_>) =
+            failures.partition(|it| self.archive.is_unreachable(it));
+        if !damaged.is_empty() {
+            bail!(Damaged(damaged));
+        }
+        unread.pop().map_or(Ok(()), Err)?;
+        if self.is_encrypted() && self.archive.identities.is_empty() {
+            return Ok(());
+        }
+        self.require_identity().await.context(Unchecked)?;
+        self.check_content(sound, progress).await
+    }
+
     /// Reads every file, and says what is wrong with each that is not the one that the seal signs. It needs no secret key.
-    pub async fn damaged_files(&self, progress: &Progress) -> BTreeMap<String, anyhow::Error> {
-        let (files, mut damaged) = (self.files(), BTreeMap::new());
+    pub(crate) async fn damaged_files(&self) -> BTreeMap<String, anyhow::Error> {
+        self.check_files(&mut Sound::default(), &Progress::default()).await
+    }
+
+    async fn check_files(&self, sound: &mut Sound, progress: &Progress) -> BTreeMap<String, anyhow::Error> {
+        let (mut files, mut damaged) = (self.files(), BTreeMap::new());
+        files.retain(|(name, listed)| !sound.files.contains(&(name.clone(), listed.digest.clone())));
         let count = files.len();
         let checks = Vec::from_iter(files.into_iter().map(|(name, listed)| async move {
-            let outcome = self.check_file(&name, listed).await;
-            outcome.err().map(|error| (name, error))
+            (self.check_file(&name, listed.clone()).await, name, listed.digest)
         }));
         let mut checks = stream::iter(checks).buffer_unordered(FILES_AT_ONCE).enumerate();
-        while let Some((place, damage)) = checks.next().await {
-            damaged.extend(damage);
+        while let Some((place, (outcome, name, digest))) = checks.next().await {
+            match outcome {
+                Ok(()) => _ = sound.files.insert((name, digest)),
+                Err(error) => _ = damaged.insert(name, error),
+            }
             (progress.0)((place + 1) as f64 / count as f64, 0);
         }
         damaged
@@ -35,19 +117,22 @@ impl Reader {
     }
 
     /// Fails unless the heads lead to the seal's hash chain, and each document is the one that its head stands for.
-    pub async fn check_content(&self, progress: &Progress) -> Result<()> {
+    async fn check_content(&self, sound: &mut Sound, progress: &Progress) -> Result<()> {
         self.writes().try_for_each(|_| async { Ok(()) }).await?;
-        let runs = stream::iter(0..self.runs().len()).map(|place| self.clone().check_run(place));
+        let files_of = |place| [self.heads_path(place), self.bodies_name(place)];
+        let places = Vec::from_iter((0..self.runs().len()).filter(|&it| !sound.runs.contains(&files_of(it))));
+        let all: u64 = places.iter().map(|&place| self.runs()[place].changes).sum();
+        let runs = stream::iter(places).map(|place| self.clone().check_run(place));
         let (mut runs, mut done) = (runs.buffer_unordered(FILES_AT_ONCE), 0);
-        let all = self.changes();
-        while let Some(changes) = runs.try_next().await? {
-            done += changes;
+        while let Some(place) = runs.try_next().await? {
+            sound.runs.insert(files_of(place));
+            done += self.runs()[place].changes;
             (progress.0)(done as f64 / all as f64, done);
         }
         Ok(())
     }
 
-    async fn check_run(self, place: usize) -> Result<u64> {
+    async fn check_run(self, place: usize) -> Result<usize> {
         let blocks = self.blocks(place).await?;
         let bodies = self.bodies(place, &blocks).await?;
         let check = move || {
@@ -55,7 +140,7 @@ impl Reader {
                 .iter()
                 .zip(bodies)
                 .try_for_each(|(block, bodies)| self.writes_in(place, block, &bodies).map(drop))?;
-            Ok(self.runs()[place].changes)
+            Ok(place)
         };
         spawn_blocking(check).await?
     }

@@ -5,18 +5,24 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde::Deserialize;
 use tideline_api::Seal;
+use tideline_client::Failure;
 use tideline_model::{Schema, Snapshot, Write};
 use tokio::task::spawn_blocking;
 
 use crate::block::{Block, ChainHead, EncodedBlocks, WriteHeads};
+use crate::check::Unchecked;
 use crate::earlier::{ArchiveManifest, head_of};
+use crate::encryption::Recipients;
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, SCOPE_CHAINS};
 use crate::partition::Partition;
 use crate::store::Archive;
+
+/// How many backups may end while one command reads, and delete files that it has yet to read.
+const MOST_REPLACEMENTS: usize = 64;
 
 /// A collection's last complete backup. Its manifest's signature has been checked, but not whose that is.
 /// Cloning it is cheap.
@@ -26,6 +32,8 @@ pub struct Reader {
     contents: Arc<Contents>,
     schema: Arc<Schema>,
     runs: Arc<[RunSummary]>,
+    /// How many earlier manifests have been given up for this one.
+    replacements: usize,
 }
 
 #[derive(PartialEq)]
@@ -64,23 +72,6 @@ impl Archive {
             collection,
             &json.with_context(|| format!("{} has no backup of {collection}", self.location))?,
         )
-    }
-
-    /// Also reads the file of idempotency keys, which is checked if it is signed.
-    pub async fn reader_and_keys(&self, collection: &str) -> Result<(Reader, Option<Vec<u8>>)> {
-        let mut reader = self.reader(collection).await?;
-        reader.require_identity().await?;
-        loop {
-            let error = match reader.idempotency_keys().await {
-                Ok(keys) => return Ok((reader, keys)),
-                Err(error) => error,
-            };
-            // A backup that has just ended has deleted the file, and its manifest names another.
-            let older = std::mem::replace(&mut reader, self.reader(collection).await?);
-            if older.contents == reader.contents {
-                return Err(error.context(BadKeys));
-            }
-        }
     }
 }
 
@@ -140,7 +131,24 @@ impl Reader {
 
     fn new(archive: &Archive, contents: Contents) -> Self {
         let (schema, runs) = (Arc::new(contents.seal().settings.clone().into_schema()), contents.runs());
-        Self { archive: archive.clone(), contents: Arc::new(contents), schema, runs }
+        Self { archive: archive.clone(), contents: Arc::new(contents), schema, runs, replacements: 0 }
+    }
+
+    /// Takes the error with which a reading has failed. If a backup has ended meanwhile, that may have deleted the file,
+    /// so this returns the reader with which to try again. Otherwise it fails with the error.
+    pub(crate) async fn successor(&self, error: anyhow::Error) -> Result<Self> {
+        if error.is::<Failure>() {
+            return Err(error);
+        }
+        match self.archive.reader(&self.seal().collection).await {
+            Ok(newer) if newer.contents != self.contents => {
+                if self.replacements == MOST_REPLACEMENTS {
+                    return Err(anyhow!("backups kept replacing the files").context(Unchecked));
+                }
+                Ok(Self { replacements: self.replacements + 1, ..newer })
+            }
+            _ => Err(error),
+        }
     }
 
     /// The manifest, unless it is of an earlier version.
@@ -189,6 +197,11 @@ impl Reader {
 
     pub fn is_encrypted(&self) -> bool {
         self.manifest().is_some_and(|manifest| !manifest.recipients.is_empty())
+    }
+
+    /// The keys for which the files are encrypted.
+    pub fn recipients(&self) -> Recipients {
+        self.manifest().map(|it| it.recipients.clone()).unwrap_or_default()
     }
 
     /// Reads a run's heads.

@@ -69,14 +69,32 @@ pub async fn restore(
     client: &Client,
     collection: &str,
     archive: &Archive,
-    options: RestoreOptions,
+    mut options: RestoreOptions,
 ) -> Result<RestoreSummary> {
-    let (reader, key_check) = open(archive, collection, &options).await?;
+    let mut reader = archive.reader(collection).await?;
+    loop {
+        match restore_from(client, &reader, &mut options).await {
+            Err(error) => reader = reader.successor(error).await?,
+            restored => return restored,
+        }
+    }
+}
+
+async fn restore_from(
+    client: &Client,
+    reader: &Reader,
+    options: &mut RestoreOptions,
+) -> Result<RestoreSummary> {
+    let collection = &reader.seal().collection;
+    reader.require_identity().await?;
+    let key_check = if options.without_idempotency_keys { None } else { key_check(reader).await? };
     options.trust.require(client, reader.seal()).await?;
+    // A backup that ends meanwhile has a new signature, which the list of this user's backups didn't have yet.
+    options.trust.keys.push(reader.seal().signer.clone());
     reader.require_files().await?;
-    let begun = begin(client, &reader, &options).await?;
-    let plan = plan(client, collection, archive).await?;
-    let mut pipeline = Pipeline::new(client.clone(), reader.clone(), plan, options.progress);
+    let begun = begin(client, reader, options).await?;
+    let plan = plan(client, collection, &reader.archive).await?;
+    let mut pipeline = Pipeline::new(client.clone(), reader.clone(), plan, options.progress.clone());
     let partly =
         || format!("{collection} is only partly restored, and stays closed until a restore finishes");
     let keys = match begun.restoring {
@@ -89,24 +107,10 @@ pub async fn restore(
     Ok(RestoreSummary { collection: restored, keys, are_keys_signed: reader.signs_files(), by_nodes })
 }
 
-async fn open(
-    archive: &Archive,
-    collection: &str,
-    options: &RestoreOptions,
-) -> Result<(Reader, Option<KeyCheck>)> {
-    if options.without_idempotency_keys {
-        let reader = archive.reader(collection).await?;
-        return reader.require_identity().await.map(|()| (reader, None));
-    }
-    let read = async {
-        let (reader, file) = archive.reader_and_keys(collection).await?;
-        let check = file.map(|file| KeyCheck::new(file, reader.signs_files())).transpose();
-        anyhow::Ok((reader, check.context(BadKeys)?))
-    };
-    read.await.map_err(|error| match error.is::<BadKeys>() {
-        true => error.context("only --without-idempotency-keys restores this archive"),
-        false => error,
-    })
+async fn key_check(reader: &Reader) -> Result<Option<KeyCheck>> {
+    let file = reader.idempotency_keys().await;
+    let check = file.and_then(|file| file.map(|file| KeyCheck::new(file, reader.signs_files())).transpose());
+    check.context(BadKeys).context("only --without-idempotency-keys restores this archive")
 }
 
 async fn begin(client: &Client, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {

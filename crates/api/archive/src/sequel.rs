@@ -6,17 +6,15 @@ use tideline_api::{KeyEndBody, Seal};
 use tideline_model::Snapshot;
 
 use crate::block::Block;
+use crate::copier::Copier;
 use crate::encryption::{MAGIC, Recipients};
 use crate::reader::Reader;
 use crate::store::Archive;
-use crate::wire::{Message, PageEnd, Stretch};
+use crate::wire::Stretch;
 
 /// Fails unless the sealed collection has the archive's hash chain at the archive's last write, and all else that the
-/// archive records. `page` reads the first page of a stretch from the cluster.
-pub async fn require_sequel<F>(old: &Reader, seal: &Seal, page: impl FnOnce(Stretch) -> F) -> Result<()>
-where
-    F: Future<Output = Result<Message<PageEnd>>>,
-{
+/// archive records.
+pub async fn require_sequel(old: &Reader, seal: &Seal, copier: &Copier<'_>) -> Result<()> {
     let (location, collection) = (old.location(), &seal.collection);
     let refusal =
         format!("{location} holds another history of {collection} than the cluster, and was left as it was");
@@ -30,33 +28,53 @@ where
         seal.signers.contains(&old.seal().signer),
         "{refusal}: a key that the cluster doesn't know has signed it"
     );
-    let last = old.runs().iter().max_by_key(|run| run.last_write);
-    let Some(last) = last.filter(|_| old.seal().chain != seal.chain) else { return Ok(()) };
-    let after = Snapshot(last.last_write.0.saturating_sub(1));
-    let page = page(Stretch { partition: last.partition, after, through: last.last_write }).await?;
-    let Some(block) = Block::list(&page.attachments[0])?.pop() else { bail!(refusal) };
-    let chain = block.heads(&seal.settings.clone().into_schema())?[0].at.chain;
-    ensure!(chain.to_string() == old.seal().chain, refusal);
+    ensure!(old.seal().chain == seal.chain || has_history_of(old, seal, copier).await?, refusal);
     Ok(())
 }
 
+/// Whether the cluster's collection now has the archive's hash chain at the archive's last write.
+pub async fn has_history_of(archived: &Reader, seal: &Seal, copier: &Copier<'_>) -> Result<bool> {
+    let Some(last) = archived.runs().iter().max_by_key(|run| run.last_write) else { return Ok(true) };
+    let (after, through) = (Snapshot(last.last_write.0.saturating_sub(1)), last.last_write);
+    let mut request =
+        copier.first_page(Stretch { partition: last.partition, after, through }, seal.last_write);
+    // A large write comes in pieces. If the shards have changed, some of those may have no id of the partition.
+    loop {
+        let page = copier.page(request.clone()).await?;
+        if let Some(block) = Block::list(&page.attachments[0])?.pop() {
+            let chain = block.heads(&seal.settings.clone().into_schema())?[0].at.chain;
+            return Ok(chain.to_string() == archived.seal().chain);
+        }
+        if page.header.through_id <= request.after_id {
+            return Ok(false);
+        }
+        (request.stretch.after, request.after_id) = (page.header.through, page.header.through_id);
+    }
+}
+
 /// The recipients for a backup that names none. A collection that is new to an archive, or has lost its manifest, takes
-/// those of the others, so that no plain document gets into an archive that was meant to be encrypted.
+/// those of the others, so that no plain document gets into an archive that was meant to be encrypted. So does a plain
+/// one that `is_one_of_all`, if they leave no doubt.
 pub async fn inherited_recipients(
     archive: &Archive,
     old: Option<&Reader>,
     seal: &Seal,
+    is_one_of_all: bool,
 ) -> Result<Recipients> {
-    let of = |reader: &Reader| reader.manifest().map(|it| it.recipients.clone()).unwrap_or_default();
-    if let Some(old) = old {
-        return Ok(of(old));
+    match old {
+        Some(old) if old.is_encrypted() || !is_one_of_all => Ok(old.recipients()),
+        Some(_) => Ok(recipients_of_others(archive, seal).await.unwrap_or_default()),
+        None => recipients_of_others(archive, seal).await,
     }
+}
+
+async fn recipients_of_others(archive: &Archive, seal: &Seal) -> Result<Recipients> {
     let (doubt, mut found) =
         (format!("{} holds encrypted files: name the keys with --recipient", archive.location), None);
     for name in archive.collections().await? {
         let other = archive.reader(&name).await.context("can't tell whether the archive is encrypted")?;
         if other.is_encrypted() {
-            let is_agreed = *found.get_or_insert_with(|| of(&other)) == of(&other);
+            let is_agreed = *found.get_or_insert_with(|| other.recipients()) == other.recipients();
             ensure!(is_agreed && seal.signers.contains(&other.seal().signer), doubt);
         }
     }

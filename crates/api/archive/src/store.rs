@@ -13,10 +13,10 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tokio::sync::OnceCell;
 
-use crate::earlier::RUN_SUFFIX;
 use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
-use crate::manifest::{BODIES, HEADS, MANIFEST};
+use crate::manifest::MANIFEST;
+use crate::names::{FileKind, kind_of};
 use crate::s3::{self, Prefix};
 
 const FORBIDDEN: u16 = 403;
@@ -121,7 +121,7 @@ impl Archive {
     /// lost, or the first backup has not ended.
     pub async fn without_manifest(&self) -> Result<BTreeMap<String, String>> {
         let (complete, mut found) = (self.collections().await?, BTreeMap::new());
-        let is_run = |name: &String| [HEADS, BODIES, RUN_SUFFIX].iter().any(|suffix| name.ends_with(suffix));
+        let is_run = |name: &String| kind_of(name) == Some(FileKind::Run);
         for name in folders_in(self.store().await?, self.folder.as_deref()).await? {
             if !complete.contains(&name)
                 && let Some(run) = self.files(&name).await?.into_keys().find(is_run)

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::pin::pin;
+use std::sync::Arc;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use futures::TryStreamExt;
 use tideline_api::{Seal, SignerList};
 use tideline_model::{Digest, Snapshot};
 use tideline_verify::{CheckedArchive, SavedAnswer, Verdict};
 
+use crate::reader::BadKeys;
 use crate::versions::Versions;
 use crate::{Archive, Reader};
 
@@ -32,8 +34,13 @@ pub async fn verify(
     }
     for (collection, (places, answers)) in by_collection {
         let verify = async {
-            let (reader, keys) = archive.reader_and_keys(&collection).await?;
-            verify_collection(reader, keys.is_some(), answers, trusted, ids_in_memory).await
+            let (mut reader, answers) = (archive.reader(&collection).await?, Arc::<[_]>::from(answers));
+            loop {
+                match verify_collection(reader.clone(), answers.clone(), trusted, ids_in_memory).await {
+                    Err(error) => reader = reader.successor(error).await?,
+                    verified => return verified,
+                }
+            }
         };
         match verify.await {
             Ok(own) => verdicts.extend(places.into_iter().zip(own)),
@@ -45,11 +52,12 @@ pub async fn verify(
 
 async fn verify_collection(
     reader: Reader,
-    has_keys: bool,
-    answers: Vec<SavedAnswer>,
+    answers: Arc<[SavedAnswer]>,
     trusted: Option<&SignerList>,
     ids_in_memory: NonZero<u64>,
 ) -> Result<Vec<Result<Verdict>>> {
+    reader.require_identity().await?;
+    let has_keys = reader.idempotency_keys().await.context(BadKeys)?.is_some();
     let has_unsigned_keys = has_keys && !reader.signs_files();
     reader.require_files().await?;
     let scope_chains = reader.scope_chains().await?.map(String::from_utf8).transpose()?;
@@ -70,7 +78,7 @@ async fn verify_collection(
             chains,
             versions,
         };
-        archive.verify(&Vec::from_iter(&answers), trusted.as_ref())
+        archive.verify(&Vec::from_iter(&*answers), trusted.as_ref())
     };
     tokio::task::spawn_blocking(verify).await?
 }

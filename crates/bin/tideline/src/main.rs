@@ -12,6 +12,7 @@ mod key;
 mod migrate;
 mod models;
 mod node;
+mod output_file;
 mod process;
 mod receipts;
 mod records;

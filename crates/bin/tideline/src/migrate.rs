@@ -11,6 +11,8 @@ use tideline_launcher::{ClusterFolder, NodeFile};
 use tideline_migration::{Applied, Inspection, NodeFolders, Plan, Portable};
 use tideline_runtime::{Disk, RealDisk};
 
+use crate::output_file::require_replaceable;
+
 const SEE_GUIDE: &str = "See \"A migration\" in the upgrade guide";
 
 #[derive(clap::Args)]
@@ -143,7 +145,8 @@ fn open(file: &NodeFile) -> Result<NodeFolders> {
 }
 
 /// The file holds the log, with the names of collections and the hashes of API keys, so only its owner may read it.
-fn save(path: &Path, value: &impl Portable) -> Result<()> {
+fn save<T: Portable>(path: &Path, value: &T) -> Result<()> {
+    require_replaceable(path, &format!("an earlier {}", T::KIND), || Ok(load::<T>(path).is_ok()))?;
     let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
     let written = file.and_then(|mut file| file.write_all(&value.to_file()));
     written.with_context(|| format!("can't write {}", path.display()))

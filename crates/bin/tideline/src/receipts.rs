@@ -1,5 +1,7 @@
 //! What the commands that take receipts or packages have in common.
 
+use std::fs::File;
+use std::io::BufReader;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,6 +12,8 @@ use tideline_client::{Client, Failover};
 use tideline_model::Digest;
 use tideline_model::scope_chain::sha256_of_stream;
 use tideline_verify::SavedAnswer;
+
+use crate::output_file::require_replaceable;
 
 /// A rerun gets as long as the commands give a report, which is the slowest request that has a receipt.
 const RERUN_TIMEOUT: Duration = Duration::from_secs(600);
@@ -37,13 +41,25 @@ pub fn read_receipts(path: &Path) -> Result<Vec<Result<SavedAnswer>>> {
     Ok(receipts)
 }
 
+/// Writes one receipt on each line. The file may hold earlier receipts, but nothing else.
+pub fn save_receipts<'a>(path: &Path, receipts: impl IntoIterator<Item = &'a Receipt>) -> Result<()> {
+    let holds_receipts = || {
+        let file = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
+        Ok(file.into_iter::<Receipt>().all(|receipt| receipt.is_ok()))
+    };
+    require_replaceable(path, "a file of receipts", holds_receipts)?;
+    let lines = receipts.into_iter().map(|receipt| Ok(serde_json::to_string(receipt)? + "\n"));
+    let saved = std::fs::write(path, lines.collect::<Result<String>>()?);
+    saved.with_context(|| format!("can't write {}", path.display()))
+}
+
 pub fn read_package_file(folder: &Path, name: &str, identities: &Identities) -> Result<Vec<u8>> {
     let encrypted = folder.join(format!("{name}{ENCRYPTED}"));
     if encrypted.exists() { identities.decrypt(&read(&encrypted)?) } else { read(&folder.join(name)) }
 }
 
 pub fn sha256_of_file(path: &Path) -> Result<Digest> {
-    Ok(sha256_of_stream(std::fs::File::open(path)?)?)
+    Ok(sha256_of_stream(File::open(path)?)?)
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {

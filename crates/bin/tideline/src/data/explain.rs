@@ -1,9 +1,9 @@
 //! `tideline explain`, which shows how an expression is read and which words its patterns stand
 //! for.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tideline_api::{ExplainRequest, Receipt};
 
 use super::Remote;
@@ -43,11 +43,7 @@ pub struct ReportOptions {
 
 impl ReportOptions {
     pub fn save(&self, receipt: &Receipt) -> Result<()> {
-        let save = |path: &Path| {
-            let saved = std::fs::write(path, serde_json::to_string(receipt)? + "\n");
-            saved.with_context(|| format!("can't write {}", path.display()))
-        };
-        self.receipt.as_deref().map_or(Ok(()), save)
+        self.receipt.as_deref().map_or(Ok(()), |path| crate::receipts::save_receipts(path, [receipt]))
     }
 }
 

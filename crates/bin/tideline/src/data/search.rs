@@ -89,10 +89,7 @@ fn include_for_table(request: &mut SearchRequest, schema: &Schema) {
 }
 
 fn save_receipts(path: Option<PathBuf>, answers: &[SearchResponse]) -> Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    let lines = answers.iter().map(|answer| Ok(serde_json::to_string(&answer.receipt)? + "\n"));
-    let saved = std::fs::write(&path, lines.collect::<Result<String>>()?);
-    saved.with_context(|| format!("can't write {}", path.display()))
+    path.map_or(Ok(()), |path| crate::receipts::save_receipts(&path, answers.iter().map(|it| &it.receipt)))
 }
 
 fn print_batch(lines: &[Line], answers: &[SearchResponse], as_json: bool) -> Result<()> {

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tideline_archive::{
-    Archive, BackupOptions, BackupSummary, Identities, KeyCounts, Recipients, RestoreOptions, RestoreSummary,
-    Trust,
+    Archive, BackupOptions, BackupSummary, Damaged, Identities, KeyCounts, Recipients, RestoreOptions,
+    RestoreSummary, Trust, Unchecked,
 };
 use tideline_client::Failure;
 use tideline_model::ErrorCode;
@@ -88,12 +88,14 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
     let (client, recipients) = (connection.client()?, Recipients::parse(&recipients)?);
     let archive = Archive::create(&archive)?;
     let mut failed = Vec::new();
-    if collections.is_empty() {
+    let is_one_of_all = collections.is_empty();
+    if is_one_of_all {
         collections = client.collections().await?.into_iter().map(|collection| collection.name).collect();
     }
     for name in collections {
         let options = BackupOptions {
             recipients: recipients.clone(),
+            is_one_of_all,
             mends: mend,
             own_keys: backups_made::state_folder().map(|folder| folder.join("unfinished-backups")),
             progress: progress::shown_as(&name),
@@ -107,7 +109,32 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
         }
     }
     ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
+    if recipients.is_empty() {
+        return Ok(());
+    }
+    let left = not_encrypted_for(&archive, &recipients).await;
+    let left = left.context("can't tell whether the archive's other collections are encrypted")?.join(", ");
+    ensure!(
+        left.is_empty() || !is_one_of_all,
+        "not encrypted for these recipients, since the cluster doesn't have them: {left}. Keep any key that opens \
+         them. To encrypt one, restore it, back it up with --recipient and drop it again. Or move its folder out of \
+         the archive"
+    );
+    if !left.is_empty() {
+        eprintln!("The archive also holds {left}, which are not encrypted for these recipients");
+    }
     Ok(())
+}
+
+/// The archive's collections that are plain, are encrypted for other keys, or have no manifest that would tell.
+async fn not_encrypted_for(archive: &Archive, recipients: &Recipients) -> Result<Vec<String>> {
+    let mut names = Vec::from_iter(archive.without_manifest().await?.into_keys());
+    for name in archive.collections().await? {
+        if !archive.reader(&name).await.is_ok_and(|reader| reader.recipients() == *recipients) {
+            names.push(name);
+        }
+    }
+    Ok(names)
 }
 
 fn print_backed_up(name: &str, summary: BackupSummary) {
@@ -251,29 +278,22 @@ fn print_restored(
 /// Checks each collection in turn, and names every damaged file.
 pub async fn check(CheckArchive { collections, archive, identities }: CheckArchive) -> Result<()> {
     let (archive, collections, mut failed) = open(&archive, &identities, collections).await?;
+    let mut unchecked = Vec::new();
     for name in collections {
         if let Err(error) = check_one(&archive, &name, !identities.is_empty()).await {
+            error.downcast_ref().iter().flat_map(|Damaged(files)| files).for_each(|it| eprintln!("{it:#}"));
             eprintln!("{name}: {error:#}");
-            failed.push(name);
+            if error.is::<Unchecked>() { &mut unchecked } else { &mut failed }.push(name);
         }
     }
     ensure!(failed.is_empty(), "not sound: {}", failed.join(", "));
+    ensure!(unchecked.is_empty(), "not checked: {}", unchecked.join(", "));
     Ok(())
 }
 
 async fn check_one(archive: &Archive, name: &str, has_identity: bool) -> Result<()> {
-    let reader = archive.reader(name).await?;
-    let damaged = reader.damaged_files(&progress::shown_as(name)).await;
-    damaged.values().for_each(|error| eprintln!("{error:#}"));
-    ensure!(
-        damaged.is_empty(),
-        "{} files are missing or damaged; `tideline backup --mend` replaces them",
-        damaged.len()
-    );
+    let reader = archive.check(name, &progress::shown_as(name)).await?;
     let is_readable = has_identity || !reader.is_encrypted();
-    if is_readable {
-        reader.check_content(&progress::shown_as(name)).await?;
-    }
     let (seal, checked) =
         (reader.seal(), if is_readable { "every file and document is" } else { "every encrypted file is" });
     println!(
