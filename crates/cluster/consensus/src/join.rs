@@ -1,5 +1,6 @@
 //! How nodes get into the cluster state. Each adds itself, a moment after the log has begun to work.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,17 +23,21 @@ impl Log {
     /// Waits briefly for the nodes of the configuration that are running but have yet to join.
     ///
     /// A collection's numbers of shards and replicas depend on the number of nodes. In the first moments of a
-    /// cluster, it would otherwise be refused or, with the defaults, get too few replicas.
+    /// cluster, it would otherwise be refused or, with the defaults, get few shards.
     pub async fn await_joining_nodes(&self) {
-        let config = &self.context.config;
         let has_joined = async |&node: &NodeId| {
             let is_known = |state: &Arc<ClusterState>| state.node(node).is_some() || state.has_removed(node);
             if !is_known(&self.cluster_state()) && (node == self.context.me || self.ping(node).await) {
                 _ = self.changes().wait_for(is_known).await;
             }
         };
-        let nodes = config.seeds.keys().chain(config.peers.keys()).chain([&self.context.me]);
-        _ = timeout(JOINING_TAKES, join_all(nodes.map(has_joined))).await;
+        _ = timeout(JOINING_TAKES, join_all(self.configured_nodes().iter().map(has_joined))).await;
+    }
+
+    /// This node, and those that its configuration names.
+    pub fn configured_nodes(&self) -> BTreeSet<NodeId> {
+        let config = &self.context.config;
+        config.seeds.keys().chain(config.peers.keys()).chain([&self.context.me]).copied().collect()
     }
 
     pub(crate) fn has_joined(&self) -> bool {

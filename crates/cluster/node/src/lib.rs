@@ -162,10 +162,11 @@ impl Node {
     ) -> Result<Arc<Collection>> {
         let commit_with = |replicas| self.log.commit(creation(CollectionSpec { replicas, ..spec.clone() }));
         self.log.await_joining_nodes().await;
-        let planned = self.log.cluster_state().replicas_for(&spec)?;
+        let plan = || self.log.cluster_state().replicas_for(&spec, &self.log.configured_nodes());
+        let planned = plan()?;
         let mut outcome = commit_with(planned).await?;
         if outcome.is_err() {
-            let replanned = self.log.cluster_state().replicas_for(&spec)?;
+            let replanned = plan()?;
             if replanned != planned {
                 outcome = commit_with(replanned).await?;
             }

@@ -1,5 +1,7 @@
 //! How many replicas a collection has: the number that it is created with, and how that is raised later.
 
+use std::collections::BTreeSet;
+
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Snapshot};
 
 use crate::{ClusterState, CollectionSpec, Move, NodeState, Outcome, Refusal, ReplicaAssignment, ShardRef};
@@ -10,8 +12,13 @@ impl ClusterState {
     /// The number of replicas to put in the command that creates this collection. It is spelled out, because
     /// the rule's own default counts only the nodes that are not draining when the command is applied.
     ///
-    /// Fails with `no_quorum` if the creation would be refused only because nodes are starting or draining.
-    pub fn replicas_for(&self, spec: &CollectionSpec) -> Result<Option<u32>, Error> {
+    /// Fails with `no_quorum` if the creation would be refused, or get fewer replicas, only because nodes are starting
+    /// or draining. `configured` are the nodes that the cluster is meant to have, whether or not they have joined.
+    pub fn replicas_for(
+        &self,
+        spec: &CollectionSpec,
+        configured: &BTreeSet<NodeId>,
+    ) -> Result<Option<u32>, Error> {
         if self.names.contains_key(&spec.name) {
             return Ok(spec.replicas);
         }
@@ -21,7 +28,17 @@ impl ClusterState {
         }
         let all = self.count_nodes(NodeState::may_hold_replicas);
         let free = self.count_nodes(NodeState::takes_replicas);
-        let wanted = spec.replicas.unwrap_or(all.min(DEFAULT_REPLICAS));
+        let is_awaited = |&&node: &&NodeId| self.node(node).is_none() && !self.has_removed(node);
+        let awaited = Vec::from_iter(configured.iter().filter(is_awaited).map(|node| node.0));
+        let expected = all + awaited.len() as u32;
+        let wanted = spec.replicas.unwrap_or(expected.min(DEFAULT_REPLICAS));
+        if all < wanted && wanted <= expected {
+            let message = format!(
+                "{wanted} replicas need as many nodes, but nodes {awaited:?} have yet to join: start them, or ask for \
+                 fewer replicas"
+            );
+            return Err(Error::new(ErrorCode::NoQuorum, message));
+        }
         if free < wanted && wanted <= all {
             let message =
                 format!("{wanted} replicas need as many nodes, but {} of {all} are draining", all - free);

@@ -82,7 +82,7 @@ fn a_replica_counts_as_added_once_it_and_a_majority_of_the_larger_set_have_the_e
 fn a_new_collection_is_planned_with_the_replicas_that_it_would_get_without_drains() {
     let plan = |story: &Story, name: &str, replicas| {
         let spec = CollectionSpec { name: name.into(), replicas, ..CollectionSpec::default() };
-        story.state.replicas_for(&spec).map_err(|error| error.code)
+        story.state.replicas_for(&spec, &[].into()).map_err(|error| error.code)
     };
     assert_eq!(plan(&Story::default(), "new", None), Err(ErrorCode::NoQuorum));
     assert_eq!(plan(&Story::with_nodes([(0, 0); 2]), "new", None), Ok(Some(2)));
@@ -97,4 +97,21 @@ fn a_new_collection_is_planned_with_the_replicas_that_it_would_get_without_drain
     drain(&mut story, 2);
     assert_eq!(plan(&story, "new", None), Err(ErrorCode::NoQuorum));
     assert_eq!(plan(&story, "cases", None), Ok(None), "it exists already");
+}
+
+#[test]
+fn a_new_collection_gets_no_fewer_replicas_because_nodes_have_yet_to_join() {
+    let plan = |story: &Story, configured: u32, replicas| {
+        let spec = CollectionSpec { name: "new".into(), replicas, ..CollectionSpec::default() };
+        story.state.replicas_for(&spec, &(1..=configured).map(NodeId).collect()).map_err(|error| error.code)
+    };
+    let mut story = Story::with_nodes([(0, 0); 2]);
+    assert_eq!(plan(&story, 2, None), Ok(Some(2)));
+    assert_eq!(plan(&story, 3, None), Err(ErrorCode::NoQuorum));
+    assert_eq!(plan(&story, 3, Some(2)), Ok(Some(2)));
+    assert_eq!(plan(&story, 5, Some(5)), Err(ErrorCode::NoQuorum));
+    assert_eq!(plan(&story, 5, Some(6)), Ok(Some(6)), "the rule refuses this for good");
+    story.log(&Command::RemoveNode(NodeId(2))).unwrap();
+    assert_eq!(plan(&story, 2, None), Ok(Some(1)));
+    assert_eq!(plan(&Story::with_nodes([(0, 0); 3]), 5, None), Ok(Some(3)));
 }
