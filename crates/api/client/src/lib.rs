@@ -338,7 +338,7 @@ impl Client {
         perform(self.request(Method::POST, &["v1", "cluster", "force-recovery"])).await
     }
 
-    /// Has voters that have all restarted go on without these absent nodes. No data is given up.
+    /// Has voters that have all restarted go on without these absent nodes.
     pub async fn go_on_without(&self, nodes: Vec<u32>) -> Result<()> {
         perform(self.request(Method::POST, &["v1", "cluster", "go-on-without"]).json(&GoOnWithout { nodes }))
             .await

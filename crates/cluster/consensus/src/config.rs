@@ -16,7 +16,8 @@ pub struct Config {
     /// founded, they are merely the nodes that a starting node asks first.
     pub seeds: BTreeMap<NodeId, String>,
     /// Some nodes that are not seeds, and their addresses. Through them a node without marks finds its cluster
-    /// when the seeds are gone, and a seed without marks learns that the cluster has been founded.
+    /// when the seeds are gone, a seed without marks learns that the cluster has been founded, and a voter that has
+    /// gone back learns that it has grown.
     pub peers: BTreeMap<NodeId, String>,
     /// Whether whoever made the cluster has said that it is yet to be founded. A seed on a new machine looks just
     /// like one that starts for the first time, so without this word it founds nothing. A lone seed whose cluster
@@ -64,8 +65,6 @@ pub struct Settings {
     pub zone_wait: Duration,
     /// The same for the replicas of a shard that has lost its majority, and so refuses writes.
     pub majority_wait: Duration,
-    /// How long a roll call waits for every node, before it may go on with most of them.
-    pub roll_call_grace: Duration,
     pub tick_interval: Duration,
     /// How many replicas, and how many bytes of them, may be moving to one node. See [`tideline_state::MoveLimit`].
     pub concurrent_moves: usize,
@@ -89,7 +88,6 @@ impl Default for Settings {
             tick_interval: TICK_INTERVAL,
             zone_wait: Duration::from_secs(30 * 60),
             majority_wait: Duration::from_secs(10),
-            roll_call_grace: Duration::from_secs(15),
             concurrent_moves: 512,
             moving_bytes: 2 << 30,
             versions: VersionRange::SUPPORTED,
@@ -121,7 +119,6 @@ impl Settings {
             tick_interval: Duration::from_secs(5),
             zone_wait: Duration::from_secs(15),
             majority_wait: Duration::from_secs(6),
-            roll_call_grace: Duration::from_secs(3),
             concurrent_moves: 2,
             ..Self::default()
         }

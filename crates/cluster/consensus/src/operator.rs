@@ -31,8 +31,8 @@ impl Log {
     }
 
     /// Has all voters end their roll call without `nodes`, which must include every absent one, and returns once the
-    /// log works. Unlike a force, this gives up nothing: the voters must still be enough to outvote one old disk, and
-    /// must have every commit that an answering node knows of. If it fails, the request lapses.
+    /// log works. Unlike a force, this gives up nothing that is known: the voters must still be enough to outvote one old
+    /// disk, and must have every commit that an answering node knows of. If it fails, the request lapses.
     pub async fn go_on_without(&self, nodes: BTreeSet<NodeId>) -> Result<(), Error> {
         self.until_opened().await;
         let deadline = Instant::now() + REQUEST_LIMIT;

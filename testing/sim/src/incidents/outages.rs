@@ -16,7 +16,7 @@ use crate::Summary;
 use crate::clients::COLLECTION;
 use crate::cluster::STEP_MS;
 
-/// Several times the grace of a roll call.
+/// Many times as long as a recovery takes.
 const REFUSAL_MS: u64 = 12_000;
 
 /// Longer than a split takes, so that an outage can come at any of its steps.
@@ -46,17 +46,17 @@ pub fn begin_split(run: &mut Run) -> Outcome {
     run.pass_up_to(longest_ms)
 }
 
-/// Large clusters go on by themselves, and small ones after one command. None goes on with a log that lacks a write.
+/// The cluster goes on without the absent nodes after one command, but never with a log that lacks a write.
 pub fn power_cut(seed: u64, prelude: Prelude) -> Outcome<Summary> {
     let (nodes, seeds) = *SeededRng::new(&[seed, 0]).pick(&[(12, 5), (12, 3), (13, 5), (6, 5), (7, 5)]);
     let mut run = Run::begin(seed, Shape { nodes, seeds, replicas: 3 })?;
-    go_on_without_some(&mut run, nodes >= 12, prelude)?;
+    go_on_without_some(&mut run, prelude)?;
     refuse_old_logs(&mut run, prelude)?;
     run.end()
 }
 
 /// A voter stays down, and so may another node. A third may have gone back whole, or be a new machine.
-fn go_on_without_some(run: &mut Run, is_large: bool, prelude: Prelude) -> Outcome {
+fn go_on_without_some(run: &mut Run, prelude: Prelude) -> Outcome {
     let old = run.all_folders();
     run.stir(8_000);
     await_spread(run)?;
@@ -80,10 +80,8 @@ fn go_on_without_some(run: &mut Run, is_large: bool, prelude: Prelude) -> Outcom
         run.cluster.machine(absent[0]).disk.set_fault(DiskFault::FailingSync);
         run.cluster.machine(absent[0]).is_away = true;
     }
-    if !is_large {
-        let go_on = |node| go_on_without(node, absent.to_vec());
-        run.command("the operator's command has no effect", go_on, |_| true)?;
-    }
+    let go_on = |node| go_on_without(node, absent.to_vec());
+    run.command("the operator's command has no effect", go_on, |_| true)?;
     run.audit()?;
     run.clients.resume();
     for &id in absent {

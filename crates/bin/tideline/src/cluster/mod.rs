@@ -29,7 +29,7 @@ pub enum Command {
     /// End a pause of repairs early
     ResumeRepairs(outages::ResumeRepairs),
     /// After a power cut, let the whole cluster go on without the nodes that are absent. No data is
-    /// given up
+    /// given up, unless machines were put back from copies
     GoOnWithout(outages::GoOnWithout),
     /// Let a voter continue although too many others have lost their logs. Acknowledged writes may
     /// be lost

@@ -52,6 +52,9 @@ pub fn add(Arguments { folder, hosts }: Arguments) -> Result<()> {
         folder.add(host)?;
     }
     explain(&folder, first);
+    println!(
+        "Also copy each seed's peers.toml to its host. It tells a seed on an old disk to wait for the new nodes"
+    );
     Ok(())
 }
 

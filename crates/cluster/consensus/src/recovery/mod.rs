@@ -186,8 +186,9 @@ pub struct Circumstances {
     pub is_forced: bool,
     /// The nodes that an operator has told the roll call to go on without.
     pub excused: BTreeSet<NodeId>,
-    /// Whether the roll call has waited long enough for every node, and may go on with most of them.
-    pub is_roll_call_overdue: bool,
+    /// The nodes that this one knows of apart from its log. Unless they have been removed, a roll call waits for them
+    /// too, since the log may have gone back to before they joined.
+    pub known_nodes: BTreeSet<NodeId>,
     /// Whether the cluster is this one node and can't grow, so that there is nobody to call.
     pub stays_alone: bool,
     /// Whether the node's log names it as the only voter.
@@ -241,7 +242,7 @@ pub struct Recovery {
     pub peers: BTreeSet<NodeId>,
     /// Whether an operator has accepted that the best log of a bare majority may lack committed entries.
     pub forced: bool,
-    /// Whether a roll call has vouched for the voters, so that a quorum need allow for only one unnoticed old disk.
+    /// Whether an operator has ended a roll call, so that a quorum need allow for only one unnoticed old disk.
     pub is_vouched_for: bool,
     /// The last entry that any node had seen committed, in the rounds so far. The round under way is left
     /// out, because a working log may commit more between two of its answers.

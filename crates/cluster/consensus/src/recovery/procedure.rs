@@ -52,7 +52,7 @@ pub enum Obstacle {
 #[derive(Clone, Copy, PartialEq)]
 enum RollCallRole {
     None,
-    /// The round has enough voters, at least if the other nodes vouch for them.
+    /// The round has enough voters, at least if an operator vouches for them.
     Decides,
     /// A voter that spared the survey its roll call, or that had the best log then, may have gone back since.
     IsOutdated,
@@ -158,7 +158,7 @@ impl Procedure {
                 Attendance::Lacking(absent) => {
                     return Err(Obstacle::RollCall { absent, has_quorum: self.step().is_some() });
                 }
-                attendance => self.recovery.is_vouched_for = attendance == Attendance::Sufficient,
+                attendance => self.recovery.is_vouched_for = attendance == Attendance::Excused,
             }
         }
         self.step().ok_or(Obstacle::Quorum)

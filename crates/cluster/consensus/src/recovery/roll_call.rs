@@ -1,6 +1,7 @@
 //! Voters that have all restarted may all have gone back, marks included, and then only another node knows of the
-//! later writes. So unless enough voters kept running, a recovery waits for the other nodes to answer its survey, and
-//! compares their commit notes with the best log. [`Roll`] says when it may go on without some of them.
+//! later writes. So unless enough voters kept running, a recovery waits for every other node to answer its survey, and
+//! compares their commit notes with the best log. Any absent node may be the only one that knows better, so only an
+//! operator can end that wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -45,8 +46,8 @@ struct MemberRoll {
 pub enum Attendance {
     /// Every node that is needed has answered.
     Full,
-    /// The recovery may go on without the absent nodes.
-    Sufficient,
+    /// An operator has let the recovery go on without the absent nodes.
+    Excused,
     /// It must wait for these nodes or, if there are none, for the comparison of a note with the best log.
     Lacking(Vec<NodeId>),
 }
@@ -70,20 +71,21 @@ impl RollCall {
         let voters =
             BTreeSet::from_iter(best_log(reports).iter().flat_map(|it| &it.configs).flatten().copied());
         let silent = voters.iter().filter(|voter| !reports.contains_key(voter)).copied();
-        let absent = BTreeSet::from_iter(silent.chain(self.absent()));
+        let unlisted = circumstances.known_nodes.iter().copied();
+        let unlisted =
+            unlisted.filter(|&node| self.roll.has_never_had(node) && !self.answers.contains_key(&node));
+        let absent = BTreeSet::from_iter(silent.chain(self.absent()).chain(unlisted));
         let (roll, is_whole) = self.roll_of_best_log(&voters, reports);
         let lacked = roll.lost_commit(Era::of(roll.at.0).lineage(), &self.answers);
         self.note_loss(lacked.filter(|_| is_whole), &absent);
 
         let may_have_all = lacked.is_none() || !is_whole && has_kept_running(&voters, reports);
-        let may_do_without = absent.is_subset(&circumstances.excused)
-            || circumstances.is_roll_call_overdue && roll.is_quorate(&voters, &self.answers);
         let attendance = match absent.is_empty() {
             true if may_have_all => Attendance::Full,
-            false if lacked.is_none() && may_do_without => Attendance::Sufficient,
+            false if lacked.is_none() && absent.is_subset(&circumstances.excused) => Attendance::Excused,
             _ => return Attendance::Lacking(Vec::from_iter(absent)),
         };
-        if attendance == Attendance::Sufficient {
+        if attendance == Attendance::Excused {
             tracing::warn!(?absent, "going on without the nodes that have missed the roll call");
         }
         self.accepted = best_tip(reports);

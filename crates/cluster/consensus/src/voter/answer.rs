@@ -7,7 +7,6 @@ use tideline_state::Roll;
 use tokio::time::timeout;
 
 use super::{ROUND_TIMEOUT, Voter};
-use crate::liveness::CUT_OFF_AFTER;
 use crate::message::RecoveryReply;
 use crate::recovery::{Era, RecoveryRequest, Tip, VoterReport};
 use crate::store::JournalRecord;
@@ -96,11 +95,8 @@ impl Voter {
         if !self.store.read(|image| members(&image.membership()).contains(&self.context.me)) {
             return (None, false);
         }
-        let (tail, has_leader) =
-            (&self.context.tail, self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_some());
-        // A working log needs no roll call, so its voters are spared reading every shard.
-        let roll_of = if has_leader { Roll::of_nodes } else { Roll::of };
-        let applied = roll_of(tail.committed_since_start().map_or(0, |tip| tip.term), &tail.cluster_state());
+        let tail = &self.context.tail;
+        let applied = Roll::of(tail.committed_since_start().map_or(0, |tip| tip.term), &tail.cluster_state());
         match self.replayed_roll.lock().clone().filter(|(_, roll)| roll.at >= applied.at) {
             Some((tip, roll)) => (Some(roll), Some(tip) == self.store.tip()),
             None => (Some(Arc::new(applied)), false),

@@ -6,16 +6,20 @@ use std::time::Duration;
 use tideline_model::{NodeId, Snapshot};
 use tokio::time::{Instant, sleep};
 
-use super::Voter;
 use super::found::{NOT_ASKED, called_by};
+use super::{SURVEY_TIMEOUT, Voter};
 use crate::context::Context;
 use crate::disks::Refusal;
+use crate::liveness::CUT_OFF_AFTER;
 use crate::message::LogRequest;
 use crate::recovery::{Alarm, Tip};
-use crate::types::members;
+use crate::types::{Membership, members};
 
-/// Other voters call within the time that an election takes, and other nodes sooner.
-const LISTENING: Duration = Duration::from_secs(2);
+/// Other voters call a voter within the time that an election takes, and other nodes call a seed sooner.
+const LISTENING_IF_NEW: Duration = Duration::from_secs(2);
+/// A node whose vote has been moved is called only when the leader next tells the silent nodes who the members are.
+const LISTENING: Duration =
+    CUT_OFF_AFTER.saturating_add(SURVEY_TIMEOUT).saturating_add(Duration::from_secs(1));
 /// A leader takes up to about ten seconds to tell a silent voter who the members are. A caller that has not done
 /// so by this time is a former voter.
 const LISTENING_IF_CALLED: Duration = Duration::from_secs(20);
@@ -34,7 +38,9 @@ impl Voter {
             self.founder.lock().caller = Some(from);
         }
         // Raft would mix the caller's entries with those that this node has committed alone.
-        if is_raft && self.has_always_voted_alone() {
+        if is_raft && self.has_always_voted_alone()
+            || matches!(request, LogRequest::Meet(membership) if self.has_gone_on_without(membership))
+        {
             self.context.tail.disks.refuse(Refusal::WentOnAlone { caller: from });
         }
     }
@@ -52,6 +58,16 @@ impl Voter {
         if may_be_second && is_alone && !config.seeds.contains_key(&node) {
             tail.disks.raise(Alarm { lineage, node });
         }
+    }
+
+    /// Whether this node has recovered as the only member, and lacks this later change of members. Nobody else could have
+    /// made that change, so the node has forgotten it. One from before a force was given up on purpose.
+    fn has_gone_on_without(&self, theirs: &Membership) -> bool {
+        let own = self.store.read(|image| image.membership());
+        self.progress.lock().standing.is_verified()
+            && members(&own).iter().eq([&self.context.me])
+            && theirs.log_id() > own.log_id()
+            && theirs.log_id().is_some_and(|changed| Tip::from(changed).lineage() >= self.store.lineage())
     }
 
     /// Whether this node has recovered with a log that has never had another member.
@@ -73,14 +89,15 @@ impl Voter {
     /// called never may, unless it is forced.
     pub(super) async fn listen_if_alone(&self) {
         let began = Instant::now();
+        let listening = if self.is_new() { LISTENING_IF_NEW } else { LISTENING };
         let contacts = self.context.contacts();
         while self.is_alone() && self.context.contacts() == contacts && !self.progress.lock().is_forced {
             let caller = self.founder.lock().caller;
             let reason = match caller {
                 // The recovery asks this one. A call through a relay seems to come from this node itself.
                 Some(node) if node != self.context.me && contacts.contains(&node) => return,
-                None if began.elapsed() < LISTENING && self.must_be_asked() => NOT_ASKED.into(),
-                None if began.elapsed() < LISTENING => "a moment, in case another node calls".into(),
+                None if began.elapsed() < listening && self.must_be_asked() => NOT_ASKED.into(),
+                None if began.elapsed() < listening => "a moment, in case another node calls".into(),
                 Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => called_by(node),
                 _ => return,
             };

@@ -44,13 +44,12 @@ impl Voter {
     pub(super) async fn recover(&self) -> Option<Recovered> {
         self.progress.lock().waiting_for = Some(OTHER_VOTERS.into());
         let (mut procedure, mut request) = (self.new_procedure(), RecoveryRequest::Survey);
-        let mut roll_called_at = Instant::now();
         let recovered = loop {
             self.run_round(&mut procedure, request).await;
             if self.is_refused() {
                 break None;
             }
-            match self.end_round(&mut procedure, &mut roll_called_at).await {
+            match self.end_round(&mut procedure).await {
                 Ok(RecoveryStep::Draw(version)) => {
                     let cluster = ClusterId(self.context.env.random());
                     self.found_or_wait(Founding { cluster, version }).await
@@ -83,12 +82,14 @@ impl Voter {
         let votes_alone = self.store.read(|image| image.membership().voter_ids().eq([*me]));
         let progress = self.progress.lock().clone();
         let excused = absences.lock().excused();
+        // The only voter needs no quorum, so nothing else would make it wait for one that it has heard of.
+        let other_voters = self.context.contacts().into_iter().filter(|_| votes_alone);
         Circumstances {
             cluster: tail.cluster_id(),
             standing: progress.standing,
             is_forced: progress.is_forced,
             excused,
-            is_roll_call_overdue: false,
+            known_nodes: config.peers.keys().copied().chain(other_voters).collect(),
             stays_alone: config.voters == 1 && self.context.bystanders().is_empty(),
             votes_alone,
             may_be_foreign_and_alone: self.was_founded_alone() || votes_alone && self.is_new(),
@@ -148,20 +149,12 @@ impl Voter {
     }
 
     /// Has the procedure decide, and tells the rest of the node what it has found.
-    async fn end_round(
-        &self,
-        procedure: &mut Procedure,
-        roll_called_at: &mut Instant,
-    ) -> Result<RecoveryStep, Obstacle> {
-        let Context { me, config, tail, absences, .. } = &*self.context;
-        let mut circumstances = self.circumstances();
+    async fn end_round(&self, procedure: &mut Procedure) -> Result<RecoveryStep, Obstacle> {
+        let Context { me, tail, absences, .. } = &*self.context;
+        let circumstances = self.circumstances();
         if procedure.will_call_roll(&circumstances) {
-            if !procedure.roll_call.is_open() {
-                *roll_called_at = Instant::now();
-            }
             self.replay_roll().await;
             procedure.roll_call.hear(*me, &self.report_with_roll().into());
-            circumstances.is_roll_call_overdue = roll_called_at.elapsed() >= config.settings.roll_call_grace;
         }
         let decision = procedure.end_round(&circumstances);
         procedure.roll_call.alarm.inspect(|&alarm| tail.disks.raise(alarm));

@@ -1,5 +1,6 @@
 //! Small clusters of logs, on simulated time.
 
+mod absent_nodes;
 mod delays;
 mod duplicates;
 mod foreign_disks;

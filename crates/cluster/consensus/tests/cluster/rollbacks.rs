@@ -63,7 +63,7 @@ impl Cluster {
         }
     }
 
-    async fn move_vote_off(&self, node: u32, through: u32) {
+    pub async fn move_vote_off(&self, node: u32, through: u32) {
         let node = NodeId(node);
         self.log(through).commit(Command::DrainNode { node, draining: true }).await.unwrap().unwrap();
         self.wait_for("a new voter", |log| !log.status().voters.contains(&node) && log.is_ready()).await;
@@ -716,7 +716,7 @@ async fn two_logs_from_the_first_moment_recover_from_a_third_that_starts_slowly(
 }
 
 /// A cluster that began with node 1 alone and has three voters now, and that node's folders from before it grew.
-async fn grown(seed: u64) -> (Cluster, Image) {
+pub async fn grown(seed: u64) -> (Cluster, Image) {
     let mut cluster = Cluster::new(1, seed);
     cluster.voters = 3;
     cluster.start(1);
@@ -732,8 +732,8 @@ async fn grown(seed: u64) -> (Cluster, Image) {
 
 impl Cluster {
     /// Asserts that for a while `node` either refuses to read, or has this many collections.
-    async fn expect_all_or_nothing(&self, node: u32, count: usize) {
-        for _ in 0..100 {
+    pub async fn expect_all_or_nothing(&self, node: u32, count: usize) {
+        for _ in 0..200 {
             if let Ok(cluster_state) = self.log(node).read_index().await {
                 assert_eq!(cluster_state.collections().count(), count, "node {node} serves without a write");
             }
@@ -885,9 +885,9 @@ async fn nodes_that_start_before_the_voters_find_them_soon() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_voters_wait_for_no_node_that_was_removed_or_never_started() {
+async fn restarted_voters_wait_for_no_node_that_was_removed() {
     let mut cluster = named(3, 5, 0).await;
-    cluster.peers = vec![6];
+    cluster.peers = vec![4, 5];
     // Voter 3 never learns of either change.
     cluster.crash(3);
     sleep(MARKING).await;

@@ -1,4 +1,4 @@
-//! An exhaustive check of going on without some nodes after a power cut, with the production rules.
+//! An exhaustive check of the roll call after a power cut, with the production rules.
 //!
 //! One write spreads over the voters' logs and the replicas' notes in any order. Once it is acknowledged the power
 //! may fail. Each machine then stays away, or comes back as it was, gone back whole, or empty. No mark has recorded
@@ -9,19 +9,15 @@ use std::sync::Arc;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tideline_consensus::recovery::{
     Answer, Circumstances, Era, Integrity, Procedure, Recovery, RecoveryRequest, RecoveryStep, Tip,
-    VoterReport, VoterReports,
+    VoterReport,
 };
 use tideline_model::{Lineage, Snapshot, Version};
-use tideline_state::{
-    ClusterState, CollectionSpec, Command, LeaderEpoch, LogPlace, NodeSpec, Roll, RollAnswers,
-};
+use tideline_state::{ClusterState, CollectionSpec, Command, LeaderEpoch, LogPlace, NodeSpec, Roll};
 
 use crate::scope::{Nodes, each, has, id, ids};
 
-const SAFE: &str = "no voter goes on without the acknowledged write";
-const WHOLE_SAFE: &str =
-    "no whole recovery goes on without the write, unless all nodes answer and none has it";
-const GOES_ON: &str = "the cluster goes on without a voter and a replica";
+const SAFE: &str = "no recovery goes on without the write, unless all nodes answer and none has it";
+const GOES_ON: &str = "the cluster goes on, and at an operator's word also without a voter and a replica";
 
 const VOTERS: Nodes = 0b0001_1111;
 /// One replica is on a voter, so that one machine can forget both an entry and its note.
@@ -47,9 +43,7 @@ enum Fate {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rule {
     MoreThanABareMajority,
-    MajorityOfReplicas,
     CompareNotes,
-    EmptyDiskIsNoAnswer,
 }
 
 #[derive(Clone)]
@@ -60,6 +54,8 @@ struct PowerCut {
     old: Stage,
     /// The stage that every node had recorded by the time of the cut.
     recorded: Stage,
+    /// Whether an operator says to go on without the nodes that are away.
+    is_excused: bool,
     without: Option<Rule>,
     history: Arc<Vec<(Arc<Roll>, LogPlace)>>,
 }
@@ -79,14 +75,14 @@ enum Action {
     Meet(Fate),
 }
 
-/// The roll and the place at each stage, in a cluster of so many nodes.
-fn history(nodes: usize, version: Version) -> Vec<(Arc<Roll>, LogPlace)> {
+/// The roll and the place at each stage.
+fn history() -> Vec<(Arc<Roll>, LogPlace)> {
     let zone = |node| if node < BYSTANDERS && has(REPLICAS, node) { "" } else { "no-replicas" }.into();
-    let specs = (0..nodes).map(|node| NodeSpec { id: id(node), zone: zone(node), ..NodeSpec::default() });
+    let specs = (0..NODES).map(|node| NodeSpec { id: id(node), zone: zone(node), ..NodeSpec::default() });
     let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
     let stages = [
         vec![
-            Command::RaiseVersion(version),
+            Command::RaiseVersion(Version::V5),
             Command::BeginLeaderEpoch(LeaderEpoch(1)),
             Command::AddNodes(specs.collect()),
         ],
@@ -107,8 +103,12 @@ fn history(nodes: usize, version: Version) -> Vec<(Arc<Roll>, LogPlace)> {
 
 impl PowerCut {
     fn with(faults: fn(&[Fate]) -> bool) -> Self {
-        let history = Arc::new(history(NODES, Version::V5));
-        Self { faults, old: PLACED, recorded: PLACED, without: None, history }
+        let history = Arc::new(history());
+        Self { faults, old: PLACED, recorded: PLACED, is_excused: false, without: None, history }
+    }
+
+    fn excused(faults: fn(&[Fate]) -> bool) -> Self {
+        Self { is_excused: true, ..Self::with(faults) }
     }
 
     fn report(&self, world: &World, node: usize) -> Option<VoterReport> {
@@ -144,35 +144,18 @@ impl PowerCut {
             Fate::Away => return None,
             Fate::Same if has(world.noted, machine) && self.without != Some(Rule::CompareNotes) => WRITTEN,
             Fate::Same => self.recorded,
-            Fate::Empty if self.without != Some(Rule::EmptyDiskIsNoAnswer) => {
-                return Some(LogPlace::default());
-            }
-            Fate::Old | Fate::Empty => self.old,
+            Fate::Old => self.old,
+            Fate::Empty => return Some(LogPlace::default()),
         };
         Some(self.history[stage].1)
     }
 
-    /// The stage of the log with which some voter goes on, if one does.
+    /// The stage of the log with which the program's whole procedure goes on, if it does.
     fn outcome(&self, world: &World) -> Option<Stage> {
         world.fates.get(BYSTANDERS)?;
-        let reports: VoterReports =
-            each(VOTERS).filter_map(|it| Some((id(it), self.report(world, it)?))).collect();
-        let recovery = |me| Recovery { me, seeds: ids(VOTERS), is_vouched_for: true, ..Recovery::default() };
-        reports.keys().find_map(|&me| recovery(me).next(RecoveryRequest::Survey, &reports))?;
-        let best = reports.values().filter_map(|report| report.tip).max()?.index as Stage;
-        let answers: RollAnswers =
-            (0..NODES).filter_map(|it| Some((id(it), self.answer(world, it)?))).collect();
-        let counted = if self.without == Some(Rule::MajorityOfReplicas) { UNPLACED } else { best };
-        let is_quorate = self.history[counted].0.is_quorate(&ids(VOTERS), &answers);
-        (is_quorate && self.history[best].0.lost_commit(Lineage(0), &answers).is_none()).then_some(best)
-    }
-
-    /// The same, by the program's whole procedure, once the roll call has waited as long as it must. That also goes
-    /// on if every node has answered, however many of them are empty.
-    fn outcome_of_procedure(&self, world: &World) -> Option<Stage> {
-        world.fates.get(BYSTANDERS)?;
         let cluster = self.history[PLACED].1.cluster;
-        let circumstances = Circumstances { cluster, is_roll_call_overdue: true, ..Circumstances::default() };
+        let excused = (0..NODES).filter(|_| self.is_excused).map(id).collect();
+        let circumstances = Circumstances { cluster, excused, ..Circumstances::default() };
         let stage_of = |voter| Some(self.report(world, voter)?.tip?.index as Stage);
         let goes_on = |me| {
             let mut procedure =
@@ -233,17 +216,16 @@ impl Model for PowerCut {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFE, |cut: &Self, world| cut.outcome(world).is_none_or(|it| it == WRITTEN)),
-            Property::always(WHOLE_SAFE, |cut: &Self, world: &World| {
+            Property::always(SAFE, |cut: &Self, world: &World| {
                 let is_forgotten =
                     || each(world.logged | world.noted).all(|it| world.fates[it] != Fate::Same);
                 let is_right =
                     |stage| stage == WRITTEN || !world.fates.contains(&Fate::Away) && is_forgotten();
-                cut.outcome_of_procedure(world).is_none_or(is_right)
+                cut.outcome(world).is_none_or(is_right)
             }),
             Property::sometimes(GOES_ON, |cut: &Self, world: &World| {
-                [0, 5].iter().all(|&node| world.fates.get(node) == Some(&Fate::Away))
-                    && cut.outcome(world).and(cut.outcome_of_procedure(world)).is_some()
+                let are_away = [0, 5].iter().all(|&node| world.fates.get(node) == Some(&Fate::Away));
+                (are_away || !cut.is_excused) && cut.outcome(world).is_some()
             }),
         ]
     }
@@ -253,54 +235,28 @@ fn one_machine_forgets(fates: &[Fate]) -> bool {
     fates.iter().filter(|fate| matches!(fate, Fate::Old | Fate::Empty)).count() <= 1
 }
 
-/// Any other machines may go back, and any may be empty.
-fn no_replica_goes_back(fates: &[Fate]) -> bool {
-    each(REPLICAS).all(|replica| fates.get(replica) != Some(&Fate::Old))
-}
-
 #[test]
-fn no_write_is_lost_if_any_one_machine_goes_back_whole() {
-    PowerCut::with(one_machine_forgets).holds();
-    PowerCut { old: UNPLACED, recorded: UNPLACED, ..PowerCut::with(one_machine_forgets) }.holds();
-}
-
-#[test]
-fn no_write_is_lost_if_voters_go_back_whole_but_no_replica_that_answers() {
-    PowerCut::with(no_replica_goes_back).holds();
-}
-
-#[test]
-fn each_part_of_the_rule_is_needed() {
-    PowerCut { without: Some(Rule::MoreThanABareMajority), ..PowerCut::with(one_machine_forgets) }.breaks();
-    for rule in [Rule::MajorityOfReplicas, Rule::CompareNotes, Rule::EmptyDiskIsNoAnswer] {
-        PowerCut { without: Some(rule), ..PowerCut::with(no_replica_goes_back) }.breaks();
+fn without_an_operator_no_write_is_lost_that_any_node_still_knows() {
+    for (old, recorded) in [(PLACED, PLACED), (UNPLACED, UNPLACED)] {
+        PowerCut { old, recorded, ..PowerCut::with(|_| true) }.holds();
     }
 }
 
 #[test]
-fn voters_and_a_replica_that_go_back_together_are_a_limit() {
-    PowerCut::with(|_| true).breaks();
-}
-
-/// Old logs don't know where the notes of a shard are that was placed later.
-#[test]
-fn voters_that_go_back_past_a_placement_are_noticed_only_if_a_node_has_recorded_it() {
-    let only_voters =
-        |fates: &[Fate]| no_replica_goes_back(fates) && fates.get(BYSTANDERS) != Some(&Fate::Old);
-    PowerCut { old: UNPLACED, ..PowerCut::with(only_voters) }.holds();
-    PowerCut { old: UNPLACED, recorded: UNPLACED, ..PowerCut::with(only_voters) }.breaks();
+fn no_write_is_lost_if_any_one_machine_goes_back_whole() {
+    PowerCut::excused(one_machine_forgets).holds();
+    PowerCut { old: UNPLACED, recorded: UNPLACED, ..PowerCut::excused(one_machine_forgets) }.holds();
 }
 
 #[test]
-fn two_thirds_of_all_nodes_and_five_that_do_not_vote_must_answer_with_notes() {
-    let is_quorate = |nodes, present, version| {
-        let (roll, place) = &history(nodes, version)[WRITTEN];
-        roll.is_quorate(&ids(VOTERS), &(0..present).map(|node| (id(node), *place)).collect())
-    };
-    let cases = [(11, 9), (11, 10), (30, 19), (30, 20)];
-    assert_eq!(
-        cases.map(|(nodes, present)| is_quorate(nodes, present, Version::V5)),
-        [false, true, false, true]
-    );
-    assert!(!is_quorate(30, 29, Version::V4));
+fn each_part_of_the_rule_is_needed() {
+    PowerCut { without: Some(Rule::MoreThanABareMajority), ..PowerCut::excused(one_machine_forgets) }
+        .breaks();
+    PowerCut { without: Some(Rule::CompareNotes), ..PowerCut::with(|_| true) }.breaks();
+}
+
+/// This is why no roll call ends by itself while a node is away.
+#[test]
+fn going_on_without_some_nodes_can_lose_a_write_if_several_machines_have_gone_back() {
+    PowerCut::excused(|_| true).breaks();
 }

@@ -1,0 +1,111 @@
+//! Voters that may have gone back whole, while the nodes that know better are away.
+
+use std::time::Duration;
+
+use tideline_model::NodeId;
+use tokio::time::sleep;
+
+use crate::A_WHILE;
+use crate::harness::Cluster;
+use crate::rollbacks::{Image, MARKING, grown, named};
+
+#[tokio::test(start_paused = true)]
+async fn a_large_cluster_waits_for_the_only_node_that_has_seen_a_command() {
+    let mut cluster = named(5, 14, 0).await;
+    let old = Vec::from_iter((1..=13).map(|node| (node, cluster.image(node))));
+    cluster.create(14, "late").await.unwrap();
+    sleep(MARKING).await;
+    cluster.crash(14);
+    old.into_iter().for_each(|(node, image)| cluster.put_back(node, image));
+    cluster.start_all(1..=13);
+    cluster.expect_refusal(1..=5, "nodes [14] to answer").await;
+    cluster.start(14);
+    cluster.expect_refusal(1..=5, "none has all the changes").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_lone_voter_that_goes_back_whole_waits_for_the_nodes_of_its_configuration() {
+    let (mut cluster, alone) = grown(0).await;
+    cluster.peers = vec![2, 3];
+    cluster.cut_off(&[1]);
+    cluster.put_back(1, alone);
+    cluster.start(1);
+    cluster.expect_refusal([1], "nodes [2, 3] to answer").await;
+    cluster.cut_off(&[]);
+    cluster.expect_collections(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_go_back_to_before_a_node_of_their_configuration_joined_wait_for_it() {
+    let mut cluster = named(3, 3, 0).await;
+    let old = [1, 2, 3].map(|node| cluster.image(node));
+    cluster.peers = vec![4];
+    cluster.start(4);
+    cluster.wait_ready().await;
+    cluster.create(4, "late").await.unwrap();
+    (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
+    cluster.cut_off(&[4]);
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+    cluster.cut_off(&[]);
+    cluster.expect_refusal(1..=3, "none has all the changes").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operator_can_go_on_without_a_configured_node_that_has_never_started() {
+    for voters in [1, 3] {
+        let mut cluster = named(voters, voters, 0).await;
+        cluster.peers = vec![4];
+        cluster.crash_all(1..=voters);
+        cluster.start_all(1..=voters);
+        cluster.expect_refusal(1..=voters, "nodes [4] to answer").await;
+        cluster.log(1).go_on_without([NodeId(4)].into()).await.unwrap();
+        cluster.expect_collections(1).await;
+    }
+}
+
+/// Node 1 has been down for so long that its vote has moved, and no other voter calls it any more.
+async fn grown_past_its_seed() -> (Cluster, Image) {
+    let (mut cluster, alone) = grown(0).await;
+    cluster.start(4);
+    cluster.wait_ready().await;
+    cluster.crash(1);
+    cluster.wait_for("another voter", |log| !log.status().voters.contains(&NodeId(1))).await;
+    sleep(MARKING).await;
+    (cluster, alone)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_lone_voter_listens_until_the_leader_has_called_the_silent_nodes() {
+    for after_ms in (0..4000).step_by(500) {
+        let (mut cluster, alone) = grown_past_its_seed().await;
+        sleep(Duration::from_millis(after_ms)).await;
+        cluster.put_back(1, alone);
+        cluster.start(1);
+        cluster.expect_all_or_nothing(1, 2).await;
+        cluster.expect_collections(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_lone_voter_that_went_on_alone_stops_when_it_hears_of_later_voters() {
+    let (mut cluster, alone) = grown_past_its_seed().await;
+    cluster.cut_off(&[1]);
+    cluster.put_back(1, alone);
+    cluster.start(1);
+    sleep(A_WHILE).await;
+    cluster.cut_off(&[]);
+    cluster.expect_refusal([1], "it has gone on alone").await;
+    cluster.create(2, "later").await.unwrap();
+}
+
+/// A known issue: see docs/known-issues.md. To node 1 this is a restart of a cluster of one, which needs no operator.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn a_former_lone_voter_that_goes_back_with_its_configuration_serves_nothing_while_it_is_cut_off() {
+    let (mut cluster, alone) = grown(0).await;
+    cluster.cut_off(&[1]);
+    cluster.put_back(1, alone);
+    cluster.start(1);
+    cluster.expect_all_or_nothing(1, 2).await;
+}
