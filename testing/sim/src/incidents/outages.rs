@@ -165,7 +165,8 @@ pub fn lost_zones(seed: u64, prelude: Prelude) -> Outcome<Summary> {
 fn await_spread(run: &mut Run) -> Outcome {
     let layout = |node: &Node| {
         let (state, log) = (node.log.cluster_state(), node.log.status());
-        let is_spread = zone_losses(&state, &log.voters, &log.silent).iter().all(ZoneLoss::is_tolerated);
+        let is_spread =
+            zone_losses(&state, &log.voters, &log.silent, &[].into()).iter().all(ZoneLoss::is_tolerated);
         is_spread.then(|| (state.placed_at(), log.voters))
     };
     run.settle()?;
