@@ -1,20 +1,22 @@
 //! What an API key may do: its role, its collections, and the filter and scopes that confine it to
 //! some documents. `docs/guides/access.md` explains this to users.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Date, Digest, Document, Error, ErrorCode, Filter, Like, Pacer, Report, Result, Schema, Scope,
-    Search, Subject, Value, Write, Written,
+    AttributeKind, Change, Date, Digest, Document, Error, ErrorCode, Filter, Like, Pacer, Report, Result,
+    Schema, Scope, Search, Subject, Value, Write, Written,
 };
 
 /// The least effort of testing a document against one clause, in the units of [`Pacer::spend`].
 const CLAUSE_EFFORT: usize = 100;
+/// So many values of an `in` are looked up between two chances to pause.
+const VALUES_AT_ONCE: usize = 256;
 
 /// Each role may do everything that the ones before it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -279,78 +281,113 @@ impl ValidatedAccessFilter<'_> {
     /// Whether the key may see or write this document. The document need not have been validated
     /// yet. Its values may be long, so the test can pause.
     pub async fn allows(&self, document: &Document, pace: &mut Pacer) -> Result<bool> {
-        self.passes(&self.filter, document, pace).await
+        Trial { schema: self.schema, document, members: BTreeMap::new() }.passes(&self.filter, pace).await
     }
+}
 
-    async fn passes(&self, filter: &Filter, document: &Document, pace: &mut Pacer) -> Result<bool> {
-        let bytes = |attribute| document.attributes.get(attribute).map_or(0, Value::bytes);
-        let any = |attribute: &str, fits: &dyn Fn(&Value) -> bool| {
-            self.members(attribute, document).iter().any(fits)
-        };
-        let (passes, effort) = match filter {
+/// One document while it is tested against an access filter.
+struct Trial<'a> {
+    schema: &'a Schema,
+    document: &'a Document,
+    /// Those of each attribute that a clause has tested so far. They are ordered, so that a long list of values is
+    /// not compared with each keyword of a long list.
+    members: BTreeMap<&'a str, BTreeSet<Value>>,
+}
+
+impl<'a> Trial<'a> {
+    async fn passes(&mut self, filter: &'a Filter, pace: &mut Pacer) -> Result<bool> {
+        pace.spend(CLAUSE_EFFORT).await;
+        Ok(match filter {
             Filter::In { attribute, values } => {
-                (any(attribute, &|value| values.contains(value)), bytes(attribute) + values.len())
+                any_among(self.members(attribute, pace).await, values, pace).await
             }
             Filter::Range { attribute, min, max } => {
-                let range = Value::Integer(*min)..=Value::Integer(*max);
-                (any(attribute, &|value| range.contains(value)), bytes(attribute))
+                any_within(self.members(attribute, pace).await, Value::Integer(*min)..=Value::Integer(*max))
             }
             Filter::Between { attribute, lower, upper } => {
-                (any(attribute, &|value| (lower.as_ref(), upper.as_ref()).contains(value)), bytes(attribute))
+                any_within(self.members(attribute, pace).await, (lower.as_ref(), upper.as_ref()))
             }
-            Filter::Exists(attribute) => (any(attribute, &|_| true), bytes(attribute)),
-            Filter::Like { attribute, pattern } => (
-                any_fits(self.members(attribute, document), Like::new(pattern), pace).await?,
-                bytes(attribute),
-            ),
-            Filter::LikeAsWritten { attribute, pattern } => (
-                any_fits(self.members(attribute, document), Like::as_written(pattern), pace).await?,
-                bytes(attribute),
-            ),
-            Filter::And(parts) => (!self.any_part_is(false, parts, document, pace).await?, 0),
-            Filter::Or(parts) => (self.any_part_is(true, parts, document, pace).await?, 0),
-            Filter::Not(part) => (!Box::pin(self.passes(part, document, pace)).await?, 0),
+            Filter::Exists(attribute) => !self.members(attribute, pace).await.is_empty(),
+            Filter::Like { attribute, pattern } => {
+                any_fits(self.members(attribute, pace).await, Like::new(pattern), pace).await?
+            }
+            Filter::LikeAsWritten { attribute, pattern } => {
+                any_fits(self.members(attribute, pace).await, Like::as_written(pattern), pace).await?
+            }
+            Filter::And(parts) => !self.any_part_is(false, parts, pace).await?,
+            Filter::Or(parts) => self.any_part_is(true, parts, pace).await?,
+            Filter::Not(part) => !Box::pin(self.passes(part, pace)).await?,
             Filter::Match(_) | Filter::Related(_) | Filter::Similar(_) | Filter::Written(_) => {
                 unreachable!("an access filter tests attributes only")
             }
-        };
-        pace.spend(CLAUSE_EFFORT + effort).await;
-        Ok(passes)
+        })
     }
 
-    async fn any_part_is(
-        &self,
-        wanted: bool,
-        parts: &[Filter],
-        document: &Document,
-        pace: &mut Pacer,
-    ) -> Result<bool> {
+    async fn any_part_is(&mut self, wanted: bool, parts: &'a [Filter], pace: &mut Pacer) -> Result<bool> {
         for part in parts {
-            if Box::pin(self.passes(part, document, pace)).await? == wanted {
+            if Box::pin(self.passes(part, pace)).await? == wanted {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn members(&self, attribute: &str, document: &Document) -> Vec<Value> {
-        self.value(attribute, document).map(|value| value.members()).unwrap_or_default()
+    async fn members(&mut self, attribute: &'a str, pace: &mut Pacer) -> &BTreeSet<Value> {
+        if !self.members.contains_key(attribute) {
+            let members = self.read_members(attribute, pace).await;
+            self.members.insert(attribute, members);
+        }
+        &self.members[attribute]
     }
 
-    /// The attribute's value with its type. A value that doesn't fit the schema counts as missing,
-    /// which is harmless because validation will refuse its write.
-    fn value(&self, attribute: &str, document: &Document) -> Option<Value> {
-        if attribute == Filter::ID {
-            return Some(Value::Keyword(document.id.to_string()));
+    /// Each keyword of a list, or else the value with its type. A value that doesn't fit the schema counts as
+    /// missing, which is harmless because validation will refuse its write.
+    async fn read_members(&self, attribute: &str, pace: &mut Pacer) -> BTreeSet<Value> {
+        let mut members = BTreeSet::new();
+        match self.document.attributes.get(attribute) {
+            _ if attribute == Filter::ID => _ = members.insert(Value::Keyword(self.document.id.to_string())),
+            Some(Value::Keywords(words))
+                if self.schema.attributes.get(attribute) == Some(&AttributeKind::Keywords) =>
+            {
+                for word in words {
+                    pace.spend(look_up_effort(&members) + word.len()).await;
+                    members.insert(Value::Keyword(word.clone()));
+                }
+            }
+            Some(value) => {
+                pace.spend(value.bytes()).await;
+                members.extend(self.schema.validate_value(attribute, value.clone()).ok().flatten());
+            }
+            None => {}
         }
-        self.schema.validate_value(attribute, document.attributes.get(attribute)?.clone()).ok()?
+        members
     }
 }
 
-async fn any_fits(values: Vec<Value>, like: Like, pace: &mut Pacer) -> Result<bool> {
-    for value in values {
-        if let Value::Keyword(word) = value
-            && like.fits_in_steps(&word, pace).await?
+fn look_up_effort(members: &BTreeSet<Value>) -> usize {
+    5 + 20 * members.len().max(1).ilog2() as usize
+}
+
+async fn any_among(members: &BTreeSet<Value>, values: &[Value], pace: &mut Pacer) -> bool {
+    for some in values.chunks(VALUES_AT_ONCE) {
+        pace.spend(some.len() * look_up_effort(members)).await;
+        if some.iter().any(|value| members.contains(value)) {
+            return true;
+        }
+    }
+    false
+}
+
+/// The range may be empty or reversed, which `BTreeSet::range` doesn't allow.
+fn any_within(members: &BTreeSet<Value>, range: impl RangeBounds<Value>) -> bool {
+    members.range((range.start_bound(), Bound::Unbounded)).next().is_some_and(|least| range.contains(least))
+}
+
+async fn any_fits(members: &BTreeSet<Value>, like: Like, pace: &mut Pacer) -> Result<bool> {
+    for member in members {
+        pace.spend(CLAUSE_EFFORT).await;
+        if let Value::Keyword(word) = member
+            && like.fits_in_steps(word, pace).await?
         {
             return Ok(true);
         }
