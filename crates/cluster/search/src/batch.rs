@@ -11,6 +11,7 @@ use tideline_model::{Answer, Error, Result, Search, Snapshot};
 use tideline_scheduler::{Demand, Phase, RequestContext};
 
 use crate::coordinator::Coordinator;
+use crate::requests::Registration;
 use crate::trace::Trace;
 use crate::{Options, Searcher};
 
@@ -74,12 +75,15 @@ impl Coordinator<'_> {
         let mut waiting = searches.into_iter().enumerate().peekable();
         let (mut running, mut hits) = (FuturesUnordered::new(), 0);
         loop {
-            while let Some((place, next)) =
+            while let Some((place, mut next)) =
                 waiting.next_if(|(_, it)| self.has_room(running.len(), hits + it.search.k))
             {
                 let k = next.search.k;
                 hits += k;
-                running.push(async move { (place, k, self.answer_one(next).await) });
+                // The place is taken at once, so that `has_room` counts it for the next search.
+                let registration = self.searcher.requests.admit(next.options.request_id.take());
+                let registration = registration.map_err(|error| error.in_batch_at(place))?;
+                running.push(async move { (place, k, self.answer_one(next, registration).await) });
             }
             let Some((place, k, outcome)) = running.next().await else { return Ok(()) };
             let (answer, context) = outcome.map_err(|error| error.in_batch_at(place))?;
@@ -98,6 +102,7 @@ impl Coordinator<'_> {
     async fn answer_one(
         &self,
         BatchedSearch { search, mut options }: BatchedSearch,
+        registration: Registration<'_>,
     ) -> Result<(Answer, Arc<RequestContext>)> {
         // The batch's own searches make the nodes slow, and moving them would only split their passes.
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes: true, ..Trace::default() };
@@ -109,7 +114,10 @@ impl Coordinator<'_> {
             coordinator.left_out = left_out;
             coordinator.answer_validated(search).await
         };
-        let answer = context.clone().scope(self.searcher.supervise(&trace, options, Box::pin(work))).await;
+        let answer = context
+            .clone()
+            .scope(self.searcher.supervise_in_place(registration, &trace, options.timeout, Box::pin(work)))
+            .await;
         of_batch.add(Phase::Cpu, context.time_in(Phase::Cpu));
         let profile = trace.into_profile();
         self.searcher.totals.add(&profile);

@@ -71,7 +71,7 @@ pub use left_out::OldSnapshot;
 pub use lookups::Arrival;
 pub use past::Lifetimes;
 use relay::{Origin, Relay};
-use requests::{Call, Requests};
+use requests::{Call, Registration, Requests};
 use rounds::Rounds;
 use routes::Route;
 use trace::Trace;
@@ -466,14 +466,25 @@ impl Searcher {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let registration = self.requests.admit(options.request_id)?;
+        self.supervise_in_place(registration, trace, options.timeout, std::pin::pin!(work)).await
+    }
+
+    /// The same for a request that has its place already.
+    async fn supervise_in_place<T>(
+        &self,
+        registration: Registration<'_>,
+        trace: &Trace,
+        timeout: Duration,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let context = RequestContext::current();
-        context.set_timeout(options.timeout);
+        context.set_timeout(timeout);
         let work = context.scope(work);
         let cause = tokio::select! {
             biased;
             () = registration.cancelled() => "was cancelled",
             result = work => if registration.end() { "was cancelled" } else { return result },
-            () = tokio::time::sleep(options.timeout) => "ran past its deadline",
+            () = tokio::time::sleep(timeout) => "ran past its deadline",
         };
         Err(self.incomplete(cause, trace.abandoned()))
     }
