@@ -169,34 +169,58 @@ impl FilterBody {
         }
     }
 
+    fn count_related(&self) -> usize {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().map(Self::count_related).sum(),
+            Self::Not(inner) => inner.count_related(),
+            Self::Related(related) => 1 + related.to.count_related(),
+            Self::Eq(_)
+            | Self::In(_)
+            | Self::Range(_)
+            | Self::Match(_)
+            | Self::Exists(_)
+            | Self::Like(_)
+            | Self::Similar(_) => 0,
+        }
+    }
+
+    /// How many copies of the access filter [`Self::within`] makes. It fails if they would make the filter invalid.
+    /// Validation has the same limits, but by then a long access filter could have been copied millions of times.
+    pub fn copies_within(asked: Option<&Self>, access_filter: &AccessFilter) -> Result<usize> {
+        let related = asked.map_or(0, Self::count_related);
+        if related > Related::MAX_CLAUSES {
+            let most = Related::MAX_CLAUSES;
+            return Err(Error::invalid(format!("filter: it may hold `related` {most} times at most")));
+        }
+        if related > 0 && related * access_filter.filter().clauses().count() > Filter::MAX_CLAUSES {
+            let most = Filter::MAX_CLAUSES;
+            return Err(Error::invalid(format!(
+                "filter: it has over {most} clauses, with this key's own filter in each `related`"
+            )));
+        }
+        Ok(1 + related)
+    }
+
     /// The filter that runs when a key with an access filter asks for `asked`. The access filter is
     /// also added inside each `related`, since otherwise a hidden document could reveal itself by
     /// bringing in its visible relatives.
     pub fn within(asked: Option<Self>, access_filter: &AccessFilter) -> Result<Self> {
+        Self::copies_within(asked.as_ref(), access_filter)?;
         let forced = Self::from(access_filter.filter());
         let Some(mut asked) = asked else { return Ok(forced) };
-        asked.narrow_related(&forced, &mut 0)?;
+        asked.narrow_related(&forced);
         Ok(Self::And(vec![asked, forced]))
     }
 
-    /// Adds `forced` to the inner filter of each `related`, and counts those. Validation has the
-    /// same limit on their number, but by then a long access filter could have been copied millions
-    /// of times.
-    fn narrow_related(&mut self, forced: &Self, count: &mut usize) -> Result<()> {
+    /// Adds `forced` to the inner filter of each `related`.
+    fn narrow_related(&mut self, forced: &Self) {
         match self {
-            Self::And(parts) | Self::Or(parts) => {
-                parts.iter_mut().try_for_each(|it| it.narrow_related(forced, count))
-            }
-            Self::Not(part) => part.narrow_related(forced, count),
-            Self::Related(_) if *count == Related::MAX_CLAUSES => {
-                Err(Error::invalid(format!("filter: it may hold `related` {count} times at most")))
-            }
+            Self::And(parts) | Self::Or(parts) => parts.iter_mut().for_each(|it| it.narrow_related(forced)),
+            Self::Not(part) => part.narrow_related(forced),
             Self::Related(RelatedBody { to, .. }) => {
-                *count += 1;
-                to.narrow_related(forced, count)?;
+                to.narrow_related(forced);
                 let asked = std::mem::replace(&mut **to, Self::And(Vec::new()));
                 **to = Self::And(vec![asked, forced.clone()]);
-                Ok(())
             }
             Self::Eq(_)
             | Self::In(_)
@@ -204,7 +228,7 @@ impl FilterBody {
             | Self::Match(_)
             | Self::Exists(_)
             | Self::Like(_)
-            | Self::Similar(_) => Ok(()),
+            | Self::Similar(_) => {}
         }
     }
 

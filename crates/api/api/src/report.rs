@@ -210,6 +210,18 @@ impl ReportRequest {
         Ok(self)
     }
 
+    /// The filters to which [`Self::within`] adds an API key's.
+    pub fn filters_to_confine(&self) -> Vec<Option<&FilterBody>> {
+        match self {
+            Self::Terms(TermsRequest { within, filter: Some(filter), .. }) => {
+                vec![within.as_ref(), Some(filter)]
+            }
+            Self::Explain(ExplainRequest { within, .. }) | Self::Terms(TermsRequest { within, .. }) => {
+                vec![within.as_ref()]
+            }
+        }
+    }
+
     pub(crate) fn filters(&self) -> impl Iterator<Item = &FilterBody> {
         let (within, filter) = match self {
             Self::Explain(asked) => (&asked.within, &None),

@@ -42,6 +42,14 @@ impl Budget {
         Some(Portion { own, ordinary: self.ordinary.charge(if is_ordinary { bytes } else { 0 }), common })
     }
 
+    /// Takes the bytes whatever is held, for something that exists and can't be refused.
+    pub fn take(&self, bytes: u64) -> Portion {
+        let mut portion = self.nothing();
+        portion.own.resize(bytes);
+        portion.common.resize(bytes);
+        portion
+    }
+
     pub fn nothing(&self) -> Portion {
         let common = self.memory.nothing_for_clients();
         Portion { own: self.held.charge(0), ordinary: self.ordinary.charge(0), common }

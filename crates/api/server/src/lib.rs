@@ -11,6 +11,7 @@ mod auth;
 mod body;
 mod budget;
 mod extract;
+mod filter_copies;
 mod listener;
 mod metrics;
 mod models;

@@ -4,7 +4,7 @@
 use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tideline_api::ErrorBody;
 use tideline_model::{Error, ErrorCode, Snapshot};
 
@@ -24,6 +24,15 @@ pub fn json(body: &impl Serialize) -> Response {
 
 pub fn to_json(body: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(body).expect("responses have only strings for keys")
+}
+
+/// The JSON of an object whose one field is a list. An item may take far more memory than its JSON, so only one
+/// exists at a time.
+pub fn list_to_json(field: &str, items: impl IntoIterator<Item: Serialize>) -> Vec<u8> {
+    let mut json = format!("{{{field:?}:").into_bytes();
+    serde_json::Serializer::new(&mut json).collect_seq(items).expect("responses have only strings for keys");
+    json.push(b'}');
+    json
 }
 
 /// A successful response whose JSON has already been written.
@@ -63,7 +72,7 @@ impl IntoResponse for ErrorResponse {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         // The `observe` middleware reads the error from here, for the log and the metrics.
-        response.extensions_mut().insert(error);
+        response.extensions_mut().insert(Error { ids: Vec::new(), ..error });
         response
     }
 }

@@ -1,15 +1,15 @@
 //! Limits the memory that all responses take together, from the start of a search until the client
 //! has read the last byte.
 
-use axum::body::Bytes;
-use axum::response::Response;
+use axum::body::{Bytes, HttpBody, to_bytes};
+use axum::response::{IntoResponse, Response};
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
-use tideline_runtime::Memory;
+use tideline_runtime::{ByteAccount, Charge, Memory};
 use tideline_scheduler::{Phase, Scheduler, timed};
 
 use crate::body::{sized, within_limit};
 use crate::budget::{Budget, Portion};
-use crate::reply::encoded;
+use crate::reply::{ErrorResponse, encoded};
 
 /// The limit on a large machine. A smaller node uses a quarter of its memory instead.
 const BUDGET_BYTES: usize = 3 << 30;
@@ -18,6 +18,8 @@ const HIT_BYTES: usize = 80;
 const HIGHLIGHT_BYTES: usize = 50;
 /// About how many bytes a number grows by when it is written as JSON.
 const NUMBER_BYTES: usize = 16;
+/// A response of up to this size is covered by what its connection or its stream has reserved.
+const SMALL_BYTES: usize = 16 << 10;
 
 /// The memory that is set aside for responses. A request that finds too little is refused as
 /// `overloaded`.
@@ -27,14 +29,22 @@ pub struct ResponseMemory {
     /// No response is charged more than this. That way even the largest legal response can be sent,
     /// and it leaves room for ordinary ones.
     max_share_bytes: usize,
+    /// The responses that had to be sent although there was no room for them.
+    overdraft: ByteAccount,
+    max_overdraft_bytes: u64,
     scheduler: Scheduler,
 }
+
+/// Marks a response whose bytes have their share already.
+#[derive(Clone)]
+struct Counted;
 
 /// The bytes of a response, with the memory reserved for them. The reservation ends when the
 /// connection drops the bytes.
 struct ReservedJson {
-    json: Vec<u8>,
+    json: Bytes,
     _share: Portion,
+    _overdraft: Option<Charge>,
 }
 
 impl AsRef<[u8]> for ReservedJson {
@@ -46,7 +56,14 @@ impl AsRef<[u8]> for ReservedJson {
 impl ResponseMemory {
     pub fn new(memory: &Memory, scheduler: Scheduler) -> Self {
         let bytes = within_limit(BUDGET_BYTES, memory);
-        Self { budget: Budget::new(memory), most_bytes: bytes, max_share_bytes: bytes / 4 * 3, scheduler }
+        Self {
+            budget: Budget::new(memory),
+            most_bytes: bytes,
+            max_share_bytes: bytes / 4 * 3,
+            overdraft: ByteAccount::default(),
+            max_overdraft_bytes: memory.least_for_a_budget(),
+            scheduler,
+        }
     }
 
     /// Reserves memory for the candidates that a search holds while it runs.
@@ -63,18 +80,51 @@ impl ResponseMemory {
         make: impl FnOnce() -> Vec<u8> + Send + 'static,
     ) -> Result<Response> {
         let mut share = self.charge(2 * bytes)?;
+        let (budget, max_share_bytes) = (self.budget.clone(), self.max_share_bytes);
         let write = move || {
-            let json = make();
+            let json = Bytes::from(make());
             share.shrink_to(json.len() as u64);
-            encoded(Bytes::from_owner(ReservedJson { json, _share: share }))
+            // Escapes can make a text six times as long as its estimate.
+            share.merge(budget.take((json.len().min(max_share_bytes) as u64).saturating_sub(share.bytes())));
+            let mut response =
+                encoded(Bytes::from_owner(ReservedJson { json, _share: share, _overdraft: None }));
+            response.extensions_mut().insert(Counted);
+            response
         };
         Ok(timed(Phase::Encode, sized(&self.scheduler, bytes, write)).await)
     }
 
+    /// Counts any response that [`Self::send`] has not built. Without room for it, the request is refused
+    /// instead, unless its success `is_owed` to the client, as that of a change is.
+    pub async fn count(&self, response: Response, is_owed: bool) -> Response {
+        let bytes = response.body().size_hint().lower() as usize;
+        if bytes <= SMALL_BYTES || response.extensions().get::<Counted>().is_some() {
+            return response;
+        }
+        let (_share, _overdraft) = match self.charge(bytes) {
+            Ok(share) => (share, None),
+            Err(_) if is_owed && response.status().is_success() => {
+                (self.budget.take(bytes as u64), Some(self.overdraft.charge(bytes as u64)))
+            }
+            Err(refusal) => return ErrorResponse::from(refusal).into_response(),
+        };
+        let (head, body) = response.into_parts();
+        let json = to_bytes(body, usize::MAX).await.expect("every response is in memory");
+        Response::from_parts(head, Bytes::from_owner(ReservedJson { json, _share, _overdraft }).into())
+    }
+
+    /// A change whose answer may be large must pass this before it begins, since it can't be refused afterwards.
+    pub fn check_overdraft(&self) -> Result<()> {
+        if self.overdraft.bytes() > self.max_overdraft_bytes { Err(spent()) } else { Ok(()) }
+    }
+
     fn charge(&self, bytes: usize) -> Result<Portion> {
-        let spent = || Error::new(ErrorCode::Overloaded, "this node holds too many large answers");
         self.budget.reserve(bytes.min(self.max_share_bytes) as u64, self.most_bytes as u64).ok_or_else(spent)
     }
+}
+
+fn spent() -> Error {
+    Error::new(ErrorCode::Overloaded, "this node holds too many large answers")
 }
 
 /// Estimates the length of an answer's JSON. `request_bytes` counts because the receipt repeats the
@@ -103,10 +153,9 @@ mod tests {
     #[tokio::test]
     async fn an_answer_keeps_its_share_until_its_bytes_are_dropped() {
         let responses = ResponseMemory {
-            budget: Budget::new(&Memory::default()),
             most_bytes: 2500,
             max_share_bytes: 2500,
-            scheduler: Scheduler::new(1),
+            ..ResponseMemory::new(&Memory::default(), Scheduler::new(1))
         };
         let send = || responses.send(1000, || vec![b' '; 1000]);
         let unsent = axum::body::to_bytes(send().await.unwrap().into_body(), usize::MAX).await.unwrap();

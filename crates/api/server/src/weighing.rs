@@ -33,14 +33,20 @@ struct Weight {
 pub fn reserve_for_parsing(json: &[u8], memory: &Memory) -> Result<Held> {
     let Weight { parsed, sent } = weigh(json, Place::Outside);
     let bytes = json.len() + parsed;
-    if (bytes + sent) as u64 > memory.most_for_searches() {
-        let message = format!(
-            "body: it would take about {} MiB of memory, which is more than this node has for searches",
-            (bytes + sent) >> 20
-        );
-        return Err(Error::new(ErrorCode::TooLarge, message));
-    }
+    check_could_fit("body: it", bytes + sent, memory)?;
     memory.room_for_searches().hold(bytes)
+}
+
+/// What not even an empty node could hold must not be told to try again.
+pub fn check_could_fit(subject: &str, bytes: usize, memory: &Memory) -> Result<()> {
+    if bytes as u64 <= memory.most_for_searches() {
+        return Ok(());
+    }
+    let mib = bytes >> 20;
+    let message = format!(
+        "{subject} would take about {mib} MiB of memory, which is more than this node has for searches"
+    );
+    Err(Error::new(ErrorCode::TooLarge, message))
 }
 
 /// Malformed JSON is weighed as far as it can be read, which is as far as it will be parsed.

@@ -197,6 +197,10 @@ impl AuthenticatedRequest<'_> {
         {
             response = ErrorResponse::from(error).into_response();
         }
+        // An operator must be able to see the cluster's status beside clients who have filled the node with answers.
+        let is_for_operator =
+            self.permission == Permission::Overview && self.app.responses.check_overdraft().is_ok();
+        let response = self.app.responses.count(response, may_have_changed || is_for_operator).await;
         self.record_end(response, may_have_changed).await
     }
 

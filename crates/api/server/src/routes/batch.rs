@@ -19,6 +19,7 @@ use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::body::{sized, within_limit};
 use crate::extract::Path;
+use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, with_audited_snapshot};
 use crate::responses::answer_bytes;
 
@@ -26,7 +27,6 @@ use crate::responses::answer_bytes;
 const MAX_ANSWER_BYTES: usize = 1 << 30;
 /// About how long an answer is without its hits and its request.
 const RECEIPT_BYTES: usize = 1024;
-const FILTER_COPIES: usize = 2;
 
 /// The answers that have come so far, by the places of their searches.
 struct Answers {
@@ -69,10 +69,13 @@ pub async fn search_all(
         grant: caller.confinement(),
         ..Options::default()
     };
-    // A key's filter is copied into every search and every receipt, and can be far larger than the body.
-    let forced_bytes = searches.len() * caller.forced_filter().map_or(0, |it| it.filter().value_bytes());
-    let _forced = app.node.env.memory.room_for_one_search().hold(FILTER_COPIES * forced_bytes)?;
-    let request_bytes = request_bytes + forced_bytes;
+    let count = |copies, (place, it): (usize, &SearchRequest)| {
+        FilterCopies::and(copies, it.filter.as_ref(), it.skip_hidden)
+            .map_err(|error| error.in_batch_at(place))
+    };
+    let copies = searches.iter().enumerate().try_fold(FilterCopies::new(caller.grant()), count)?;
+    let copies = copies.reserve(&app.node.env.memory)?;
+    let request_bytes = request_bytes + copies.json_bytes;
     let (asker, of_batch) = (caller.clone(), options.clone());
     let convert = move || converted(searches, &asker, &of_batch);
     let (mut searches, mut forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
@@ -91,6 +94,7 @@ pub async fn search_all(
     let (collection, bytes) = (name.clone(), bytes + request_bytes);
     let node = app.node.clone();
     let body = move || {
+        let _copies = copies;
         let each = forms.into_iter().zip(answers);
         let each = each.map(|(form, answer)| form.write(answer, &name, &caller, asked_at, (&node, &key)));
         BatchResponse::write(snapshot, each, bytes)

@@ -16,18 +16,24 @@ use super::Shared;
 use crate::App;
 use crate::auth::Caller;
 use crate::extract::Path;
-use crate::reply::{HandlerResult, json};
+use crate::reply::{HandlerResult, json, list_to_json};
 
 const MAX_NAME_BYTES: usize = 128;
+/// About how long a collection is in JSON, and what each attribute or hold adds besides its name.
+const DESCRIPTION_BYTES: usize = 400;
+const ENTRY_BYTES: usize = 16;
 
 /// List the collections that the key may use
 #[utoipa::path(get, path = "/v1/collections", responses((status = 200, body = CollectionList)))]
 pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let mut collections = app.node.collections().await?;
     collections.retain(|collection| caller.names(&collection.name));
-    Ok(json(&CollectionList {
-        collections: collections.iter().map(|each| described_to(&caller, &app, each)).collect(),
-    }))
+    let names = collections.iter().flat_map(|it| it.schema.attributes.keys().chain(it.holds.keys()));
+    let bytes = collections.len() * DESCRIPTION_BYTES + names.map(|it| it.len() + ENTRY_BYTES).sum::<usize>();
+    let shared = app.clone();
+    let list =
+        move || list_to_json("collections", collections.iter().map(|it| described_to(&caller, &shared, it)));
+    Ok(app.responses.send(bytes, list).await?)
 }
 
 /// Create a collection

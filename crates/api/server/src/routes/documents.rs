@@ -25,6 +25,7 @@ use super::second_snapshot::SecondSnapshot;
 use crate::App;
 use crate::auth::{Caller, KeyWait, User};
 use crate::extract::{Path, QueryString};
+use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
 use crate::responses::document_bytes;
 
@@ -126,11 +127,12 @@ pub async fn patch(
         let for_filter = reserve_for_filter(json, &memory)?;
         let mut request = parse::<PatchRequest>(json)?;
         let (caller, skips_hidden) = (for_patch(&caller, &request)?, request.skip_hidden);
+        let copies = FilterCopies::new(caller.grant()).and(Some(&request.filter), false)?.reserve(&memory)?;
         let parsed = match request.filter.sentences()?.is_empty() {
             true => Parsed::Ready(Box::new(request.into_parts(caller.forced_filter())?)),
             false => Parsed::WithSentences(Box::new(request)),
         };
-        Ok((caller, skips_hidden, parsed, for_filter))
+        Ok((caller, skips_hidden, parsed, (for_filter, copies)))
     };
     let (((caller, skips_hidden, parsed, for_filter), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;

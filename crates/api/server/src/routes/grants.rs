@@ -7,10 +7,10 @@ use tideline_api::{Done, GrantList, KeyBody, KeySettings, SignIn, check_label};
 use tideline_model::{Error, ErrorCode};
 
 use super::Shared;
-use super::keys::read_grant;
+use super::keys::{grant_bytes, read_grant};
 use crate::auth::Caller;
 use crate::extract::Path;
-use crate::reply::{HandlerResult, json};
+use crate::reply::{HandlerResult, json, list_to_json};
 
 /// Say where people sign in
 #[utoipa::path(get, path = "/v1/sign-in", responses((status = 200, body = SignIn)))]
@@ -22,8 +22,14 @@ pub async fn sign_in(State(app): Shared) -> HandlerResult {
 #[utoipa::path(get, path = "/v1/grants", operation_id = "list_grants", responses((status = 200, body = GrantList)))]
 pub async fn list(State(app): Shared) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    let grants = cluster_state.group_grants().map(|it| KeyBody::new(Some(&it.group), &it.grant));
-    Ok(json(&GrantList { grants: grants.collect() }))
+    let bytes = cluster_state.group_grants().map(|it| grant_bytes(&it.grant)).sum();
+    let list = move || {
+        list_to_json(
+            "grants",
+            cluster_state.group_grants().map(|it| KeyBody::new(Some(&it.group), &it.grant)),
+        )
+    };
+    Ok(app.responses.send(bytes, list).await?)
 }
 
 /// Set what a group may do

@@ -6,25 +6,29 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, Identity, KeyBody, KeyList, KeySettings, NewKey, Secret, parse};
-use tideline_model::{Error, ErrorCode, Grant, Result};
+use tideline_model::{Error, ErrorCode, Grant, Result, Value};
 use tideline_state::ApiKey;
 
 use super::Shared;
 use super::collections::check_name;
 use crate::auth::{Caller, now};
 use crate::extract::Path;
-use crate::reply::{HandlerResult, json};
+use crate::filter_copies::copy_bytes;
+use crate::reply::{HandlerResult, json, list_to_json};
 
 /// A key's settings are limited because every node keeps every key in memory, and its filter is
 /// sent along with each search.
 const MAX_SETTINGS_BYTES: usize = 64 << 10;
+const PLAIN_GRANT_BYTES: usize = 200;
 
 /// Describe the key or the person that this request comes from
 #[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Identity)))]
-pub async fn whoami(Extension(caller): Extension<Caller>) -> HandlerResult {
+pub async fn whoami(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let mut identity =
         Identity { key: KeyBody::new(caller.name(), caller.grant()), user: None, grants: Vec::new() };
+    let mut held = app.node.env.memory.room_for_searches().held();
     if let Caller::Person(person) = &caller {
+        held.add(person.grants.all().iter().flat_map(|it| &it.grant.access_filter).map(copy_bytes).sum())?;
         identity.user.clone_from(&person.token.user);
         identity.grants.extend(person.grants.all().iter().map(|it| KeyBody::new(Some(&it.group), &it.grant)));
     }
@@ -35,9 +39,19 @@ pub async fn whoami(Extension(caller): Extension<Caller>) -> HandlerResult {
 #[utoipa::path(get, path = "/v1/keys", operation_id = "list_keys", responses((status = 200, body = KeyList)))]
 pub async fn list(State(app): Shared) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    Ok(json(&KeyList {
-        keys: cluster_state.api_keys().map(|key| KeyBody::new(Some(&key.name), &key.grant)).collect(),
-    }))
+    let bytes = cluster_state.api_keys().map(|key| grant_bytes(&key.grant)).sum();
+    let list = move || {
+        list_to_json("keys", cluster_state.api_keys().map(|key| KeyBody::new(Some(&key.name), &key.grant)))
+    };
+    Ok(app.responses.send(bytes, list).await?)
+}
+
+/// About how long a key or a group's grant is in JSON.
+pub(super) fn grant_bytes(grant: &Grant) -> usize {
+    let names = grant.collections.iter().flatten().chain(&grant.may_patch).map(String::len);
+    let scopes = grant.scopes.iter().flatten().map(Value::bytes);
+    let filter = grant.access_filter.iter().map(|it| it.filter().value_bytes());
+    PLAIN_GRANT_BYTES + names.chain(scopes).chain(filter).sum::<usize>()
 }
 
 /// Create a key

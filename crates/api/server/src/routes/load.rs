@@ -36,6 +36,7 @@ pub async fn load(
 ) -> HandlerResult {
     let (((load, is_dry_run, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
+    app.responses.check_overdraft()?;
     let touched = || load.records.iter().map(|it| (it.document().id.clone(), it.document())).unzip();
     let caller = caller.for_documents(&app, &name, touched).await?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;

@@ -17,7 +17,8 @@ use super::Shared;
 use super::second_snapshot::SecondSnapshot;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
-use crate::reply::{HandlerResult, json};
+use crate::filter_copies::FilterCopies;
+use crate::reply::{HandlerResult, to_json};
 
 /// A signature has 128 hex digits.
 const MAX_STATED_BYTES: usize = 128;
@@ -36,6 +37,7 @@ pub async fn sign(
 ) -> HandlerResult {
     let (request, _share) = app.other_bodies.read(body, parse::<ProductionRequest>).await?;
     let caller = caller.for_searches([&request.scope])?;
+    let _copies = FilterCopies::new(caller.grant()).and(None, false)?.reserve(&app.node.env.memory)?;
     let search = listing_of(&request, &caller)?;
     let ProductionRequest { snapshot, scope, ids, has_text, previous, file } = request;
     // A document that has been hidden since counts as absent, and other marks don't matter.
@@ -57,6 +59,7 @@ pub async fn sign(
             Err(Error::new(ErrorCode::Conflict, format!("ids: snapshot {snapshot} doesn't have all of them")))
         }
     };
+    let page_bytes = ids.iter().map(|id| id.as_str().len() + MAX_STATED_BYTES).sum();
     let documents = ids.into_iter().map(produced).collect::<Result<_>>()?;
     let signed_at = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
     let page = ProductionPage {
@@ -69,7 +72,8 @@ pub async fn sign(
         signed_at,
         ..Default::default()
     };
-    Ok(json(&page.signed(&*app.node.signer.key().await?)))
+    let key = app.node.signer.key().await?;
+    Ok(app.responses.send(page_bytes, move || to_json(&page.signed(&key))).await?)
 }
 
 /// The search that fetches the request's documents, as far as the caller may see them.

@@ -17,6 +17,7 @@ use super::receipts::issued_to;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
+use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
 
 /// Explain an expression
@@ -60,20 +61,24 @@ async fn report(
     body: Body,
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
+    let memory = app.node.env.memory.clone();
     let read = move |json: &[u8]| {
         let asked = ReportRequest::parse(kind, json)?.with_plain_terms()?;
         let (ReportRequest::Explain(ExplainRequest { scope, .. })
         | ReportRequest::Terms(TermsRequest { scope, .. })) = &asked;
         let caller = caller.for_searches([scope])?;
+        let mut filters = asked.filters_to_confine().into_iter();
+        let copies = filters.try_fold(FilterCopies::new(caller.grant()), |all, it| all.and(it, false))?;
+        let copies = copies.reserve(&memory)?;
         let mut request = caller.forced_filter().into_iter().try_fold(asked, ReportRequest::within)?;
         let timeout = request.take_timeout()?;
         Ok(match request.sentences()?.is_empty() {
-            true => (caller, timeout, Parsed::Ready(Box::new((request.report()?, request)))),
-            false => (caller, timeout, Parsed::WithSentences(Box::new(request))),
+            true => (caller, timeout, copies, Parsed::Ready(Box::new((request.report()?, request)))),
+            false => (caller, timeout, copies, Parsed::WithSentences(Box::new(request))),
         })
     };
     let body = app.shed_search(body).await?;
-    let ((caller, timeout, parsed), _share) = app.other_bodies.read(body, read).await?;
+    let ((caller, timeout, _copies, parsed), _share) = app.other_bodies.read(body, read).await?;
     let mut deadline = waited.deadline(timeout);
     let (report, request) = match parsed {
         Parsed::Ready(ready) => *ready,

@@ -21,6 +21,7 @@ use super::receipts::issued_to;
 use super::second_snapshot::SecondSnapshot;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
+use crate::filter_copies::FilterCopies;
 use crate::observe::milliseconds_by_phase;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 use crate::responses::answer_bytes;
@@ -101,17 +102,20 @@ pub async fn search(
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
     let body = app.shed_search(body).await?;
+    let memory = app.node.env.memory.clone();
     let read = move |json: &[u8]| {
         let request: SearchRequest = parse(json)?;
         let caller = caller.for_searches([&request.scope])?;
+        let copies = FilterCopies::new(caller.grant()).and(request.filter.as_ref(), request.skip_hidden)?;
+        let copies = copies.reserve(&memory)?;
         let mut request = caller.forced_filter().into_iter().try_fold(request, SearchRequest::within)?;
         let read = match request.sentences()?.is_empty() {
             true => Parsed::Ready(Box::new(SearchParts::of(request)?)),
             false => Parsed::WithSentences(Box::new(request)),
         };
-        Ok((caller, read, json.len()))
+        Ok((caller, read, json.len() + copies.json_bytes, copies))
     };
-    let ((caller, read, request_bytes), _share) = app.other_bodies.read(body, read).await?;
+    let ((caller, read, request_bytes, _copies), _share) = app.other_bodies.read(body, read).await?;
     let (deadline, SearchParts { mut form, is_watched, search, asked }) = match read {
         Parsed::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
         Parsed::WithSentences(mut request) => {

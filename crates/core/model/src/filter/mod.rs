@@ -117,30 +117,36 @@ impl Filter {
         })
     }
 
-    /// About how much memory the values in the filter take. Little else in a valid filter can.
+    /// About how much memory the filter's clauses and their values take, without the words of a `match`.
     pub fn value_bytes(&self) -> usize {
+        self.clauses().map(|clause| size_of::<Self>() + clause.own_bytes()).sum()
+    }
+
+    /// What a clause keeps on the heap, besides the clauses inside it.
+    fn own_bytes(&self) -> usize {
         match self {
-            Filter::In { values, .. } => values.iter().map(|it| size_of::<Value>() + it.bytes()).sum(),
-            Filter::And(parts) | Filter::Or(parts) => parts.iter().map(Filter::value_bytes).sum(),
-            Filter::Not(part) => part.value_bytes(),
-            Filter::Related(it) => {
-                it.to.value_bytes() + it.values.as_ref().map_or(0, |values| values.bytes())
+            Filter::In { attribute, values } => {
+                attribute.len() + values.iter().map(|it| size_of::<Value>() + it.bytes()).sum::<usize>()
             }
-            Filter::Between { lower, upper, .. } => {
+            Filter::Related(it) => it.values.as_ref().map_or(0, |values| values.bytes()),
+            Filter::Between { attribute, lower, upper } => {
                 let bytes = |bound: &Bound<Value>| match bound {
                     Bound::Included(value) | Bound::Excluded(value) => value.bytes(),
                     Bound::Unbounded => 0,
                 };
-                bytes(lower) + bytes(upper)
+                attribute.len() + bytes(lower) + bytes(upper)
             }
+            Filter::Like { attribute, pattern } | Filter::LikeAsWritten { attribute, pattern } => {
+                attribute.len() + pattern.len()
+            }
+            Filter::Range { attribute, .. } | Filter::Exists(attribute) => attribute.len(),
             Filter::Similar(similar) => size_of_val(&similar.vector[..]),
             Filter::Written(Written::Among(numbers)) => size_of_val(&numbers[..]),
-            Filter::Range { .. }
+            Filter::And(_)
+            | Filter::Or(_)
+            | Filter::Not(_)
             | Filter::Written(Written::Between { .. })
-            | Filter::Match(_)
-            | Filter::Exists(_)
-            | Filter::Like { .. }
-            | Filter::LikeAsWritten { .. } => 0,
+            | Filter::Match(_) => 0,
         }
     }
 }

@@ -1,0 +1,143 @@
+"""A small request must not take a node past its memory limit, nor hold up others, whatever it stands for."""
+
+import http.client
+import json
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from support import TIMEOUT_S, Cluster, eventually
+from test_strangers_and_audit import Node
+
+LIMIT_MIB = 256
+MAIL = "/v1/collections/mail"
+RANGES = {"or": [{"range": {"n": {"gte": 10 * n, "lte": 10 * n + 5}}} for n in range(1200)]}
+IDS = {"in": {"_id": [f"ABC-{n:05}" for n in range(4500)]}}
+FAMILIES = {"or": [{"related": {"by": "family", "to": {"match": f"w{n}"}}} for n in range(256)]}
+WIDE = {f"field_{n:03}_".ljust(60, "x"): "keyword" for n in range(256)}
+
+
+@pytest.fixture
+def node(tmp_path):
+    with Node(tmp_path, "--memory-limit", f"{LIMIT_MIB}MiB") as node:
+        yield node
+
+
+def must(node, request, body=None, key=None):
+    status, answer = node.ask(key or node.root, request, body)
+    assert status == 200, answer
+    return json.loads(answer)
+
+
+def key_with(node, key_filter):
+    return must(node, "PUT /v1/keys/bob", {"role": "write", "filter": key_filter})["secret"]
+
+
+def make_mail(node):
+    must(
+        node,
+        f"PUT {MAIL}",
+        {"shards": 2, "attributes": {"n": "integer", "family": "keyword", "to": "keywords"}},
+    )
+    documents = [{"id": f"ABC-{n:05}", "text": f"price w{n}", "attributes": {"n": n}} for n in range(200)]
+    must(node, f"POST {MAIL}/write", {"upsert": documents})
+
+
+def assert_within_limit(node):
+    assert node.peak_mib() - node.file_pages_mib() < LIMIT_MIB
+
+
+def leave_unread(node, stack, request, body=None):
+    """Returns the status of an answer whose body stays with the node."""
+    client = stack.enter_context(
+        closing(http.client.HTTPConnection("127.0.0.1", node.port, timeout=TIMEOUT_S))
+    )
+    client.request(*request.split(), body and json.dumps(body), {"authorization": f"Bearer {node.key}"})
+    return client.getresponse().status
+
+
+@pytest.mark.parametrize(
+    ("key_filter", "search", "count"), [(RANGES, {"text": "price"}, 300), (IDS, {"filter": FAMILIES}, 5)]
+)
+def test_a_batch_reserves_each_copy_of_its_keys_filter(node, key_filter, search, count):
+    make_mail(node)
+    key = key_with(node, key_filter)
+    status, answer = node.ask(key, f"POST {MAIL}/searches", {"searches": [search] * count})
+    assert_within_limit(node)
+    assert status == 413 and b"this key's filter" in answer
+    assert (
+        len(must(node, f"POST {MAIL}/searches", {"searches": [{"text": "price"}] * 15}, key)["answers"]) == 15
+    )
+    assert_within_limit(node)
+
+
+@pytest.mark.parametrize(
+    ("route", "body"), [("search", {}), ("terms", {"terms": ["price"]}), ("patch", {"set": {"n": 1}})]
+)
+def test_other_requests_reserve_each_copy_of_their_keys_filter(node, route, body):
+    make_mail(node)
+    key, body = key_with(node, IDS), body | {"filter": {"or": FAMILIES["or"][:100]}}
+    with ThreadPoolExecutor(24) as pool:
+        statuses = set(pool.map(lambda _: node.ask(key, f"POST {MAIL}/{route}", body)[0], range(24)))
+    assert_within_limit(node)
+    assert statuses <= {200, 429}
+
+
+def test_unread_lists_of_collections_are_counted(node):
+    for matter in range(400):
+        must(node, f"PUT /v1/collections/matter-{matter}", {"shards": 1, "attributes": WIDE})
+    with ExitStack() as stack:
+        assert {leave_unread(node, stack, "GET /v1/collections") for _ in range(60)} == {200, 429}
+        assert_within_limit(node)
+        assert node.ask(node.root, "GET /metrics")[0] == 200
+    eventually("room for answers", lambda: node.ask(node.key, "GET /v1/collections")[0] == 200)
+
+
+def test_unread_answers_of_loads_are_counted_and_no_load_is_refused_after_it_has_written(node):
+    must(node, f"PUT {MAIL}", {"shards": 1, "attributes": WIDE})
+    records = [{"id": f"ABC-{n}"} for n in range(400)]
+    must(
+        node,
+        f"POST {MAIL}/write",
+        {"upsert": [it | {"attributes": dict.fromkeys(WIDE, "x")} for it in records]},
+    )
+    with ExitStack() as stack:
+        loads = ({"documents": [*records, {"id": f"new-{n}"}], "columns": list(WIDE)} for n in range(40))
+        statuses = [leave_unread(node, stack, f"POST {MAIL}/load", load) for load in loads]
+        assert set(statuses) == {200, 429}
+        assert_within_limit(node)
+        must(node, f"POST {MAIL}/write", {"upsert": [{"id": "plain"}]})
+    eventually("room for answers", lambda: node.ask(node.key, f"GET {MAIL}/documents/plain")[0] == 200)
+    for n, status in enumerate(statuses):
+        assert node.ask(node.key, f"GET {MAIL}/documents/new-{n}")[0] == (200 if status == 200 else 404)
+
+
+def cpu_ticks(node):
+    return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().split()[13:15]))
+
+
+def test_a_long_filter_is_not_compared_with_each_keyword_of_a_long_list(node):
+    """It measures the node's own time, which a busy machine doesn't stretch."""
+    make_mail(node)
+    circular = {"id": "circular", "attributes": {"to": [f"t{n:05}" for n in range(65_536)]}}
+    must(node, f"POST {MAIL}/write", {"upsert": [circular]})
+    ticks = {}
+    for count in (10, 6000):
+        settings = {"role": "read", "filter": {"not": {"in": {"to": [f"p{n:05}" for n in range(count)]}}}}
+        key, before = must(node, f"PUT /v1/keys/k{count}", settings)["secret"], cpu_ticks(node)
+        for _ in range(10):
+            must(node, f"GET {MAIL}/documents/circular", key=key)
+        ticks[count] = cpu_ticks(node) - before
+    assert ticks[6000] < 4 * ticks[10] + 20
+
+
+def test_a_batch_takes_no_more_places_than_its_idle_node_has(tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", "true")
+    with Cluster(tmp_path, 1) as cluster:
+        cluster.client().create_collection("mail").write([{"id": "a", "text": "price"}])
+        answer = cluster.http.post(
+            f"{cluster.urls[0]}{MAIL}/searches", json={"searches": [{"text": "price"}] * 40}
+        )
+        assert answer.status_code == 200 and len(answer.json()["answers"]) == 40, answer.text
