@@ -104,6 +104,20 @@ fn read_direct(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
     Ok(Bytes::from(buffer).slice(start + lead..start + lead + length))
 }
 
+/// Reads from the device where there is no direct IO, by first dropping the cached pages. Linux takes the pages of a
+/// failed sync for saved, so it drops those too. Pages that are mapped stay.
+#[cfg(target_os = "linux")]
+fn read_evicted(disk: &RealDisk, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+    // The kernel drops only whole pages.
+    let page_bytes = rustix::param::page_size() as u64;
+    let start = offset - offset % page_bytes;
+    let span = (offset - start).saturating_add(length as u64).checked_next_multiple_of(page_bytes);
+    let file = fs::File::open(disk.root.join(path))?;
+    let span = span.filter(|&it| i64::try_from(it).is_ok()).and_then(std::num::NonZero::new);
+    rustix::fs::fadvise(file, start, span, rustix::fs::Advice::DontNeed)?;
+    disk.read_at(path, offset, length)
+}
+
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
         {
@@ -151,7 +165,7 @@ impl Disk for RealDisk {
     fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
         match read_direct(&self.root.join(path), offset, length) {
             // Some file systems have no direct IO.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => self.read_at(path, offset, length),
+            Err(error) if error.kind() == ErrorKind::InvalidInput => read_evicted(self, path, offset, length),
             read => read,
         }
     }
@@ -213,6 +227,26 @@ mod tests {
         let open: Vec<Bytes> = (0..80_000).map(|_| disk.map("small").unwrap()).collect();
         assert!(open.iter().all(|bytes| **bytes == [7; 100] && bytes.as_ptr().addr() % 64 == 0));
         assert!(fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().count() < 1000);
+    }
+
+    /// A file system that has no device, such as tmpfs, reads from it in neither way.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn without_direct_io_a_read_still_comes_from_the_device() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(root.path().into()).unwrap();
+        disk.replace("parts", &[7; 300]).unwrap();
+        let device_bytes = || {
+            let counters = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse::<u64>().ok())
+        };
+        let reaches_device = |read: &dyn Fn() -> io::Result<Bytes>| {
+            let before = device_bytes();
+            assert_eq!(*read().unwrap(), [7; 100]);
+            device_bytes() > before
+        };
+        let has_device = reaches_device(&|| disk.read_uncached("parts", 56, 100));
+        assert!(reaches_device(&|| read_evicted(&disk, "parts", 56, 100)) || !has_device);
     }
 
     #[test]
