@@ -7,7 +7,6 @@ It had not yet carried out the purge of a second document, which the others had.
 
 **Cure.** Copies are joined change by change. The histories still decide which purges count.
 
-**What is left.** In seed 180075192, every kept copy of a patch was erased, although its note put it after the id's only purge. The salvage took that for a further purge.
-We have not found why the nodes erased it. It is a known issue.
+**What was left.** They were joined [by their places](bug-salvage-joins-copies-by-place.md), which missed erased patches.
 
 **Test.** `a_salvage_joins_copies_of_a_part_in_which_different_changes_are_erased`

@@ -148,16 +148,12 @@ fn a_write_that_a_rollback_has_given_another_number_hides_no_later_one_from_a_sa
     run(160_113_112, Scenario::LostLog).unwrap();
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "a2-0 in key 142")]
 fn a_resent_write_whose_first_try_a_rollback_has_revived_is_no_fork() {
     run(170_113_133, Scenario::LostLog).unwrap();
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "a0-5 in key 351")]
 fn a_salvage_gives_a_document_that_was_purged_written_again_and_patched() {
     run(180_075_192, Scenario::LostLog).unwrap();
 }

@@ -103,10 +103,17 @@ impl Checkpoint {
         self.writes_to.get(id)?.iter().rfind(|&&number| number <= through).map(|&number| self.link(number))
     }
 
-    /// The parts' names of the writes to the id, up to the write `through`. Before version 5, the chain stands for one.
-    pub fn names_of_writes_to(&self, id: &DocId, through: Snapshot) -> Vec<Digest> {
+    /// The writes to the id up to the write `through`, each with its part's name. Before version 5, the chain stands
+    /// for that.
+    pub fn named_writes_to(&self, id: &DocId, through: Snapshot) -> Vec<(Snapshot, Digest)> {
         let numbers = self.writes_to.get(id).into_iter().flatten().filter(|&&number| number <= through);
-        numbers.map(|number| *self.part_of_write.get(number).unwrap_or(&self.chains[number])).collect()
+        numbers.map(|it| (*it, *self.part_of_write.get(it).unwrap_or(&self.chains[it]))).collect()
+    }
+
+    /// What the write `number` did to the id.
+    pub fn change_to(&self, id: &DocId, number: Snapshot) -> Result<Option<Change>> {
+        let writes = self.view.earlier(number).history(Snapshot(number.0 - 1), PAGE_BYTES)?.writes;
+        Ok(writes.into_iter().flat_map(|(_, write)| write.changes).find(|change| change.id() == id))
     }
 
     fn link(&self, number: Snapshot) -> ChainLink {

@@ -12,6 +12,7 @@ use tideline_state::ChainLink;
 
 use super::checkpoint::{Checkpoint, Rank};
 use super::is_erased;
+use super::tries::{KeptTries, are_alike};
 
 /// A write that a commit note confirms, and that no checkpoint holds.
 pub(super) struct NotedWrite {
@@ -54,6 +55,7 @@ pub(super) struct Histories<'a> {
     pub all: Vec<History<'a>>,
     /// The purges of each id, in any of them.
     purges: BTreeMap<&'a DocId, BTreeSet<ChainLink>>,
+    kept_tries: &'a KeptTries,
 }
 
 impl<'a> History<'a> {
@@ -107,16 +109,36 @@ impl<'a> History<'a> {
         self.changes.get(id).and_then(|changes| Some(changes.last()?.0)).or_else(saved)
     }
 
-    fn names_of_writes_to(&self, id: &DocId) -> Vec<Digest> {
-        let saved = self.base.iter().flat_map(|(it, view)| it.names_of_writes_to(id, view.snapshot()));
-        saved.chain(self.changes.get(id).into_iter().flatten().map(|(link, _)| self.noted[link])).collect()
+    fn named_writes_to(&self, id: &DocId) -> Vec<(Snapshot, Digest)> {
+        let saved = self.base.iter().flat_map(|(it, view)| it.named_writes_to(id, view.snapshot()));
+        let noted = self.changes.get(id).into_iter().flatten();
+        saved.chain(noted.map(|(link, _)| (link.number, self.noted[link]))).collect()
+    }
+
+    fn change_to(&self, id: &DocId, number: Snapshot) -> Result<Option<Change>> {
+        match self.changes.get(id).into_iter().flatten().find(|(link, _)| link.number == number) {
+            Some(&(_, change)) => Ok(Some(change.clone())),
+            None => self.base.as_ref().map_or(Ok(None), |(checkpoint, _)| checkpoint.change_to(id, number)),
+        }
     }
 
     /// Whether it has the other's writes to the id, and then more. They may have other numbers here, since a log that
     /// has gone back can commit an earlier try of a write, which this history's log had dropped.
-    fn continues(&self, other: &Self, id: &DocId) -> bool {
-        let (own, others) = (self.names_of_writes_to(id), other.names_of_writes_to(id));
-        own.len() > others.len() && own.starts_with(&others)
+    fn continues(&self, other: &Self, id: &DocId, kept_tries: &KeptTries) -> Result<bool> {
+        let (own, others) = (self.named_writes_to(id), other.named_writes_to(id));
+        if own.len() <= others.len() {
+            return Ok(false);
+        }
+        for ((number, part), (its_number, its_part)) in own.into_iter().zip(others) {
+            let is_same_write = part == its_part
+                || (kept_tries.was_unanswered(part) || kept_tries.was_unanswered(its_part))
+                    && (self.change_to(id, number)?.zip(other.change_to(id, its_number)?))
+                        .is_some_and(|(own, its)| are_alike(&own, &its));
+            if !is_same_write {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn version_of(&self, id: &DocId) -> Result<Version> {
@@ -134,7 +156,7 @@ impl<'a> History<'a> {
 }
 
 impl<'a> Histories<'a> {
-    pub fn new(checkpoints: &'a [Checkpoint], noted: &'a NotedWrites) -> Self {
+    pub fn new(checkpoints: &'a [Checkpoint], noted: &'a NotedWrites, kept_tries: &'a KeptTries) -> Self {
         let saved = checkpoints.iter().map(|it| (it.last(), it.rank));
         let mut ends = BTreeMap::new();
         for (link, rank) in saved.chain(noted.iter().map(|(&link, write)| (link, write.rank))) {
@@ -155,7 +177,7 @@ impl<'a> Histories<'a> {
         for history in &mut all {
             purges.iter().for_each(|(id, purges)| history.leave_out_blanks(id, purges, noted));
         }
-        Self { all, purges }
+        Self { all, purges, kept_tries }
     }
 
     /// Every id that a confirmed write has changed.
@@ -203,9 +225,11 @@ impl<'a> Histories<'a> {
         let lasts = Vec::from_iter(self.all.iter().filter_map(|it| Some((it, it.last_write_to(id)?))));
         let mut versions = Vec::new();
         for &(history, last) in &lasts {
-            if lasts.iter().any(|&(other, its_last)| {
-                its_last != last && (other.has(last) || other.continues(history, id))
-            }) {
+            let mut is_replaced = false;
+            for &(other, _) in lasts.iter().filter(|&&(_, its_last)| its_last != last) {
+                is_replaced |= other.has(last) || other.continues(history, id, self.kept_tries)?;
+            }
+            if is_replaced {
                 continue;
             }
             let may_be_purged = self.has_missed_a_purge(history, id) && !self.has_purged_last(history, id);

@@ -11,6 +11,7 @@
 mod checkpoint;
 mod generations;
 mod histories;
+mod tries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,6 +26,7 @@ use tideline_state::{ClusterId, ShardRef};
 
 use self::checkpoint::{Checkpoint, Rank, extended};
 use self::histories::{Histories, NotedWrite, NotedWrites, Version};
+use self::tries::KeptTries;
 use crate::parts::{DecodedContent, KEPT, Note, Record, records_on};
 use crate::{followed, quarantine};
 
@@ -69,6 +71,7 @@ pub struct Salvage {
     cluster: Option<(ClusterId, String)>,
     /// The parts that some folder has together with their notes.
     noted_in_place: BTreeSet<Digest>,
+    kept_tries: KeptTries,
     /// What could not be read or doesn't fit the rest, and so is missing from the result.
     pub damage: Vec<String>,
 }
@@ -128,8 +131,16 @@ impl Salvage {
                 lineage: record.note.map_or(lineage, |it| it.commit.lineage),
             };
             match record.note.ok_or_else(|| record.read(&*disk).and_then(|part| part.decode())) {
-                Ok(note) => found.push((record.shard(), Some(note.uid), rank, Item::Note(note))),
+                Ok(note) => {
+                    if record.is_kept() {
+                        self.kept_tries.add_note(&note);
+                    }
+                    found.push((record.shard(), Some(note.uid), rank, Item::Note(note)));
+                }
                 Err(Ok(part)) => {
+                    if record.is_kept() {
+                        self.kept_tries.add_part(&part);
+                    }
                     self.noted_in_place.extend(noted.get(&part.first_name));
                     found.push((record.shard(), part.uid, rank, Item::Part(record)));
                 }
@@ -241,7 +252,7 @@ impl Salvage {
         let mut damage = Vec::new();
         let (evidence, noted, strangers) = self.evidence_of(collection, shard, &mut damage);
         damage.extend(strangers.iter().map(|it| format!("{} may be of another collection", it.path)));
-        let histories = Histories::new(&evidence.checkpoints, &noted);
+        let histories = Histories::new(&evidence.checkpoints, &noted, &self.kept_tries);
         let gaps = histories.all.iter().filter_map(|history| history.gap);
         damage.extend(
             gaps.map(|number| {
@@ -442,10 +453,14 @@ fn findings_of(
 
 /// Takes from another copy of a part what is erased in this one. A node that lacks a part's note can't tell that it
 /// came after a purge, and erases more than it need. The histories know which purges count.
+///
+/// The copies may differ in their order, since a part stores its patches apart and an erased patch is no longer one.
 fn fill_in<'a>(changes: impl Iterator<Item = &'a mut Change>, copy: impl IntoIterator<Item = Change>) {
-    for (change, other) in changes.zip(copy) {
-        if is_erased(change) && change.digest() == other.digest() {
-            *change = other;
+    let whole = copy.into_iter().filter(|change| !is_erased(change));
+    let whole = BTreeMap::from_iter(whole.map(|change| (change.digest(), change)));
+    for change in changes.filter(|change| is_erased(change)) {
+        if let Some(other) = whole.get(&change.digest()) {
+            *change = other.clone();
         }
     }
 }
