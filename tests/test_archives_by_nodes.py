@@ -164,5 +164,6 @@ def test_one_lost_shard_is_restored_alone_but_not_from_an_archive_that_lacks_one
         assert "serves again" in cluster.run(*words, "archive")
         cluster.wait_until_ready()
         assert case.found() == ids[6:]
+        assert not list(cluster.folder.glob("*/data/shards/*.kept"))
         Path("answer.json").write_text(json.dumps(answer))
         cluster.run("rerun", "answer.json")

@@ -15,9 +15,9 @@
 //! | job | modules |
 //! |---|---|
 //! | Starting the node | `start`, `followed`, `lowered_limit` |
-//! | Coordinating writes | `write` |
+//! | Coordinating and taking writes | `write`, `readable` |
 //! | The log of parts | `parts`, `part_collector`, `indexing` |
-//! | The replicas | `table`, `replica`, `views`, `reporter`, `exports`, `split` |
+//! | The replicas | `table`, `replica`, `views`, `reporter`, `erasure_reports`, `exports`, `split` |
 //! | Reading history back | `history` |
 //! | Calls between nodes | `messages`, `peers`, `serve`, `errands` |
 //! | Data that the log doesn't explain | `quarantine`, and for stopped nodes `salvage` and `inventory` |
@@ -31,6 +31,7 @@
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! ```
 
+mod erasure_reports;
 mod errands;
 mod exports;
 mod followed;
@@ -44,6 +45,7 @@ mod part_collector;
 mod parts;
 mod peers;
 mod quarantine;
+mod readable;
 mod replay_turns;
 mod replica;
 mod reporter;

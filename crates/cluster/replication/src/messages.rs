@@ -57,6 +57,8 @@ pub(crate) enum Request {
     /// Asks for which of these shards the node has no use for the parts up to the last purge. The reply is a
     /// `Vec<ShardRef>`.
     PastPurges(Vec<ShardRef>),
+    /// Asks which of these shards the node serves. The reply is a `Vec<ShardRef>`. This needs cluster version 6.
+    Serving(Vec<ShardRef>),
     /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.
     AllPurges(PurgeRange),
     /// Work for the node's HTTP server, which also makes the reply. This needs cluster version 5.
@@ -171,6 +173,7 @@ impl Request {
             | Request::SpareRoom
             | Request::Note(..)
             | Request::Homes(..)
+            | Request::Serving(_)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Divide { .. }

@@ -2,18 +2,19 @@
 //! above all those that may hold purged documents.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_consensus::disks::Verdict;
-use tideline_model::{Error, NodeId, Result};
+use tideline_model::{Error, NodeId, Result, Snapshot};
 use tideline_state::{ClusterState, Command, ShardRef, ShardState};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Replication;
 use crate::messages::Request;
-use crate::parts::worth_expiring;
+use crate::parts::{PartFiles, worth_expiring};
 use crate::space::free_bytes;
 
 /// A straggler that has kept purged parts from being deleted for this long is asked whether it needs them.
@@ -154,8 +155,19 @@ impl Replication {
     }
 
     /// If this succeeds, no part is left of a purge that `cluster_state` has trimmed.
+    ///
+    /// A sweep first copies the parts that are still needed. If there is no room for that, the node gives up those on
+    /// which no write counts any more.
     pub(crate) async fn collect_parts(&self, cluster_state: Arc<ClusterState>) -> Result<()> {
-        let collected = self.parts().with_files(move |files| files.collect(&cluster_state)).await;
+        let me = self.me();
+        let collect = move |files: &PartFiles| match files.collect(&cluster_state) {
+            Err(error) if error.kind() == ErrorKind::StorageFull && files.owes_sweep(&cluster_state) => {
+                files.release_saved(&saved_by_others(&cluster_state, files.shards(), me));
+                files.collect(&cluster_state)
+            }
+            collected => collected,
+        };
+        let collected = self.parts().with_files(collect).await;
         collected.map_err(|error| Error::disk("collecting parts", &error))
     }
 
@@ -172,4 +184,19 @@ impl Replication {
             _ => Ok(confirmed),
         }
     }
+}
+
+/// For each shard, the last write that a majority of its replicas have in their checkpoints without the node `me`. The
+/// log could trim as far, and waits only so that stragglers can catch up, which they can do from the others.
+fn saved_by_others(
+    state: &ClusterState,
+    shards: BTreeSet<ShardRef>,
+    me: NodeId,
+) -> BTreeMap<ShardRef, Snapshot> {
+    let saved = |shard_ref| {
+        let shard = state.shard(shard_ref)?;
+        let reported = shard.holders().filter_map(|holder| holder.durable);
+        Some((shard_ref, reported.filter(|&through| shard.is_saved_without(me, through, |_| true)).max()?))
+    };
+    shards.into_iter().filter_map(saved).collect()
 }

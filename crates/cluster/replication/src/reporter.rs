@@ -1,4 +1,4 @@
-//! Tells the log which checkpoints this node's replicas have, and which replicas it has deleted.
+//! Tells the log which checkpoints this node's replicas have.
 
 use std::sync::Arc;
 
@@ -83,27 +83,6 @@ impl Replication {
         };
         if news.extract_if(.., |it| is_unrecorded(it) || is_unerased(it)).count() > 0 {
             self.reporter.wake();
-        }
-    }
-
-    /// Tells the log which of the shards that this node has lost are gone from its disk. A replica stays in the
-    /// table until its folder is deleted.
-    pub(crate) async fn keep_reporting_deletions(self: Arc<Self>) {
-        let mut replica_table = self.replica_table.subscribe();
-        // The table may be complete before this task begins, and an earlier start may have left a deletion unreported.
-        replica_table.mark_changed();
-        while replica_table.changed().await.is_ok() {
-            sleep(self.settings.maintenance_interval).await;
-            let Some(seen) = replica_table.borrow_and_update().placed_at else { continue };
-            let node = self.me();
-            let mut deleted = self.log.cluster_state().shards_lost_by(node, seen);
-            deleted.retain(|&shard_ref| self.replica(shard_ref).is_none());
-            for shards in deleted.chunks(self.settings.replicas_per_report).map(<[_]>::to_vec) {
-                if let Err(error) = self.log.commit(Command::ReportDeleted { node, seen, shards }).await {
-                    self.env.failures.report("report_progress", &error);
-                    replica_table.mark_changed();
-                }
-            }
         }
     }
 

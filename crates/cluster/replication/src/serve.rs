@@ -44,6 +44,9 @@ impl Replication {
             Request::Announce(bytes) => encode(&self.reserve_for_message(bytes).map(drop)),
             Request::Status => encode(&self.status().replicas),
             Request::PastPurges(shards) => encode(&self.past_purges(shards)),
+            Request::Serving(shards) => {
+                encode(&Vec::from_iter(shards.into_iter().filter(|&it| self.serves(it))))
+            }
             Request::Note(writes, news) => {
                 news.iter().for_each(|news| self.log.take_news(news));
                 self.with_position(&self.store_notes(writes).await)
@@ -101,9 +104,10 @@ impl Replication {
         let all_bytes = parts.iter().map(Part::size).sum();
         let _permit = self.storing.try_acquire(all_bytes)?;
         let incarnation = self.await_incarnation().await?;
+        self.reopen_regained_shards(&parts).await?;
+        self.await_readable(&parts).await?;
         let deadline = Instant::now() + LAG_PATIENCE;
         for replica in parts.iter().filter_map(|part| self.replica(part.shard)) {
-            replica.require_not_lost()?;
             replica.await_lag_within(self.settings.max_lag, deadline).await?;
         }
         let decode_part =
@@ -216,6 +220,12 @@ impl Replication {
             Supply::Unknown => return Supply::Unknown,
             Supply::Absent => return Supply::Absent,
         };
+        // It is about to be found to be of a history that the log has lost.
+        let is_ahead =
+            self.log.cluster_state().shard(shard_ref).is_some_and(|it| it.last_write() < index.applied());
+        if is_ahead && self.quarantine.holds(shard_ref) {
+            return Supply::Unknown;
+        }
         if index.durable() < through
             && let Err(error) = self.checkpoint(&index).await
         {

@@ -55,6 +55,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_reporting_quarantine(incarnation));
         tokio::spawn(self.clone().report_progress(start));
         tokio::spawn(self.clone().keep_reporting_deletions());
+        tokio::spawn(self.clone().keep_reporting_sweeps(incarnation));
         tokio::spawn(self.clone().keep_collecting_garbage());
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_trimming_purges());
@@ -72,7 +73,7 @@ impl Replication {
         let disk = self.env.disk.clone();
         let limit_bytes = self.env.memory.limit_bytes();
         let survey = move || {
-            let on_disk = replica::on_disk(&*disk)?;
+            let on_disk = quarantine::with_damaged(&*disk, replica::on_disk(&*disk)?)?;
             let is_lowered = lowered_limit::is_lowered(&*disk, limit_bytes);
             let followed = followed::read(&*disk)?;
             io::Result::Ok((quarantine::marked(&*disk, on_disk.clone())?, on_disk, is_lowered, followed))

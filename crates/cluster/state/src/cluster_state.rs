@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot, Version};
+use tideline_model::{
+    CollectionId, CollectionUid, Error, ErrorCode, NodeId, Result, ShardId, Snapshot, Version,
+};
 use tideline_signature::PublicKey;
 
 use crate::collection::Namesakes;
@@ -31,6 +33,12 @@ pub struct ClusterState {
     pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) namesakes: Arc<BTreeMap<String, Namesakes>>,
+    /// The uids of the collections that have been dropped from version 6 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) dropped_uids: Arc<BTreeSet<CollectionUid>>,
+    /// Those of them that some node has yet to report as deleted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) remains: Arc<BTreeMap<CollectionId, Remains>>,
     /// How far positions are ahead of Raft's log indices. A restore makes them skip past the numbers of the
     /// writes in its archive.
     pub(crate) skipped: u64,
@@ -53,6 +61,14 @@ pub struct ClusterState {
     pub(crate) recent_ids: Option<Arc<RecentIds>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) repair_pause: Option<RepairPause>,
+}
+
+/// Where a dropped collection may still be.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Remains {
+    pub name: Arc<str>,
+    pub dropped_at: Snapshot,
+    pub holders: BTreeSet<(NodeId, ShardId)>,
 }
 
 /// Repairs were to stay paused for so many more seconds, at the position `at`.
@@ -182,7 +198,12 @@ impl ClusterState {
             own.map(move |(&(_, shard), _)| ShardRef { collection, shard })
         });
         let moved = self.shards().filter(|(_, shard)| shard.was_lost_by(node, seen));
-        moved.map(|(shard_ref, _)| shard_ref).chain(removed).collect()
+        let dropped =
+            self.remains.iter().filter(|(_, it)| it.dropped_at <= seen).flat_map(|(&collection, it)| {
+                let own = it.holders.iter().filter(|holder| holder.0 == node);
+                own.map(move |&(_, shard)| ShardRef { collection, shard })
+            });
+        moved.map(|(shard_ref, _)| shard_ref).chain(removed).chain(dropped).collect()
     }
 
     /// How many shards each node holds or is being given. Nodes with none are left out.

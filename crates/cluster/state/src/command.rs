@@ -87,11 +87,17 @@ pub enum Command {
         /// How much of each shard's queue to keep for replicas that have fallen behind.
         keep: Backlog,
     },
-    /// Tells that a node has deleted these shards, which it had lost by the position `seen`.
+    /// Tells that no file of a node has anything of these shards, which it had lost by the position `seen`.
     ReportDeleted {
         node: NodeId,
         seen: Snapshot,
         shards: Vec<ShardRef>,
+    },
+    /// Tells that a node's log of parts has nothing that was purged from these shards, each up to the given write.
+    ReportSwept {
+        node: NodeId,
+        incarnation: Incarnation,
+        shards: Vec<(ShardRef, Snapshot)>,
     },
     /// Gives up waiting for these shards' stragglers, and trims the writes up to each one's last purge if a
     /// majority have it.
@@ -254,6 +260,7 @@ impl Command {
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
+            Self::ReportSwept { shards, .. } => shards.len() / 3,
             Self::TrimPurged(shards) => shards.len() / 3,
             Self::RestoreKeys { keys, .. } => keys.len() / 2,
             Self::AddNodes(nodes) => nodes.iter().map(|node| 1 + node.text_bytes() / BYTES_PER_ITEM).sum(),

@@ -30,6 +30,7 @@ mod node;
 mod placement;
 mod planner;
 mod recent_ids;
+mod remains;
 mod repair_pause;
 mod replica_count;
 mod retention;

@@ -76,11 +76,15 @@ impl ClusterState {
         let last_purge = collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
         let is_behind = |node: &NodeState| node.kept_erased_through.unwrap_or_default() < last_purge;
         let keepers = self.nodes().filter(|node| node.keeps_unexplained && is_behind(node));
-        keepers.map(|node| node.spec.id).chain(collection.erasing()).collect()
+        keepers
+            .map(|node| node.spec.id)
+            .chain(collection.erasing())
+            .chain(self.holders_of_remains(collection))
+            .collect()
     }
 
-    /// Whether the node may still have purged documents in a dropped collection of the same name. The log
-    /// forgets who held that, so this is true of any node that has neither started nor reported since the drop.
+    /// Whether the node may still have purged documents in a dropped collection of the same name. Before version 6
+    /// the log forgot who held that, so this is true of any node that has neither started nor reported since the drop.
     pub fn may_keep_namesake(&self, collection: &Collection, node: &NodeState) -> bool {
         let Some(&dropped) = self.dropped.get(&*collection.name) else { return false };
         let replicas = self.shards().filter_map(|(_, shard)| shard.holder(node.spec.id));

@@ -60,6 +60,9 @@ impl ClusterState {
                 self.report(at, *node, *incarnation, progress, *keep)
             }
             Command::ReportDeleted { node, seen, shards } => Ok(self.forget_holder(at, *node, *seen, shards)),
+            Command::ReportSwept { node, incarnation, shards } => {
+                self.note_swept(at, *node, *incarnation, shards)
+            }
             Command::TrimPurged(shards) => Ok(self.trim_purged(at, shards)),
             Command::EmptyReplica { replica, through } => self.empty_replica(at, *replica, *through),
             Command::ReportEmptied { replica, through } => self.note_emptied(at, *replica, *through),
@@ -300,6 +303,7 @@ impl ClusterState {
         let Some(collection) = self.collections.get(&id).cloned() else { return Ok(self.position) };
         collection.require_no_hold()?;
         self.remember_namesake(at, &collection);
+        self.remember_remains(at, &collection);
         self.collections.remove(&id);
         Arc::make_mut(&mut self.names).remove(&*collection.name);
         Arc::make_mut(&mut self.dropped).insert(collection.name.to_string(), at);
@@ -465,6 +469,9 @@ impl ClusterState {
         for &shard_ref in shards {
             if self.shard(shard_ref).is_some_and(|shard| shard.was_lost_by(node, seen)) {
                 self.shard_mut(shard_ref).former_holders.remove(&node);
+                effective = at;
+            }
+            if self.forget_remains(node, seen, shard_ref) {
                 effective = at;
             }
             let (id, key) = (shard_ref.collection, (node, shard_ref.shard));

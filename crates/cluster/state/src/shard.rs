@@ -118,6 +118,9 @@ pub struct ReplicaAssignment {
     /// copies no peer that may have. Otherwise this is 0.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub emptied_through: Snapshot,
+    /// The last purge that the node has cleared from its log of parts since it started. It is 0 before version 6.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub swept_through: Snapshot,
 }
 
 fn is_zero(write: &Snapshot) -> bool {
@@ -126,7 +129,7 @@ fn is_zero(write: &Snapshot) -> bool {
 
 impl ReplicaAssignment {
     pub(crate) fn new(node: NodeId, since: Snapshot) -> Self {
-        Self { node, since, durable: None, emptied_through: Snapshot(0) }
+        Self { node, since, durable: None, emptied_through: Snapshot(0), swept_through: Snapshot(0) }
     }
 
     /// Whether the replica's files may still hold what the shard's last purge has erased.

@@ -33,6 +33,7 @@ impl Command {
             Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
             Command::Split(_) => Version::V5,
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
+            Command::ReportSwept { .. } => Version::V6,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

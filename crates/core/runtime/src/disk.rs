@@ -55,6 +55,14 @@ pub trait Disk: Send + Sync {
     /// Makes the earlier creations, renames and removals in `folder` durable.
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
 
+    /// Like [`Self::sync_folder`], but it succeeds if there is no such folder.
+    fn sync_folder_if_present(&self, folder: &str) -> io::Result<()> {
+        match self.sync_folder(folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        }
+    }
+
     fn free_bytes(&self) -> io::Result<u64>;
 
     /// Returns the whole file, or `None` if it is absent.

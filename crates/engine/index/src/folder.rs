@@ -23,7 +23,8 @@ use tideline_runtime::Disk;
 const MAGIC: &[u8] = b"TLMF";
 /// The version of the manifest's layout. The listing inside it is versioned separately.
 const VERSION: u32 = 1;
-const MANIFEST: &str = "manifest";
+/// The file in a replica's folder that lists the others, and names their collection.
+pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.draft";
 pub(crate) const SEGMENT: &str = ".segment";
 pub(crate) const DRAFT: &str = ".draft";
@@ -209,6 +210,10 @@ impl Folder {
             .iter()
             .try_for_each(|name| self.disk.remove(&self.path_of(name)))
             .map_err(unwritable(&self.path))
+    }
+
+    pub fn sync_removals(&self) -> Result<()> {
+        self.disk.sync_folder_if_present(&self.path).map_err(unwritable(&self.path))
     }
 
     /// Removes partial copies, and the drafts that no rewrite needs. No import may run at the same time.

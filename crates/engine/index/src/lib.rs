@@ -57,7 +57,7 @@ mod view;
 
 pub use copy::{CheckpointExport, CheckpointImport};
 pub use cost::{RewriteCost, memory_to_prepare};
-pub use folder::{FileListing, SegmentFile};
+pub use folder::{FileListing, MANIFEST, SegmentFile};
 pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, Dots, PreparedWrite, prepare};
 pub use selection::Selection;

@@ -11,6 +11,7 @@
 mod kept;
 mod large;
 mod records;
+mod remains;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -36,6 +37,8 @@ pub(crate) const FOLDER: &str = "parts";
 pub(crate) const KEPT: &str = ".kept";
 /// A full file is rewritten once less than one in this many of its bytes are still needed.
 const SPARSE: u64 = 4;
+/// A sweep gives back more room than it takes, so it leaves only this share of what other moves leave free.
+const SWEEP_MARGIN_RATIO: u64 = 32;
 /// Parts are moved to another file in batches of at least this size, since each costs a sync.
 const LEAST_MOVED_BYTES: u64 = 1 << 20;
 
@@ -64,13 +67,16 @@ struct Tail {
 struct Catalog {
     entries: BTreeMap<Digest, Entry>,
     file_lengths: BTreeMap<u64, u64>,
+    /// The shards of which each file has a part, needed or not.
+    file_shards: BTreeMap<u64, BTreeSet<ShardRef>>,
     /// The parts in the files that have been set aside, which are never collected.
     kept: BTreeMap<Digest, Entry>,
     /// Whether those of them that the log names have been copied to the other files.
     has_copied_kept: bool,
     /// The cluster state's `discarded_at` when the files were last known to hold no purged documents.
     swept_at: Snapshot,
-    /// Whether parts that may hold purged documents have been let go since then.
+    /// Whether parts that may hold purged documents have been let go since then. A start assumes so, since it can't
+    /// tell what a torn record holds, or what an earlier program has left.
     has_released: bool,
     /// The position of the cluster state at the last garbage collection.
     reviewed_at: Snapshot,
@@ -105,7 +111,7 @@ enum Condition {
 
 impl PartFiles {
     pub fn open(disk: Arc<dyn Disk>, file_bytes: u64, min_free_bytes: u64) -> io::Result<Self> {
-        let mut catalog = Catalog::default();
+        let mut catalog = Catalog { has_released: true, ..Catalog::default() };
         let mut last_number = 0;
         for name in disk.list(FOLDER)? {
             let path = format!("{FOLDER}/{name}");
@@ -123,6 +129,7 @@ impl PartFiles {
             } else {
                 // A process that was killed may not have synced. If this fails, reading a part shows the damage.
                 _ = disk.reopen(&path, scanned.length).and_then(|mut file| file.sync());
+                scanned.records.iter().for_each(|(_, entry)| catalog.note_content(entry));
                 add_records(&*disk, &path, scanned.records, &mut catalog.entries)?;
                 scanned.notes.values().for_each(|note| catalog.add_note(note));
                 catalog.file_lengths.insert(number, disk.length(&path)?);
@@ -228,8 +235,8 @@ impl PartFiles {
         self.catalog.lock().entries.values().filter_map(write_of).collect()
     }
 
-    /// Forgets the parts of each shard's writes up to the given one, which the node's checkpoint must have. The
-    /// next garbage collection erases them.
+    /// Forgets the parts of each shard's writes up to the given one, which must be in the node's checkpoint, or in
+    /// those of a majority without it. The next garbage collection erases them.
     pub fn release_saved(&self, saved: &BTreeMap<ShardRef, Snapshot>) {
         let _no_collection = self.tail.lock();
         let catalog = &mut *self.catalog.lock();
@@ -248,8 +255,7 @@ impl PartFiles {
         let tail = &mut *self.tail.lock();
         let needed_bytes = self.catalog.lock().review(cluster_state);
         let files = self.catalog.lock().file_lengths.clone();
-        let has_released = self.catalog.lock().has_released;
-        let must_sweep = has_released || self.catalog.lock().swept_at < cluster_state.discarded_at();
+        let must_sweep = self.owes_sweep(cluster_state);
         let mut sparse = None;
         let mut tainted = Vec::new();
         for (number, length) in files {
@@ -268,7 +274,17 @@ impl PartFiles {
             (catalog.swept_at, catalog.has_released) = (cluster_state.discarded_at(), false);
         }
         self.copy_kept(tail, cluster_state)?;
-        sparse.map_or(Ok(()), |number| self.vacate(tail, number))
+        sparse.map_or(Ok(()), |number| self.vacate(tail, number, self.min_free_bytes))
+    }
+
+    /// Whether the files may have parts that are no longer needed and hold purged or dropped documents.
+    pub fn owes_sweep(&self, cluster_state: &ClusterState) -> bool {
+        let catalog = self.catalog.lock();
+        catalog.has_released || catalog.swept_at < cluster_state.discarded_at()
+    }
+
+    fn sweep_margin_bytes(&self) -> u64 {
+        self.min_free_bytes / SWEEP_MARGIN_RATIO
     }
 
     fn batch_bytes(&self) -> u64 {
@@ -281,7 +297,7 @@ impl PartFiles {
         let named = self.catalog.lock().kept_to_copy(cluster_state);
         let mut has_read_all = true;
         for (file, entries) in named {
-            self.require_room_for(entries.values().map(|entry| entry.length))?;
+            self.require_room_for(entries.values().map(|entry| entry.length), self.min_free_bytes)?;
             let mut parts = Vec::new();
             for (name, entry) in in_stored_order(entries) {
                 match self.read_from(&kept_path_of(file), name, entry) {
@@ -305,16 +321,17 @@ impl PartFiles {
         tail.file.take_if(|_| files.contains(&tail.number));
         let mut outcome = Ok(());
         for &file in files {
-            outcome = self.vacate(tail, file).and_then(|()| self.remove(tail, file)).and(outcome);
+            let vacated = self.vacate(tail, file, self.sweep_margin_bytes());
+            outcome = vacated.and_then(|()| self.remove(tail, file)).and(outcome);
         }
         outcome
     }
 
     /// Copies the parts of a file that are still needed to the end of the log, so that the file can be deleted.
-    fn vacate(&self, tail: &mut Tail, file: u64) -> io::Result<()> {
+    fn vacate(&self, tail: &mut Tail, file: u64, margin_bytes: u64) -> io::Result<()> {
         let mut entries = self.catalog.lock().entries.clone();
         entries.retain(|_, entry| entry.file == file);
-        self.require_room_for(entries.values().map(|entry| entry.length))?;
+        self.require_room_for(entries.values().map(|entry| entry.length), margin_bytes)?;
         let (mut parts, mut bytes) = (Vec::new(), 0);
         for (name, entry) in in_stored_order(entries) {
             let is_large = entry.length as u64 > self.batch_bytes();
@@ -335,9 +352,9 @@ impl PartFiles {
         if parts.is_empty() { Ok(()) } else { self.append_to(tail, &parts, Instant::now()) }
     }
 
-    fn require_room_for(&self, lengths: impl Iterator<Item = usize>) -> io::Result<()> {
+    fn require_room_for(&self, lengths: impl Iterator<Item = usize>, margin_bytes: u64) -> io::Result<()> {
         let bytes: usize = lengths.map(|length| HEADER_BYTES + length).sum();
-        if self.disk.free_bytes()? < self.min_free_bytes + bytes as u64 {
+        if self.disk.free_bytes()? < margin_bytes + bytes as u64 {
             return Err(io::Error::new(io::ErrorKind::StorageFull, format!("no room to move {bytes} bytes")));
         }
         Ok(())
@@ -348,7 +365,7 @@ impl PartFiles {
             tail.file = None;
         }
         self.disk.remove(&path_of(number))?;
-        self.catalog.lock().file_lengths.remove(&number);
+        self.catalog.lock().forget_file(number);
         Ok(())
     }
 
@@ -388,6 +405,7 @@ impl PartFiles {
         }
         // The length is recorded before the append, so that a sweep knows about whatever a failed append leaves behind.
         self.catalog.lock().file_lengths.insert(tail.number, tail.length + records.len() as u64);
+        entries.iter().for_each(|(_, entry)| self.catalog.lock().note_content(entry));
         file.append(&records)?;
         file.sync()?;
         tail.file = Some(file);
@@ -446,6 +464,15 @@ impl Catalog {
         // A part that is merely moved, or delivered twice, keeps its old deadline.
         let Entry { overdue_at, stored_after, .. } = if lease == old.lease { old } else { entry };
         self.entries.insert(name, Entry { lease, overdue_at, stored_after, ..entry });
+    }
+
+    fn note_content(&mut self, entry: &Entry) {
+        self.file_shards.entry(entry.file).or_default().extend((!entry.is_note).then_some(entry.shard));
+    }
+
+    fn forget_file(&mut self, number: u64) {
+        self.file_lengths.remove(&number);
+        self.file_shards.remove(&number);
     }
 
     fn add_note(&mut self, note: &Note) {

@@ -27,7 +27,7 @@ use tideline_model::{
 use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
-pub(crate) use files::{FOLDER, KEPT, PartDraft, Purges, Record, kept_files_on, records_on};
+pub(crate) use files::{FOLDER, KEPT, PartDraft, PartFiles, Purges, Record, kept_files_on, records_on};
 pub(crate) use large::{PartInFile, Piece};
 pub use lease::Lease;
 pub(crate) use note::Note;

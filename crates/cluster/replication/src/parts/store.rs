@@ -7,10 +7,10 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tideline_model::{Digest, Error, Result, Snapshot};
+use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::{Env, is_shortage};
 use tideline_state::ShardRef;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{RwLock, mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::files::PartFiles;
@@ -26,6 +26,9 @@ pub(crate) struct PartStore {
     env: Env,
     files: Arc<PartFiles>,
     queue: mpsc::Sender<Append>,
+    /// The shards that the node has lost, and whose new parts it refuses, so that none arrives after it has told the
+    /// log that it has nothing of them. The lock is held from the check until the parts are in the queue.
+    closed: RwLock<BTreeSet<ShardRef>>,
 }
 
 struct Append {
@@ -42,7 +45,7 @@ impl PartStore {
         let files = Arc::new(env.blocking(move || PartFiles::open(disk, file_bytes, min_free_bytes)).await?);
         let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
         tokio::spawn(append_in_groups(env.clone(), files.clone(), appends, settings.clone()));
-        Ok(Self { env, files, queue })
+        Ok(Self { env, files, queue, closed: RwLock::default() })
     }
 
     /// Stores the parts, and returns once they are synced. Fails with `disk_full` if they would cut into the
@@ -58,10 +61,36 @@ impl PartStore {
 
     async fn append(&self, records: Vec<(Part, Lease)>, may_use_reserve: bool) -> Result<()> {
         let (synced, outcome) = oneshot::channel();
+        let closed = self.closed.read().await;
+        let is_late =
+            |(part, lease): &&(Part, Lease)| matches!(lease, Lease::Until(_)) && closed.contains(&part.shard);
+        if let Some((part, _)) = records.iter().find(is_late) {
+            return Err(Error::new(
+                ErrorCode::ShardUnavailable,
+                format!("it no longer holds {}", part.shard),
+            ));
+        }
         let _ = self.queue.send(Append { records, may_use_reserve, synced }).await;
+        drop(closed);
         outcome
             .await
             .unwrap_or_else(|_| Err(Error::disk("storing parts", &io::ErrorKind::Interrupted.into())))
+    }
+
+    /// Refuses new parts of these shards from now on, and waits for those that it has accepted.
+    pub async fn close(&self, shards: &[ShardRef]) -> Result<()> {
+        self.closed.write().await.extend(shards);
+        self.append(Vec::new(), true).await
+    }
+
+    pub async fn has_closed_any(&self, parts: &[Part]) -> bool {
+        let closed = self.closed.read().await;
+        parts.iter().any(|part| closed.contains(&part.shard))
+    }
+
+    /// Takes parts of the shards again for which `is_open` holds.
+    pub async fn reopen(&self, is_open: impl Fn(ShardRef) -> bool) {
+        self.closed.write().await.retain(|&shard| !is_open(shard));
     }
 
     /// Returns the part, or `None` if it is absent, damaged or unreadable. If the node is only short of file

@@ -11,9 +11,11 @@
 //! parts/0000000000000007.kept   a file of parts, from which only parts that the log names are read
 //! ```
 //!
-//! Only an operator deletes these, and nothing in them is served. `purges` erases purged documents from them, and
-//! `report` tells the operator and the log. `unconfirmed` adds the doubtful parts from before cluster version 5.
+//! Only an operator deletes these, by hand or by dropping their collection, and nothing in them is served. `purges`
+//! erases purged documents from them, and `report` tells the operator and the log. `unconfirmed` adds the doubtful
+//! parts from before cluster version 5. `damaged` keeps the files of a lost shard while it is being restored.
 
+mod damaged;
 mod purges;
 mod report;
 mod unconfirmed;
@@ -23,11 +25,12 @@ use std::io;
 use std::sync::Arc;
 
 use tideline_consensus::Log;
-use tideline_model::{Error, Result};
+use tideline_model::{Error, Result, Snapshot};
 use tideline_runtime::{Disk, Env};
 use tideline_state::ShardRef;
 use tokio::sync::{Mutex, watch};
 
+pub(crate) use self::damaged::with_damaged;
 use crate::parts::KEPT;
 use crate::replica;
 
@@ -73,8 +76,11 @@ impl Quarantine {
     /// since an earlier force says nothing about the writes that the log has lost since.
     pub async fn set_forced(&self, was_forced: bool) -> Result<()> {
         let (disk, change) = (self.env.disk.clone(), if was_forced { create_marker } else { remove_marker });
-        let change_all =
-            move || folders(&*disk)?.iter().try_for_each(|(_, folder)| change(&*disk, folder, FORCED));
+        let tag = self.log.cluster_state().position();
+        let change_all = move || {
+            damaged::keep_for_good(&*disk, tag)?;
+            folders(&*disk)?.iter().try_for_each(|(_, folder)| change(&*disk, folder, FORCED))
+        };
         self.env.blocking(change_all).await.map_err(|error| Error::disk("quarantining replicas", &error))
     }
 
@@ -92,7 +98,7 @@ impl Quarantine {
     pub async fn set_aside(&self, shard: ShardRef) -> Result<()> {
         let tag = self.log.cluster_state().position();
         let rename = move |disk: &dyn Disk, folder: &str| {
-            match disk.rename(folder, &format!("{folder}.{tag}{KEPT}")) {
+            match disk.rename(folder, &unused_kept_path(disk, folder, tag)?) {
                 // An earlier attempt has got this far, or an operator has taken the folder.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 renamed => renamed?,
@@ -178,6 +184,13 @@ pub(crate) fn marked(
         length => Some(length.map(|_| shard)),
     };
     replicas.into_iter().filter_map(with_marker).collect()
+}
+
+/// Where to set a folder aside. The log may not have moved since the last one of this shard was.
+fn unused_kept_path(disk: &dyn Disk, folder: &str, Snapshot(position): Snapshot) -> io::Result<String> {
+    let taken = BTreeSet::from_iter(folders(disk)?.into_iter().map(|(_, path)| path));
+    let mut paths = (position..).map(|tag| format!("{folder}.{tag}{KEPT}"));
+    Ok(paths.find(|path| !taken.contains(path)).expect("there are more numbers than folders"))
 }
 
 fn create_marker(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {

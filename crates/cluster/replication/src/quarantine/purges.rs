@@ -4,7 +4,9 @@
 //! shard's replicas which ids have been purged, and erases their content from its kept replicas and parts. All else
 //! stays as it was, hash chains included. A purge that the lost history had too spares what was written after it.
 //!
-//! No purge reaches data of a collection that the log doesn't have, or that names none. A node that keeps any is
+//! A drop deletes the data with its collection's uid.
+//!
+//! No purge reaches data of a collection that the log has never had, or that names none. A node that keeps any is
 //! named in `erasing` until an operator has deleted it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -134,6 +136,13 @@ impl Replication {
         let erase = async {
             let (disk, path) = (self.env.disk.clone(), folder.to_owned());
             let listing = self.env.blocking(move || Index::listing_of(disk, &path)).await?;
+            if listing.uid.is_some_and(|uid| state.has_dropped(uid)) {
+                let (disk, path) = (self.env.disk.clone(), folder.to_owned());
+                let deleted = self.env.blocking(move || replica::delete_folder(&*disk, &path)).await;
+                return deleted
+                    .map(|()| true)
+                    .map_err(|error| Error::disk("deleting a dropped replica", &error));
+            }
             let collection = state.collection_by_id(shard.collection).ok().filter(|it| it.uid == listing.uid);
             if let Some((collection, purges)) = collection.zip(purges.get(&shard)) {
                 let (index, _memory) =

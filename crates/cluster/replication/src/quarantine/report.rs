@@ -12,6 +12,7 @@ use tideline_runtime::Disk;
 use tideline_state::{Command, Incarnation, ShardRef};
 use tokio::time::sleep;
 
+use super::damaged::DAMAGED;
 use super::purges::{Contents, Erasure};
 use super::{folders, marked};
 use crate::parts::{KEPT, kept_files_on};
@@ -116,7 +117,9 @@ impl Report {
 fn list(disk: &dyn Disk, in_place: BTreeSet<ShardRef>) -> io::Result<(Contents, bool)> {
     let mut replicas =
         Vec::from_iter(marked(disk, in_place)?.into_iter().map(|it| (it, replica::folder(it))));
-    replicas.extend(folders(disk)?.into_iter().filter(|(_, path)| path.ends_with(KEPT)));
+    replicas.extend(
+        folders(disk)?.into_iter().filter(|(_, path)| path.ends_with(KEPT) && !path.ends_with(DAMAGED)),
+    );
     let (files_of_parts, has_unexplained_parts) = kept_files_on(disk)?;
     let is_unexplained = has_unexplained_parts || !replicas.is_empty();
     Ok((Contents { replicas, files_of_parts }, is_unexplained))

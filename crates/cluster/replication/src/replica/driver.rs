@@ -18,7 +18,7 @@ use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::{Instant, sleep};
 
-use super::{Goal, Replica, ReplicaPhase};
+use super::{Goal, Replica, ReplicaPhase, delete_folder};
 use crate::Replication;
 use crate::lowered_limit::OpeningRoom;
 
@@ -313,6 +313,7 @@ impl ReplicaDriver {
                 return self.reject_fork(error).await;
             }
             self.node.quarantine.release(self.replica.shard_ref).await?;
+            self.node.quarantine.delete_damaged(self.replica.shard_ref).await?;
             if let Err(error) = self.node.note_queue(self.replica.shard_ref).await {
                 self.replica.note_unstored(number, false);
                 self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
@@ -365,12 +366,13 @@ impl ReplicaDriver {
             return Err(Error::new(ErrorCode::Conflict, "the replica is wanted again"));
         }
         self.close().await;
+        self.node.quarantine.delete_damaged(shard_ref).await?;
         if self.node.quarantine.holds(shard_ref) {
             return Ok(());
         }
         let disk = self.node.env.disk.clone();
         let folder = self.replica.folder();
-        let removed = self.node.env.blocking(move || disk.remove(&folder)).await;
+        let removed = self.node.env.blocking(move || delete_folder(&*disk, &folder)).await;
         removed.map_err(|error| Error::disk("deleting the replica", &error))
     }
 
@@ -381,6 +383,7 @@ impl ReplicaDriver {
             index = state.index.take();
             state.is_suspect = false;
             state.since = None;
+            state.has_serving_peer = false;
             state.erasure_failure = None;
             state.phase = ReplicaPhase::Rejoining;
         });

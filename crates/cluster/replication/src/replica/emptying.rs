@@ -7,7 +7,6 @@
 //! 5. The node deletes the files, and tells the log so. The replica then rejoins like one whose files were lost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use tideline_state::{Command, Emptying, ShardRef, can_move_to_erase};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::driver::ReplicaDriver;
-use super::{Goal, Replica};
+use super::{Goal, Replica, delete_folder};
 use crate::Replication;
 use crate::messages::Supply;
 
@@ -121,11 +120,7 @@ impl ReplicaDriver {
     async fn erase_all(&mut self) -> Result<()> {
         assert!(self.replica.index().is_none(), "the files of an open index are deleted");
         let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
-        let delete = move || {
-            disk.list(&folder)?.iter().try_for_each(|name| disk.remove(&format!("{folder}/{name}")))?;
-            disk.sync_folder(&folder)
-                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
-        };
+        let delete = move || delete_folder(&*disk, &folder);
         self.node.env.blocking(delete).await.map_err(|error| Error::disk("deleting the files", &error))?;
         self.holds_copy = false;
         self.replica.state.send_modify(|state| state.is_damaged = false);

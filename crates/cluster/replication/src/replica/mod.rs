@@ -80,6 +80,8 @@ struct State {
     /// Why the shard was found lost. Unlike the phase, this stays while a peer is out of reach, until the
     /// data has turned up.
     loss: Option<Error>,
+    /// Whether a peer has said that it serves the shard, since the index was last closed.
+    has_serving_peer: bool,
     /// Why the replica stays closed, if it doesn't fit in a lowered memory limit.
     shortage: Option<Error>,
     /// A read has failed a checksum since the index was opened, so the files must be checked again.
@@ -122,6 +124,7 @@ impl Replica {
             index: None,
             is_damaged: false,
             loss: None,
+            has_serving_peer: false,
             shortage: None,
             is_suspect: false,
             is_rebuilding: false,
@@ -267,6 +270,21 @@ impl Replica {
         self.state.borrow().loss.clone().map_or(Ok(()), |cause| Err(cause.within(self.shard_ref)))
     }
 
+    /// Whether this replica or a peer is known to serve. A child's writes can be read from its parent, and a replica
+    /// that is being deleted has no say.
+    pub fn is_known_readable(&self) -> bool {
+        let is_known = self.state.borrow().is_known_readable();
+        is_known || self.goal.borrow().as_ref().is_none_or(|goal| goal.shard.role.is_child())
+    }
+
+    pub fn note_serving_peer(&self) {
+        self.state.send_if_modified(|state| !std::mem::replace(&mut state.has_serving_peer, true));
+    }
+
+    pub async fn await_known_readable_or_lost(&self) {
+        _ = self.state.subscribe().wait_for(|state| state.is_known_readable() || state.loss.is_some()).await;
+    }
+
     /// Waits until the replica lags by no more than `limit`, and fails if it still does at the deadline.
     pub async fn await_lag_within(&self, limit: Backlog, deadline: Instant) -> Result<()> {
         let mut states = self.state.subscribe();
@@ -384,6 +402,10 @@ impl State {
         self.index.as_ref().map(|index| index.applied()).unwrap_or_default()
     }
 
+    fn is_known_readable(&self) -> bool {
+        self.phase.takes_searches() || self.has_serving_peer
+    }
+
     fn lacks_a_part_for(&self, needs: Snapshot) -> bool {
         self.sought.iter().any(|&write| self.applied() < write && write <= needs)
     }
@@ -392,6 +414,16 @@ impl State {
 pub(crate) fn folder(shard_ref: ShardRef) -> String {
     let suffix = shard_ref.shard.split_into().map(|shards| format!("of{shards}")).unwrap_or_default();
     format!("{FOLDER}/{}-{}{suffix}", shard_ref.collection, shard_ref.shard)
+}
+
+/// Deletes a replica's folder so that no loss of power brings its files back. The manifest goes last, since only that
+/// says whose the others are.
+pub(crate) fn delete_folder(disk: &dyn Disk, folder: &str) -> io::Result<()> {
+    let mut names = disk.list(folder)?;
+    names.sort_by_key(|name| name == tideline_index::MANIFEST);
+    names.iter().try_for_each(|name| disk.remove(&format!("{folder}/{name}")))?;
+    disk.sync_folder_if_present(folder)?;
+    disk.remove(folder)
 }
 
 /// Lists the replicas that have a folder on this disk.

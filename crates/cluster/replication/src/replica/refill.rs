@@ -96,8 +96,8 @@ impl ReplicaDriver {
             .goal()
             .ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "the replica has moved"))?;
         if self.replica.index().is_none() {
-            // Damaged files may be all that is left of writes that the archive lacks, so they are kept.
-            node.quarantine.give_up(shard).await?;
+            // Damaged files may be all that is left of writes that the archive lacks, so they stay until it serves.
+            node.quarantine.set_damaged_aside(shard).await?;
             self.replica.state.send_modify(|state| state.is_damaged = false);
         }
         let index = self

@@ -267,16 +267,30 @@ impl Replication {
             let store = self.store(&cluster_state, id, split, key, expires, group);
             let has_rivals =
                 cluster_state.version() >= Version::V5 && (check.is_some() || split.steps.is_some());
-            let (commit, _turn, linked) = if split.bytes() < self.settings.small_write_bytes {
-                // The replicas' reasons for refusing a part say more than a failed look-up does.
-                let (commit, linked) = futures::try_join!(store, self.scope_links(id, split, false).map(Ok))?;
-                (commit, None, linked)
-            } else {
+            let stored = async {
+                if split.bytes() < self.settings.small_write_bytes {
+                    // The replicas' reasons for refusing a part say more than a failed look-up does.
+                    let (commit, linked) =
+                        futures::try_join!(store, self.scope_links(id, split, false).map(Ok))?;
+                    return Ok((commit, None, linked));
+                }
                 // Storing may take seconds, and every write in that time would be a rival of an earlier look-up.
                 let commit = store.await?;
                 let turn =
                     OptionFuture::from(has_rivals.then(|| self.writer.turn_to_commit(&cluster_state, split)));
-                (commit, turn.await, self.scope_links(id, split, false).await)
+                Ok::<_, Error>((commit, turn.await, self.scope_links(id, split, false).await))
+            };
+            let (commit, _turn, linked) = match stored.await {
+                // A node refuses the part of a shard that it has lost since.
+                Err(error)
+                    if error.code == ErrorCode::ShardUnavailable
+                        && round < MAX_ROUNDS
+                        && self.has_moved(split, &cluster_state) =>
+                {
+                    round += 1;
+                    continue;
+                }
+                stored => stored?,
             };
             match self
                 .commit_linked(
@@ -296,6 +310,13 @@ impl Replication {
             }
             round += 1;
         }
+    }
+
+    /// Whether one of the write's shards has changed its nodes, or has been removed, since the state `before`.
+    fn has_moved(&self, split: &Split, before: &ClusterState) -> bool {
+        let now = self.log.cluster_state();
+        let placed_at = |state: &ClusterState, shard| state.shard(shard).map(|it| it.placed_at);
+        split.parts.iter().any(|(part, _)| placed_at(before, part.shard) != placed_at(&now, part.shard))
     }
 
     /// Returns the outcome that the log remembers for `key`, or `None` if it doesn't know the key.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{
-    AttributeKind, Change, DocId, Document, Edit, ErrorCode, Operation, Patch, Value, Write,
+    AttributeKind, Change, DocId, Document, Edit, ErrorCode, Operation, Patch, Value, Version, VersionRange,
+    Write,
 };
 use tideline_replication::{ReplicaPhase, Settings};
 use tideline_runtime::{Disk, MemoryDisk};
@@ -17,8 +18,13 @@ use crate::unexplained::{assert_kept, contents};
 
 /// A rebuild takes many pages and several checkpoints.
 async fn cluster() -> Cluster {
+    cluster_of(VersionRange::SUPPORTED).await
+}
+
+async fn cluster_of(versions: VersionRange) -> Cluster {
     let checkpoint_after = Backlog { writes: 3, bytes: 16 << 10 };
-    let mut cluster = Cluster::with(Settings { checkpoint_after, ..Settings::small() }, 3).await;
+    let mut cluster =
+        Cluster::of_versions(versions, Settings { checkpoint_after, ..Settings::small() }, 3).await;
     cluster.write(28).await;
     cluster.await_collection_of_parts().await;
     cluster.write(2).await;
@@ -120,7 +126,8 @@ async fn a_purge_reaches_the_files_that_are_kept_after_a_force() {
 /// The peers confirm the new writes while they are waiting for node 1.
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_rebuilt_although_the_forced_log_has_gone_on() {
-    let mut cluster = cluster().await;
+    // From version 6 on, a shard takes no writes while none of its replicas serves.
+    let mut cluster = cluster_of(VersionRange { newest: Version::V5, ..VersionRange::SUPPORTED }).await;
     let [disk, ..] = lose(&mut cluster, given_up()).await;
     force(&cluster).await;
     [2, 3].into_iter().for_each(|node| cluster.start(node, MemoryDisk::default()));
@@ -128,6 +135,22 @@ async fn a_replica_is_rebuilt_although_the_forced_log_has_gone_on() {
     cluster.write(20).await;
     cluster.start(1, disk);
     cluster.check().await;
+}
+
+/// Nothing moves the log between the two, so both would get the same name.
+#[tokio::test(start_paused = true)]
+async fn a_replica_is_set_aside_although_another_was_at_the_same_position() {
+    let mut cluster = cluster().await;
+    let [disk, ..] = lose(&mut cluster, given_up()).await;
+    force(&cluster).await;
+    let (id, position) =
+        (cluster.collection("cases").id, cluster.node(VOTER).log.cluster_state().position().0);
+    let earlier =
+        Vec::from_iter((position..position + 100).map(|tag| format!("shards/{id}-0.{tag}.kept/manifest")));
+    earlier.iter().for_each(|path| disk.replace(path, b"earlier").unwrap());
+    start_with_empty_peers(&cluster, &disk);
+    cluster.check().await;
+    assert!(earlier.iter().all(|path| disk.read(path).unwrap().unwrap() == b"earlier"[..]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tideline_model::{Change, DocId, NodeId, Version, VersionRange, Write};
+use tideline_model::{
+    AttributeKind, Change, DocId, Edit, NodeId, Operation, Patch, Value, Version, VersionRange, Write,
+};
 use tideline_replication::{Doubt, IdempotencyKey, Settings};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_state::{Backlog, Command};
@@ -14,38 +16,36 @@ use crate::harness::{Cluster, SPARE, VOTER, until};
 use crate::salvage::{acknowledged, disks, doubts, salvage, upsert, write};
 use crate::unexplained::{contents, force, go_on_with_log, restart_with_log};
 
-const SECRET: &str = "unmentionable";
+pub const SECRET: &str = "unmentionable";
 
-fn settings() -> Settings {
+pub fn settings() -> Settings {
     let (checkpoint_age, checkpoint_after) =
         (Duration::from_secs(20), Backlog { writes: 1000, bytes: 1 << 30 });
     Settings { checkpoint_age, checkpoint_after, part_file_bytes: 1 << 20, ..Settings::small() }
 }
 
-fn has(disk: &MemoryDisk, text: &str) -> bool {
+pub fn has(disk: &MemoryDisk, text: &str) -> bool {
     contents(disk, "").iter().any(|file| file.windows(text.len()).any(|it| it == text.as_bytes()))
 }
 
-fn holders(cluster: &Cluster) -> usize {
+pub fn holders(cluster: &Cluster) -> usize {
     disks(cluster).iter().filter(|disk| has(disk, SECRET)).count()
 }
 
-fn erasing(cluster: &Cluster) -> BTreeSet<NodeId> {
+pub fn erasing(cluster: &Cluster) -> BTreeSet<NodeId> {
     cluster.node(VOTER).log.cluster_state().erasing(&cluster.collection("cases"))
 }
 
-async fn purge(cluster: &mut Cluster, ids: impl IntoIterator<Item = DocId>) {
+pub async fn purge(cluster: &mut Cluster, ids: impl IntoIterator<Item = DocId>) {
     cluster.try_write(Write::new(ids.into_iter().map(Change::Purge).collect()), None).await.unwrap();
 }
 
-async fn await_erasure(cluster: &Cluster) {
+pub async fn await_erasure(cluster: &Cluster) {
     until("the purge is erased", || erasing(cluster).is_empty()).await;
-    // The sweep of the ordinary parts comes with the next garbage collection.
-    sleep(Settings::small().maintenance_interval * 2).await;
 }
 
 /// Ids of the same shard as the document `a`.
-fn neighbours() -> impl Iterator<Item = DocId> {
+pub fn neighbours() -> impl Iterator<Item = DocId> {
     (0..)
         .map(|number| DocId::from(format!("n{number}")))
         .filter(|id| id.shard(2) == DocId::from("a").shard(2))
@@ -53,7 +53,7 @@ fn neighbours() -> impl Iterator<Item = DocId> {
 
 /// The log loses a write of `a` and of a secret neighbour, whose id this returns. It is in the replicas' checkpoints
 /// if it `is_saved`, and otherwise in their parts.
-async fn lose_two(cluster: &mut Cluster, is_saved: bool) -> DocId {
+pub async fn lose_two(cluster: &mut Cluster, is_saved: bool) -> DocId {
     let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
     let changes = vec![upsert("a", "harmless"), upsert(other.as_str(), SECRET)];
     let number = cluster.try_write(Write::new(changes.clone()), None).await.unwrap();
@@ -147,6 +147,8 @@ async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_
     cluster.lose_stores_for([]);
     coordinator.first_answer("cases", key).await.unwrap().unwrap_err();
     let number = cluster.collection("cases").last_write;
+    // Nodes 1 and 2 keep the part only if they have recorded that they followed the log this far.
+    sleep(Duration::from_secs(2)).await;
     restart_with_log(&cluster, old_log).await;
     cluster.lose_notes_for([]);
     cluster.release(3, [1, 2], Service::Replication);
@@ -159,6 +161,45 @@ async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_
         let missing = format!("what write {number} made of a");
         assert!(matches!(&damage[..], [only] if only.ends_with(&missing)), "{damage:?}");
         write(&mut cluster, [upsert(neighbour.as_str(), "")]).await;
+    }
+}
+
+/// Erasing a patch moves it to the front of its part, so the copy of node 1 has the two in another order.
+#[tokio::test(start_paused = true)]
+async fn a_patch_that_one_node_has_erased_for_lack_of_its_note_is_salvaged_from_the_others() {
+    let mut cluster = with_a_redacted_document().await;
+    let (collection, attributes) =
+        (cluster.collection("cases").id, [("tag".into(), AttributeKind::Keyword)].into());
+    cluster.commit(Command::AddAttributes { collection, attributes }).await;
+    let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
+    let hot = Value::Keyword("privileged".into());
+    let edit = Edit::new([("tag".into(), Operation::Set(hot.clone()))].into());
+    let changes = vec![Change::Patch(Patch::new("a".into(), edit)), Change::Delete(other)];
+    cluster.lose_notes_for([1]);
+    cluster.try_write(Write::new(changes), None).await.unwrap();
+    go_on_with_log(&cluster, old_log).await;
+    let disks = disks(&cluster);
+    assert_eq!(Vec::from_iter(disks.iter().map(|disk| has(disk, "privileged"))), [false, true, true]);
+    let (documents, damage) = salvage(&disks);
+    let document = &documents[&"a".into()];
+    assert_eq!((&*document.text, &document.attributes["tag"], damage), ("redacted", &hot, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_deletes_the_kept_data_of_its_collection_and_of_no_other() {
+    for is_saved in [false, true] {
+        let mut cluster = Cluster::with(settings(), 3).await;
+        cluster.create("other", 1, 3).await;
+        lose_two(&mut cluster, is_saved).await;
+        let away = cluster.kill(3);
+        cluster.commit(Command::DropCollection(cluster.collection("other").id)).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!([1, 2].iter().all(|&node| has(&cluster.node(node).disk, SECRET)));
+        cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
+        cluster.start(3, away);
+        let keeps = |disk: &MemoryDisk| disk.files().iter().any(|it| it.0.contains(".kept"));
+        until("nothing is kept", || !disks(&cluster).iter().any(keeps)).await;
+        assert_eq!(holders(&cluster), 0);
     }
 }
 

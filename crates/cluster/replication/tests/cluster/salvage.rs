@@ -267,7 +267,9 @@ async fn parts_keep_their_order_when_a_drop_has_them_moved() {
 
 #[tokio::test(start_paused = true)]
 async fn parts_that_some_nodes_missed_are_put_in_order() {
-    let mut cluster = cluster().await;
+    // From version 6 on, a shard takes no writes while none of the replicas in reach serves.
+    let versions = VersionRange { newest: Version::V5, ..VersionRange::SUPPORTED };
+    let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
     for (node, text) in [(1, "one"), (3, "two"), (1, "three"), (2, "four")] {
         cluster.hold(SPARE, [node], Service::Replication);
         write(&mut cluster, [upsert("a", text)]).await;

@@ -98,13 +98,20 @@ impl Collection {
         has(self.shard_id(0).split_into()) && has_children || shards.next().is_none()
     }
 
-    /// The nodes on which shards that take no more writes may still hold purged documents. No purge reaches those.
+    /// The nodes on which shards may hold purged documents although their own `last_purge` doesn't show it. No purge
+    /// reaches a shard that takes no more writes. A child that is not chained yet doesn't know of earlier purges, and
+    /// its nodes may have what a cancelled split has left.
     pub(crate) fn holders_beyond_purges(&self) -> impl Iterator<Item = NodeId> {
         let last_purge = self.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
-        let outgoing = self.outgoing_shards().filter(move |(_, shard)| last_purge > shard.placed_at);
-        let outgoing = outgoing.flat_map(|(_, shard)| shard.holders().map(|replica| replica.node));
+        let is_unaware = move |shard: &&Arc<ShardState>| match shard.role {
+            ShardRole::Outgoing => last_purge > shard.placed_at,
+            role => role.is_unchained() && last_purge > Snapshot(0),
+        };
+        let unaware = self.splits.others.values().filter(is_unaware).flat_map(|shard| {
+            shard.holders().map(|replica| replica.node).chain(shard.former_holders.keys().copied())
+        });
         let former = self.splits.former_holders.keys().filter(move |_| last_purge > Snapshot(0));
-        outgoing.chain(former.map(|&(node, _)| node))
+        unaware.chain(former.map(|&(node, _)| node))
     }
 }
 

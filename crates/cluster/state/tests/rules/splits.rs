@@ -164,6 +164,27 @@ fn a_node_that_gets_a_cancelled_child_again_owes_no_deletion() {
 }
 
 #[test]
+fn the_nodes_of_a_cancelled_split_stay_erasing_when_it_begins_again() {
+    for nodes in [[1, 2, 3], [2, 3, 4]] {
+        let mut story = Story::new();
+        let collection = story.cases().id;
+        let begin = |seen, nodes: [u32; 3]| {
+            Command::Split(SplitStep::Begin {
+                collection,
+                seen,
+                placements: vec![nodes.map(NodeId).to_vec(); 2],
+            })
+        };
+        let seen = story.log(&begin(story.state.position(), [2, 3, 4])).unwrap();
+        story.log(&Command::Split(SplitStep::Cancel { collection, seen })).unwrap();
+        let purge = story.log(&Command::Purge(Commit { purges: true, ..story.commit_on(&ALL) })).unwrap();
+        assert!(story.cases().erasing().contains(&NodeId(4)));
+        story.log(&begin(purge, nodes)).unwrap();
+        assert!(story.cases().erasing().contains(&NodeId(4)), "{nodes:?}");
+    }
+}
+
+#[test]
 fn children_go_where_there_is_room_or_the_full_node_is_named() {
     let story = Story::new();
     let ample = Size { disk_bytes: 1 << 30, memory_bytes: 1 << 30 };

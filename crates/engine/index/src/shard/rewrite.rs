@@ -238,13 +238,15 @@ impl ShardStore {
     }
 
     /// Removes files that are in no manifest. A crash, a failed commit or a failed removal can leave
-    /// such files, and no rewrite would ever erase their content.
+    /// such files, and no rewrite would ever erase their content. It then syncs all removals so far, since
+    /// a loss of power would otherwise bring back the files that an erasure has replaced.
     pub(super) fn remove_orphans(&self) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let _committing = self.committing.lock();
         self.folder.remove_unfinished()?;
-        self.folder.remove_orphans(&self.state().listing(self.uid()))
+        self.folder.remove_orphans(&self.state().listing(self.uid()))?;
+        self.folder.sync_removals()
     }
 
     /// Merges small segments in memory for as long as the policy asks for it. The caller must hold

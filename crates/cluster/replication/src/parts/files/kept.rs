@@ -71,7 +71,7 @@ impl PartFiles {
             self.disk.rename(&path_of(number), &kept_path_of(number))?;
             let catalog = &mut *self.catalog.lock();
             catalog.kept.extend(catalog.entries.extract_if(.., |_, entry| entry.file == number));
-            catalog.file_lengths.remove(&number);
+            catalog.forget_file(number);
         }
         if !self.catalog.lock().kept.is_empty() {
             self.disk.sync_folder(FOLDER)?;
@@ -103,7 +103,10 @@ impl PartFiles {
         }
         wanted.sort_by_key(|(_, entry)| (entry.file, entry.offset));
         let earlier = self.scan_kept(UNCONFIRMED)?.map_or_else(Vec::new, |scanned| scanned.records);
-        self.require_room_for(earlier.iter().chain(&wanted).map(|(_, entry)| entry.length))?;
+        self.require_room_for(
+            earlier.iter().chain(&wanted).map(|(_, entry)| entry.length),
+            self.min_free_bytes,
+        )?;
         let read = |(name, entry): (Digest, Entry)| self.read_from(&path_of(entry.file), name, entry);
         self.replace_kept(UNCONFIRMED, earlier.into_iter().chain(wanted).map(read))
     }
@@ -112,7 +115,8 @@ impl PartFiles {
         self.catalog.lock().kept.values().map(|entry| entry.shard).collect()
     }
 
-    /// Rewrites the kept files without the content that these purges erase. Returns whether purges reach all of them.
+    /// Rewrites the kept files without dropped collections, and the content that these purges erase.
+    /// Returns whether purges reach all of them.
     pub fn erase_kept(&self, state: &ClusterState, purges: &Purges, memory: &Memory) -> Result<bool> {
         // A part that has lost content has another name, by which the log's replicas couldn't find it.
         if !self.catalog.lock().has_copied_kept {
@@ -129,7 +133,10 @@ impl PartFiles {
             let largest_bytes = scanned.records.iter().map(|(_, entry)| entry.length as u64).max();
             let _memory =
                 memory.reserve(COPIES_OF_A_PART * largest_bytes.unwrap_or(0), Purpose::Retention)?;
-            let fate_of = |&record: &(Digest, Entry)| self.fate_of(record, state, purges, &shared);
+            let fate_of = |&record: &(Digest, Entry)| match scanned.notes.get(&record.0) {
+                Some(note) => Ok(if state.has_dropped(note.uid) { Fate::Goes } else { Fate::Stays }),
+                None => self.fate_of(record, state, purges, &shared),
+            };
             let fates =
                 scanned.records.iter().map(fate_of).collect::<io::Result<Vec<_>>>().map_err(failure)?;
             has_reached_all &= !fates.iter().any(|it| matches!(it, Fate::OutOfReach));
@@ -139,10 +146,20 @@ impl PartFiles {
                 self.rewrite_kept(file, &scanned.records, fates).map_err(failure)?;
             }
         }
+        self.remove_spent_leader_epochs().map_err(failure)?;
         let is_readable = files.values().all(|scanned| scanned.is_readable);
         is_readable
             .then_some(has_reached_all)
             .ok_or_else(|| Error::corrupt("a kept file of parts can't be read"))
+    }
+
+    /// Once drops have taken every kept file, nothing is left to describe.
+    fn remove_spent_leader_epochs(&self) -> io::Result<()> {
+        let (paths, _) = kept_files_on(&*self.disk)?;
+        if !paths.iter().all(|path| path.ends_with(LEADER_EPOCHS)) {
+            return Ok(());
+        }
+        paths.iter().try_for_each(|path| self.disk.remove(path))
     }
 
     /// For each kept part that has a note: the note, and the position up to which the log's purges came before the part
@@ -182,18 +199,19 @@ impl PartFiles {
     ) -> io::Result<Fate> {
         let (path, collection) =
             (kept_path_of(entry.file), state.collection_by_id(entry.shard.collection).ok());
-        if entry.is_note {
-            return Ok(Fate::Stays);
+        if collection.is_none() && entry.file == UNCONFIRMED {
+            return Ok(Fate::Goes);
         }
-        let Some(collection) = collection else {
-            return Ok(if entry.file == UNCONFIRMED { Fate::Goes } else { Fate::OutOfReach });
-        };
         let Some(part) = self.read_from(&path, name, entry)?.and_then(|part| part.decode().ok()) else {
             let is_damaged = !is_intact_on_device(&*self.disk, &path, name, entry)?;
-            return Ok(if is_damaged { Fate::Goes } else { Fate::OutOfReach });
+            return Ok(if is_damaged && collection.is_some() { Fate::Goes } else { Fate::OutOfReach });
         };
         let noted = shared.get(&part.first_name);
-        if entry.file != UNCONFIRMED && part.uid.or(noted.map(|(note, _)| note.uid)) != collection.uid {
+        let uid = part.uid.or(noted.map(|(note, _)| note.uid));
+        if uid.is_some_and(|uid| state.has_dropped(uid)) {
+            return Ok(Fate::Goes);
+        }
+        if !collection.is_some_and(|it| entry.file == UNCONFIRMED || it.uid == uid) {
             return Ok(Fate::OutOfReach);
         }
         // A part without a note may be an old write that a client sent again after the purge.
@@ -207,7 +225,7 @@ impl PartFiles {
     }
 
     fn rewrite_kept(&self, file: u64, records: &[(Digest, Entry)], fates: Vec<Fate>) -> io::Result<()> {
-        self.require_room_for(records.iter().map(|(_, entry)| entry.length))?;
+        self.require_room_for(records.iter().map(|(_, entry)| entry.length), self.sweep_margin_bytes())?;
         let rest = records.iter().zip(fates).filter(|(_, fate)| !matches!(fate, Fate::Goes));
         let rewrite = |(&(name, entry), fate): (&(Digest, Entry), Fate)| {
             let part = self.read_from(&kept_path_of(file), name, entry)?;

@@ -111,6 +111,7 @@ impl PartFiles {
     fn adopt_synced(&self, tail: &mut Tail, draft: PartDraft, lease: Lease) -> io::Result<()> {
         *tail = Tail { number: tail.number + 1, file: None, length: (HEADER_BYTES + draft.length) as u64 };
         self.catalog.lock().file_lengths.insert(tail.number, tail.length);
+        self.catalog.lock().file_shards.insert(tail.number, [draft.shard].into());
         self.disk.rename(&draft.path, &path_of(tail.number))?;
         self.disk.sync_folder(FOLDER)?;
         let mut catalog = self.catalog.lock();
