@@ -25,6 +25,10 @@ JOINED = {
     "no date": b"\nPlease sign here: From counsel@firm.com\n" + SECOND,
     "no date in the headers": b"Subject: Lunch?From counsel@firm.com\n" + SECOND,
     "name alone": b"\nLunch?From root\n" + SECOND,
+    "two names": b"\nLunch?From Ken Lay\n" + SECOND,
+    "two names after a blank": b"\nLunch? From Ken Lay\n" + DELIVERED + SECOND,
+    "two names in a subject": b"\nLunch?\nSubject: A Note From Ken Lay\n" + SECOND,
+    "one name in a subject": b"\nLunch?\nSubject: A Note From root\n" + SECOND,
     "other length": b"Content-Length: 20\n\n>" + ENVELOPE + SECOND,
     "same list": LIST + b"\n>" + ENVELOPE + LIST + SECOND + FOOTER,
     "unclosed parts": multipart(b"mixed", b"\nLunch?", is_closed=False) + b">" + ENVELOPE + SECOND,
@@ -121,8 +125,7 @@ def test_a_message_gets_no_words_of_the_next_senders_name(cluster, cases):
 
 #: Each pair is two mailboxes. Put together, they are byte for byte one well-formed message.
 UNMARKED_JOINTS = {
-    "two names": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From Ken Lay\n" + SECOND),
-    "one name": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + SECOND),
+    "subject": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + HEADERS + b"\nPrivileged\n"),
     "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
     "footer": (HEADERS + LIST + b"\nLunch?\n>", ENVELOPE + SECOND + FOOTER),
 }

@@ -16,4 +16,7 @@ It is what remains of [a mailbox that ends in a quoting mark](bug-b-mailbox-ends
 But it also refused mail without parts that forwards a subject with the word `From`, and all mail with an `X-Mailbox-Line` before its author, so four tests of well-formed mail failed.
 Such mail is ordinary, and each message would have to be edited by hand. The joint needs a cut file and a rare second condition as well. So the change was undone.
 
+**Narrowed.** A second attempt kept the part of that which refuses no ordinary mail. A `From ` with a name of several words is in doubt if it is glued to a word, or if the headers of delivered mail follow it,
+unless its line is a forwarded header. Such a header is in doubt too if it comes again among those that follow, as a second `Subject` does. What is left of the first case has neither sign.
+
 **Test.** `test_a_joint_that_reads_as_ordinary_mail_mixes_no_messages` is expected to fail.

@@ -15,10 +15,13 @@ const COUNTER: &str = r"(?:\d{1,4}(?:\.\d{1,3})*[a-z]?|[a-z]|[ivx]{2,6})";
 const BULLET: &str = r"[•◦▪▫■□●○‣⁃∙·➢➤►▸→✓✔❖◆♦\x{f020}-\x{f0ff}]";
 const BLANK: &str = r"[\s\x{a0}\x{2000}-\x{200a}\x{202f}\x{3000}]";
 
+/// How far a list's numbers may leap where items were struck.
+const MAX_LEAP: u32 = 20;
+
 /// What can begin a line only as a list's number or bullet.
 static LABEL: LazyLock<Regex> = LazyLock::new(|| {
     let spaced = format!(
-        r"\d{{1,3}}(?:\.\d{{1,3}})*\.|\d{{1,3}} ?[-–—:]|[(\[]?{COUNTER}[)\]]|#\d{{1,3}}[.:]?|[-–—*+>]"
+        r"\d{{1,3}}(?:\.\d{{1,3}})*\.|\d{{1,3}} ?[-–—:]|[(\[]?{COUNTER}[)\]]|#\d{{1,3}}[.:]?|[-–—+>]"
     );
     let in_column = format!(r"(?:{COUNTER}\.?|§) *\t");
     pattern(&format!(r"^(?:(?:{spaced})(?:{BLANK}+|$)|(?:{in_column}|{BULLET}){BLANK}*)"))
@@ -47,8 +50,16 @@ pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
     let labels = unlabelled.iter().flatten().count();
     let is_labelled = 2 * labels >= lines.len();
     let is_counted = counted(&lines);
+    let is_count = counts(&lines, &unlabelled);
     let term = |at: usize| match unlabelled[at] {
+        _ if lines[at].strip_prefix('*').is_some_and(|rest| rest.starts_with(char::is_whitespace)) => {
+            Err("its `*` may be a bullet, or stand for any word. Take it off, or put the words in quotes")
+        }
         Some("") => Err("it has a number or a bullet, but no term; take the line out"),
+        Some(_) if is_labelled && !is_count[at] => {
+            Err("its number doesn't count on from 1, so it may be a part of \
+            the term, as an area code is. Take it off, or put the words in quotes")
+        }
         Some(rest) if is_labelled => checked(cell(rest)),
         Some(_) => {
             Err("it begins with a number or a bullet, unlike most lines. Take that off, or put it in quotes")
@@ -86,6 +97,26 @@ fn without_label(line: &str) -> Option<&str> {
         Some(label) => Some(&line[label.end()..]),
         None => Some(FIRST_CELL.captures(line)?.get(1)?.as_str()),
     }
+}
+
+/// For each line, whether its label can only be the list's own. A number must belong to a count that begins at 1, unless
+/// a word follows it and it has a full stop, or a neighbour has the next number.
+fn counts(lines: &[String], unlabelled: &[Option<&str>]) -> Vec<bool> {
+    let label = |at: usize| Some(&lines.get(at)?[..lines[at].len() - unlabelled[at]?.len()]);
+    let number = |at| label(at)?.split(|c: char| !c.is_ascii_digit()).find_map(|it| it.parse::<u32>().ok());
+    let mut highest = 0;
+    let is_count = |at: usize| {
+        let Some(own) = number(at) else { return true };
+        let is_in_run =
+            number(at + 1) == Some(own + 1) || (at > 0 && number(at - 1).is_some_and(|it| it + 1 == own));
+        let has_stop = label(at).is_some_and(|label| label.trim_end().ends_with('.'));
+        let is_before_word = unlabelled[at].is_some_and(|rest| !rest.starts_with(char::is_numeric));
+        let is_count = own <= if highest == 0 { 1 } else { highest + MAX_LEAP }
+            || (is_before_word && (has_stop || is_in_run));
+        highest = if is_count { highest.max(own) } else { highest };
+        is_count
+    };
+    (0..lines.len()).map(is_count).collect()
 }
 
 /// For each line, whether it seems to begin with a list's counter. That is so if it counts on from
@@ -132,7 +163,8 @@ fn checked(term: String) -> Result<String, &'static str> {
     }
     match pieces[..] {
         ["", inside, ""]
-            if inside.contains(char::is_lowercase) && inside.split_whitespace().any(is_capital_operator) =>
+            if inside.contains(|c: char| c.is_lowercase() || c == ',')
+                && inside.split_whitespace().any(is_capital_operator) =>
         {
             Err(
                 "its operator is inside quotes, where it is only a word. Take the quotes off, or write it in lower case",
@@ -178,13 +210,21 @@ mod tests {
             ["1,", "\"2\";"],
             ["1 - ", "2: "],
             ["• ", "o\t"],
-            ["- ", "* "],
+            ["- ", "+ "],
+            ["12. ", "40. "],
+            ["(57) ", "(58) "],
             ["\u{f0b7}\t", "•"],
         ];
         for [first, second] in labels {
             let terms = read(&format!("{first}price fixing\n  {second}“bid” w/5 rig*;"));
             assert_eq!(terms, [Ok("price fixing".into()), Ok("“bid” w/5 rig*".into())], "{first}");
         }
+    }
+
+    #[test]
+    fn a_numbered_list_keeps_its_area_codes() {
+        let terms = read("(1) (713) 555-0100\n(4) 555-0199");
+        assert_eq!(terms, [Ok("(713) 555-0100".into()), Ok("555-0199".into())]);
     }
 
     #[test]
@@ -234,6 +274,15 @@ mod tests {
             ("price\t12", 0),
             ("price or bid\tagreed", 0),
             ("price,bid", 0),
+            ("(713) 555-0100\n(646) 555-0199", 0),
+            ("(212) 555-0100\n(213) 555-0199", 0),
+            ("(713) 555-0100", 0),
+            ("713 - 555-0100", 0),
+            ("713\t555-0100", 0),
+            ("1. price\n(713) 555-0100\n2. bid", 1),
+            ("2001,budget\n1999,plan", 0),
+            ("* price\n* bid", 0),
+            ("\"1,000 AND SHARES\"", 0),
             ("\"price AND bid\"", 0),
         ] {
             assert_eq!(read(list).iter().position(Result::is_err), Some(line), "{list}");

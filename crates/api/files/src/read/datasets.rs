@@ -3,33 +3,33 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use percent_encoding::percent_decode_str;
-use walkdir::{DirEntry, WalkDir};
+use walkdir::WalkDir;
 
 use crate::Format;
 
 /// What those programs put into a folder's name for a missing value.
 const NO_VALUES: [&str; 3] = ["__HIVE_DEFAULT_PARTITION__", "NULL", ""];
+/// The folders in which Delta, Hudi and Spark note which of a table's files count.
+const BOOKKEEPING: [&str; 4] = ["_delta_log", ".hoodie", "_spark_metadata", "_temporary"];
 
 /// The files of a data set, in the order of their names. Any other path, such as a folder of mail, stands for
 /// itself.
 pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
-    // Markers and checksums have such names, as `_SUCCESS` does.
-    let is_data = |entry: &DirEntry| {
-        let name = entry.file_name().to_string_lossy();
-        entry.depth() == 0
-            || !name.starts_with(['_', '.'])
-            || (entry.file_type().is_dir() && name.contains('='))
-    };
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let mut files = Vec::new();
-    for entry in WalkDir::new(path).sort_by_file_name().into_iter().filter_entry(is_data) {
-        let entry = entry?;
+    let (mut files, mut bookkeeping) = (Vec::new(), None);
+    let mut entries = WalkDir::new(path).min_depth(1).sort_by_file_name().into_iter();
+    while let Some(entry) = entries.next().transpose()? {
+        let name = entry.file_name().to_string_lossy();
         match Format::of(entry.path()) {
-            _ if entry.file_type().is_dir() => {}
+            _ if entry.file_type().is_dir() && BOOKKEEPING.contains(&&*name) => {
+                entries.skip_current_dir();
+                bookkeeping = Some(entry.into_path());
+            }
+            _ if entry.file_type().is_dir() || is_marker(&name) => {}
             // Spark writes a file even for a part without rows.
             Ok(Format::Csv) if entry.metadata()?.len() == 0 => {}
             Ok(Format::Parquet | Format::Jsonl | Format::Csv) => files.push(entry.into_path()),
@@ -37,12 +37,31 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
             _ => return Ok(vec![path.to_owned()]),
         }
     }
-    ensure!(
-        !path.join("_delta_log").exists(),
-        "{}: a Delta table keeps files of rows that were deleted; write it out as plain Parquet",
-        path.display()
-    );
+    if let Some(folder) = bookkeeping {
+        bail!(
+            "{}: a table with this folder keeps files of rows that were deleted or never committed, as a Delta table \
+             does; write it out as plain Parquet",
+            folder.display()
+        );
+    }
+    if let Some(file) = files.iter().find(|file| file.strip_prefix(path).is_ok_and(is_hidden)) {
+        bail!(
+            "{}: it is hidden, and may be a program's stale copy; rename it or move it away",
+            file.display()
+        );
+    }
     Ok(if files.is_empty() { vec![path.to_owned()] } else { files })
+}
+
+/// Whether a file of this name is a marker or a checksum, and so has no records.
+fn is_marker(name: &str) -> bool {
+    ["_SUCCESS", "_metadata", "_common_metadata", ".DS_Store", ".gitkeep", ".gitignore"].contains(&name)
+        || ["_started_", "_committed_", "._"].iter().any(|start| name.starts_with(start))
+        || name.ends_with(".crc")
+}
+
+fn is_hidden(path: &Path) -> bool {
+    path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."))
 }
 
 /// The columns in the names of the folders right above a file, and of any others in its path as it was given. A missing value is empty.

@@ -21,9 +21,9 @@ const ENCODED_DEPTH: usize = 20;
 
 /// The attribute that copies of a message or of an attachment share.
 pub const BODY_DIGEST: &str = "body_digest";
-/// The attributes that only group messages. A thread depends on the rest of an import too, so a message that has other
-/// values for them is still the same.
-pub const MAIL_GROUPINGS: [&str; 2] = ["thread", BODY_DIGEST];
+/// The attributes that only group messages, or say where one lies. They depend on other messages too, so a message that
+/// has other values for them is still the same.
+pub const MAIL_SURROUNDINGS: [&str; 3] = ["thread", BODY_DIGEST, "source"];
 
 /// Every attribute that a member of a family can have.
 pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [

@@ -62,6 +62,11 @@ pub(super) enum Raw {
 }
 
 impl Fields {
+    /// The name of the attribute that a field goes into.
+    pub fn attribute_of<'a>(&'a self, field: &'a str) -> &'a str {
+        self.renamed.get(field).map_or(field, String::as_str)
+    }
+
     /// Separates the id, the text and the vector from the attributes.
     pub(super) fn split_record(&self, mut record: Record, is_exact: bool) -> Result<Untyped> {
         record.retain(|name, value| !value.is_null() && !self.ignored.contains(name));
@@ -90,7 +95,7 @@ impl Fields {
             .flatten()
             .filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
         let fields: Vec<_> = record.into_iter().chain(nested).collect();
-        let zone = fields.iter().find_map(|(name, value)| zone_in(name, value));
+        let zone = fields.iter().filter(|_| !is_exact).find_map(|(name, value)| zone_in(name, value));
         Ok(Untyped {
             id,
             text,
@@ -103,7 +108,8 @@ impl Fields {
     }
 
     fn attributes(&self, fields: Vec<(String, Value)>, is_exact: bool) -> Vec<Given> {
-        let times: Vec<_> = fields.iter().filter_map(|(name, value)| time_in(name, value)).collect();
+        let times: Vec<_> =
+            fields.iter().filter(|_| !is_exact).filter_map(|(name, value)| time_in(name, value)).collect();
         let given = fields.into_iter().filter_map(|(field, value)| {
             let may_be_date =
                 value.as_str().is_none_or(|it| it.len() <= MAX_TYPED_BYTES && it.contains(char::is_numeric));
@@ -234,7 +240,7 @@ impl Raw {
         Ok(Some(match (self, kind) {
             (Raw::Cell(cell), _) => return cells::parse(cell, name, kind, spelling, beside),
             (Raw::List(entries), _) if spelling.has_addresses => {
-                Attribute::Keywords(addresses::in_entries(entries.iter().map(String::as_str)))
+                Attribute::Keywords(addresses::in_entries(entries.iter().map(String::as_str), spelling))
             }
             (Raw::List(entries), _) => {
                 Attribute::Keywords(entries.iter().map(|it| cells::keyword(it)).collect())

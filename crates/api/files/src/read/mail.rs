@@ -2,7 +2,7 @@
 //!
 //! Every file under a folder is read, in the order of the names. One that is not mail is a bad record.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -10,41 +10,41 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
-use tideline_model::{Digest, DocId};
+use tideline_model::DocId;
 use walkdir::WalkDir;
 
+use super::identity::{Identity, MailFile, Place, is_in_new_or_cur};
 use super::line_ends::with_line_feeds;
 use super::mailbox::{self, Mailbox, Message};
-use super::mime::Part;
+use super::mime::{self, Part};
 use super::threads::Replies;
-use super::{Record, Records, family};
+use super::{MailOrigin, Record, Records, family};
 
 /// Attachments make a message far larger than the text that is taken from it.
 const MAX_MESSAGE_BYTES: u64 = 1 << 30;
-/// How many hex digits of the hash an id has. With these 96 bits, the chance that any two of a billion
-/// messages get the same id is below 10^-11.
-const ID_DIGITS: usize = 24;
+/// How the forms of mailboxes begin that are not read: MMDF and Babyl.
+const OTHER_MAILBOXES: [&[u8]; 2] = [b"\x01\x01\x01\x01", b"BABYL OPTIONS:"];
 
-/// How the id of every message and attachment begins.
-const MAIL_ID_PREFIX: &str = "M-";
-
-/// A message's id and its bytes.
-type Identified = (String, Vec<u8>);
+type Identified = (Identity, Vec<u8>);
 
 pub struct Messages {
     /// The `source` attribute is a path relative to this folder.
     base: PathBuf,
     files: Vec<PathBuf>,
     files_begun: usize,
+    /// The last of those.
+    file: Arc<MailFile>,
     mailbox: Option<Mailbox>,
     /// The id of the whole mailbox, if older versions took that for one message.
-    former_id: Option<String>,
-    /// The number of the last message in its mailbox.
-    number: u64,
-    /// The id of the last message that had its envelope on a line of its own, if others are joined to it.
-    joined_id: Option<String>,
-    /// Those others that have yet to be read, each with its `source`.
-    joined: VecDeque<(String, Vec<u8>)>,
+    former_id: Option<DocId>,
+    /// That of the last message.
+    identity: Option<Arc<Identity>>,
+    /// How many further copies each message has had so far.
+    copies: HashMap<DocId, u32>,
+    /// The ids of the last message that had its envelope on a line of its own, if others are joined to it.
+    joined_ids: Vec<DocId>,
+    /// Those others that have yet to be read.
+    joined: VecDeque<Identified>,
     /// Their envelopes and headers as text, until they have been read.
     joined_headers: VecDeque<String>,
     /// Whether the last message was one of them.
@@ -68,10 +68,12 @@ impl Messages {
             base: path.parent().unwrap_or(&path).to_owned(),
             files,
             files_begun: 0,
+            file: Arc::default(),
             mailbox: None,
             former_id: None,
-            number: 0,
-            joined_id: None,
+            identity: None,
+            copies: HashMap::new(),
+            joined_ids: Vec::new(),
             joined: VecDeque::new(),
             joined_headers: VecDeque::new(),
             is_joined: false,
@@ -91,11 +93,11 @@ impl Messages {
 
     fn next_message(&mut self) -> Result<Option<Result<Identified>>> {
         self.is_joined = !self.joined.is_empty();
-        if let Some((source, bytes)) = self.joined.pop_front() {
-            self.source = source;
-            return Ok(Some(Ok((self.id_of(&bytes), bytes))));
+        if let Some((identity, bytes)) = self.joined.pop_front() {
+            self.source = identity.place.expect("it is in a mailbox").source(self.file_name());
+            return Ok(Some(Ok((identity, bytes))));
         }
-        self.joined_id = None;
+        self.joined_ids.clear();
         loop {
             if let Some(mailbox) = &mut self.mailbox
                 && let Some(message) = mailbox.next_message()?
@@ -106,7 +108,8 @@ impl Messages {
             self.former_id = None;
             let Some(path) = self.files.get(self.files_begun).cloned() else { return Ok(None) };
             self.files_begun += 1;
-            self.source = self.file_name();
+            self.file = Arc::new(MailFile::new(&path, &self.base, &self.constants));
+            self.source = self.file_name().to_owned();
             if let Some(message) = self.begin_file(&path).transpose() {
                 return Ok(Some(message));
             }
@@ -115,8 +118,8 @@ impl Messages {
 
     /// Also keeps the messages that are joined to this one, for later.
     fn identify(&mut self, mut message: Message) -> Result<Identified> {
-        self.number = message.number;
-        self.source = format!("{}#{}", self.file_name(), message.number);
+        let place = Place { number: message.number, piece: 1 };
+        self.source = place.source(self.file_name());
         if let Some(line) = message.doubtful_line {
             bail!(
                 "its line {line:?} may begin another message. If it does, end it with a date such as \
@@ -124,21 +127,19 @@ impl Messages {
                  before it. If not, put an empty line after it"
             );
         }
-        let id = self.id_of(&message.bytes[..message.id_length]);
-        if let Some(joint) = message.joints.first() {
-            let later = message.pieces().zip(1..).skip(1);
-            self.joined =
-                later.map(|(bytes, place)| (format!("{}.{place}", self.source), bytes.to_vec())).collect();
+        let identify = |piece, bytes, exact| {
+            Identity::in_mailbox(self.file.clone(), Place { piece, ..place }, bytes, exact, message.is_last)
+        };
+        let length = message.joints.first().map_or(message.bytes.len(), |joint| joint.start);
+        let identity = identify(1, &message.bytes[..length], &message.bytes[..message.id_length]);
+        let later = message.pieces().zip(1..).skip(1);
+        self.joined = later.map(|(bytes, piece)| (identify(piece, bytes, bytes), bytes.to_vec())).collect();
+        if !self.joined.is_empty() {
             self.joined_headers = message.joined_headers().collect();
-            self.joined_id = Some(id.clone());
-            message.bytes.truncate(joint.start);
+            self.joined_ids = vec![identity.id(), identity.exact_id()];
         }
-        Ok((id, message.bytes))
-    }
-
-    /// The id of the whole mailbox, while its first message is read.
-    fn former_id_of_first(&self) -> Option<&str> {
-        self.former_id.as_deref().filter(|_| self.number == 1 && !self.is_joined)
+        message.bytes.truncate(length);
+        Ok((identity, message.bytes))
     }
 
     /// The file's one message, or `None` if it is a mailbox, which is then open.
@@ -146,51 +147,62 @@ impl Messages {
         ensure!(path.symlink_metadata()?.is_file(), "it is a link or a device, and is not followed");
         let mut file = open_lines(path)?;
         let begins_as_mailbox = file.fill_buf()?.starts_with(b"From ");
-        let is_in_new_or_cur = path.parent().is_some_and(|it| it.ends_with("cur") || it.ends_with("new"));
+        let is_in_new_or_cur = is_in_new_or_cur(path);
         let is_unnamed_mailbox = begins_as_mailbox && path.extension().is_none() && !is_in_new_or_cur;
         if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("mbox")) || is_unnamed_mailbox {
             ensure!(begins_as_mailbox || file.fill_buf()?.is_empty(), "a mailbox must begin with \"From \"");
             self.mailbox = Some(Mailbox::new(file)?);
             return Ok(None);
         }
-        let id = self.id_of_file(path)?;
+        let start = file.fill_buf()?;
+        ensure!(
+            !OTHER_MAILBOXES.iter().any(|mark| start.starts_with(mark)),
+            "it is a mailbox in the form MMDF or Babyl; convert it to mbox or maildir"
+        );
+        let begins_with_header = mime::header_name(start).is_some();
+        let identity = self.identity_of_file(path)?;
         // A single message may also begin with "From ", so only a second message shows a mailbox.
         let is_in_maildir = is_in_new_or_cur && is_maildir(path.parent().and_then(Path::parent));
         if begins_as_mailbox && !is_in_maildir && mailbox::has_several_messages(open_lines(path)?)? {
             self.mailbox = Some(Mailbox::new(file)?);
-            self.former_id = id;
+            self.former_id = identity.map(|it| it.exact_id());
             return Ok(None);
         }
-        let id = id.with_context(|| format!("it has {} GiB or more", MAX_MESSAGE_BYTES >> 30))?;
+        let is_named_a_message = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("eml"));
+        let is_one = begins_as_mailbox || (begins_with_header && (is_named_a_message || is_in_maildir));
+        ensure!(
+            is_one || !mailbox::has_later_envelope(open_lines(path)?)?,
+            "it has several messages, but doesn't begin with \"From \". If it is a mailbox, mend its beginning. \
+             If it is one message, let it begin with its headers and name it NAME.eml"
+        );
+        let identity = identity.with_context(|| format!("it has {} GiB or more", MAX_MESSAGE_BYTES >> 30))?;
         if begins_as_mailbox {
             file.skip_until(b'\n')?;
         }
         let mut message = Vec::new();
         file.take(MAX_MESSAGE_BYTES).read_to_end(&mut message)?;
-        Ok(Some((id, message)))
+        Ok(Some((identity, message)))
     }
 
-    /// The id of a file as one message, from its bytes as they are. `None` if it is too large for one.
-    fn id_of_file(&self, path: &Path) -> Result<Option<String>> {
+    /// That of a file as one message, from its bytes as they are. `None` if it is too large for one.
+    fn identity_of_file(&self, path: &Path) -> Result<Option<Identity>> {
         if path.metadata()?.len() >= MAX_MESSAGE_BYTES {
             return Ok(None);
         }
         let bytes = std::fs::read(path)?;
         let envelope_end =
             bytes.iter().position(|&byte| byte == b'\n').filter(|_| bytes.starts_with(b"From "));
-        Ok(Some(self.id_of(&bytes[envelope_end.map_or(0, |end| end + 1)..])))
+        let message = &bytes[envelope_end.map_or(0, |end| end + 1)..];
+        Ok(Some(Identity::of_file(self.file.clone(), message, envelope_end.is_some())))
     }
 
-    fn file_name(&self) -> String {
-        let path = &self.files[self.files_begun - 1];
-        path.strip_prefix(&self.base).unwrap_or(path).display().to_string()
+    fn file_name(&self) -> &str {
+        &self.file.names[0]
     }
 
-    /// The same message gets the same id when it is imported again. A copy of it with another `source`, or
-    /// with other constants, gets another: who had a copy is evidence too.
-    fn id_of(&self, message: &[u8]) -> String {
-        let digest = Digest::of_fields([message, self.source.as_bytes(), self.constants.as_bytes()]);
-        format!("{MAIL_ID_PREFIX}{}", &digest.to_string()[..ID_DIGITS])
+    fn read_family(&mut self, (identity, bytes): Identified) -> Result<Vec<Record>> {
+        let identity = self.identity.insert(Arc::new(identity.counted(&mut self.copies)));
+        family::records(&bytes, identity.id().as_str(), &self.source, &self.replies)
     }
 }
 
@@ -213,9 +225,7 @@ impl Records for Messages {
         if self.family.is_empty() {
             let Some(message) = self.next_message()? else { return Ok(None) };
             let headers = self.is_joined.then(|| self.joined_headers.pop_front()).flatten();
-            match message
-                .and_then(|(id, message)| family::records(&message, &id, &self.source, &self.replies))
-            {
+            match message.and_then(|message| self.read_family(message)) {
                 Ok(family) => self.family = family.into(),
                 Err(reason) => return Ok(Some(Err(reason))),
             }
@@ -234,19 +244,15 @@ impl Records for Messages {
         family::ATTRIBUTES.iter().map(|it| it.0).chain(["text"]).map(str::to_owned).collect()
     }
 
-    /// An attachment that an older version lost is to be compared with its message.
-    fn former_ids(&self, id: &DocId) -> Vec<DocId> {
-        let Some(former) = self.former_id_of_first() else { return Vec::new() };
-        let number = id.as_str().get(former.len()..).unwrap_or_default();
-        vec![format!("{former}{number}").as_str().into(), former.into()]
-    }
-
-    fn former_source(&self) -> Option<String> {
-        self.former_id.as_ref().map(|_| self.file_name())
-    }
-
-    fn former_hosts(&self) -> Vec<DocId> {
-        self.former_id.iter().chain(&self.joined_id).map(|id| id.as_str().into()).collect()
+    fn mail_origin(&self) -> Option<MailOrigin> {
+        let identity = self.identity.clone()?;
+        let is_first = identity.place.is_some_and(|place| place.number == 1 && place.piece == 1);
+        Some(MailOrigin {
+            identity,
+            former_file: self.former_id.clone().filter(|_| is_first),
+            former_source: self.former_id.as_ref().map(|_| self.file_name().to_owned()),
+            former_hosts: self.former_id.iter().chain(&self.joined_ids).cloned().collect(),
+        })
     }
 
     fn place(&self) -> String {

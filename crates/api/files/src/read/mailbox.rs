@@ -9,7 +9,7 @@
 //! That line may be a mere `>`, so even an escaped envelope is in doubt, unless the message plainly goes on after it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io::{BufRead, Result};
+use std::io::{BufRead, Read, Result};
 use std::ops::Range;
 
 use super::{charset, mail_date, mime};
@@ -18,6 +18,8 @@ const ENVELOPE_START: &[u8] = b"From ";
 const COLON: &[u8] = b": ";
 /// How many lines after a possible envelope are searched for headers.
 const MAX_HEADER_LINES: usize = 200;
+/// How far past a possible envelope the end that its message has announced is looked for.
+const MAX_LOOKAHEAD_BYTES: usize = 64 << 20;
 /// Mail that somebody has pasted into a body hardly ever has these.
 const DELIVERY_HEADERS: [&str; 5] = ["message-id", "received", "return-path", "delivered-to", "mime-version"];
 const VISIBLE_HEADERS: [&str; 5] = ["from", "to", "cc", "date", "subject"];
@@ -45,13 +47,14 @@ pub struct Mailbox {
     has_dates: bool,
 }
 
-/// Older versions began a message at every line that begins with "From ". Its number and its id still follow
-/// from those lines, so that mail which they imported keeps its ids.
+/// Its number counts every line that begins with "From ", and a numbered id is of its bytes up to the first such line.
 pub struct Message {
     pub number: u64,
     pub bytes: Vec<u8>,
-    /// How many of the bytes go into the id.
+    /// How many of the bytes go into a numbered id.
     pub id_length: usize,
+    /// Whether the file ends with it.
+    pub is_last: bool,
     /// The first of its lines that may be the envelope of another message.
     pub doubtful_line: Option<String>,
     /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
@@ -97,12 +100,14 @@ impl Mailbox {
             return Ok(None);
         }
         let number = self.from_lines;
-        let mut bytes = Vec::new();
-        let (mut id_length, mut doubtful_line) = (None, None);
+        let (mut bytes, mut id_length, mut doubtful_line) = (Vec::new(), None, None);
         let (mut joints, mut is_in_body) = (Vec::new(), false);
         let (mut quoted, mut own_headers, mut body_length) = (Vec::new(), BTreeSet::new(), 0);
+        // Where the headers say that the message goes on, this many lines from the last one on are known to be its own.
+        let mut own_lines = 0_usize;
         while !self.next_line.is_empty() {
             let line = self.read_line()?;
+            own_lines = own_lines.saturating_sub(1);
             let length_in_body = if is_in_body { line.len() } else { 0 };
             is_in_body |= line.trim_ascii().is_empty();
             if !is_in_body {
@@ -118,7 +123,14 @@ impl Mailbox {
             let quotes = line.iter().take_while(|&&byte| byte == b'>').count();
             let is_escaped = quotes > 0 && line[quotes..].starts_with(ENVELOPE_START);
             let text = &line[usize::from(is_escaped)..];
-            match (verdict, self.judge_end(text, is_in_body, &own_headers)?) {
+            let verdicts = (verdict, self.judge_end(text, is_in_body, &own_headers)?);
+            let is_text = matches!(verdicts, (FromLine::Text, (FromLine::Text, _)));
+            if own_lines == 0 && !is_text && length_in_body > 0 && joints.is_empty() {
+                let more = self.lines_to_announced_end(&bytes, body_length + length_in_body)?;
+                own_lines = more.map_or(0, |count| count + 1);
+            }
+            match verdicts {
+                _ if own_lines > 0 => {}
                 // The last line of a mailbox may itself begin with "From ", and its words must not be lost.
                 (FromLine::Envelope, (_, start)) if start > ENVELOPE_START.len() => {
                     // After a space, they may as well be the start of the next sender's name.
@@ -151,13 +163,48 @@ impl Mailbox {
         let announced = joints.iter().find(|joint| bytes[..joint.start].ends_with(COLON));
         let doubtful_line =
             doubtful_line.or_else(|| announced.or(unexplained).map(|it| excerpt(&bytes[it.clone()])));
-        Ok(Some(Message {
-            number,
-            id_length: id_length.unwrap_or(bytes.len()),
-            bytes,
-            doubtful_line,
-            joints,
-        }))
+        let (id_length, is_last) = (id_length.unwrap_or(bytes.len()), self.next_line.is_empty());
+        Ok(Some(Message { number, id_length, is_last, bytes, doubtful_line, joints }))
+    }
+
+    /// How many of the next lines belong to the message that begins with `bytes`, if its headers show that it goes
+    /// on. They do so by a length that ends right before an envelope, or by parts that are yet to be closed.
+    fn lines_to_announced_end(&mut self, bytes: &[u8], body_length: usize) -> Result<Option<usize>> {
+        let part = mime::Part::parse(bytes);
+        let rest = announced_length(&part).and_then(|length| length.checked_sub(body_length));
+        if let Some(rest) = rest.filter(|&rest| rest > 0 && rest < MAX_LOOKAHEAD_BYTES)
+            && let Some(count) = self.lines_of_last(rest)?
+        {
+            return Ok(Some(count));
+        }
+        let Some(end) = part.missing_end() else { return Ok(None) };
+        let (mut count, mut length) = (0, 0);
+        while length < MAX_LOOKAHEAD_BYTES {
+            let line = self.peek(count)?;
+            (count, length) = (count + 1, length + line.len());
+            if line.trim_ascii() == end.as_bytes() {
+                return Ok(Some(count));
+            }
+            // Some programs give every message the same boundary.
+            if line.is_empty() || (line.contains(&b'=') && opens_parts(line, &end)) {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// How many lines the next `length` bytes are, if only an envelope or the end of the file follows them.
+    fn lines_of_last(&mut self, length: usize) -> Result<Option<usize>> {
+        let (mut count, mut passed) = (0, 0);
+        while passed < length && !self.peek(count)?.is_empty() {
+            passed += self.peek(count)?.len();
+            count += 1;
+        }
+        let blank_lines = usize::from(self.peek(count)?.trim_ascii().is_empty());
+        let next = self.peek(count + blank_lines)?;
+        Ok((passed == length
+            && (next.is_empty() || has_usual_form(next) && next.starts_with(ENVELOPE_START)))
+        .then_some(count))
     }
 
     fn read_line(&mut self) -> Result<Vec<u8>> {
@@ -213,10 +260,19 @@ impl Mailbox {
         let is_value =
             before.trim_ascii_end().ends_with(b":") && mime::header_name(before).is_some_and(is_header);
         let is_like_envelope = has_usual_form(end) || is_dated(end) || is_sender_alone(end);
-        if !is_like_envelope && !is_one_word(end) {
+        if !is_like_envelope && !is_one_word(end) && before.is_empty() {
             return Ok(TEXT);
         }
         let names = self.next_headers()?;
+        // A subject may end in any words, also a forwarded one. But then no second subject follows it.
+        let own_name = mime::header_name(before);
+        let is_repeated =
+            own_name.as_ref().is_some_and(|it| SINGLE_HEADERS.contains(&&**it) && names.contains(it));
+        let is_of_header =
+            (own_name.is_some() && !is_repeated) || before.first().is_some_and(u8::is_ascii_whitespace);
+        if !is_like_envelope && !is_one_word(end) && is_of_header && is_in_body {
+            return Ok(TEXT);
+        }
         // Among the headers, only one that comes twice gives another message away.
         let is_past_headers = is_in_body || names.iter().any(|name| own_headers.contains(name));
         if !is_past_headers && (is_quoted || is_value || !has_usual_form(end)) {
@@ -232,7 +288,10 @@ impl Mailbox {
         let quote = if is_in_body { FromLine::Quoted } else { FromLine::Doubtful };
         Ok(match has_usual_form(end) {
             _ if has_author && (is_quoted || is_value) => (quote, start),
-            _ if has_author && !is_like_envelope && (is_glued || is_delivered || is_announced) => {
+            _ if has_author
+                && !is_like_envelope
+                && (is_glued || is_delivered || is_announced || is_repeated) =>
+            {
                 (quote, start)
             }
             _ if is_quoted || is_value || !is_like_envelope || !may_be_mail => TEXT,
@@ -267,27 +326,16 @@ impl Mailbox {
     }
 }
 
-/// An attached message may have an envelope too, so one that lies within the first message's parts doesn't count.
+/// Whether a file that begins with an envelope has more than one message, or may have.
 pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
-    let mut mailbox = Mailbox::new(lines)?;
-    let Some(first) = mailbox.next_message()? else { return Ok(false) };
-    if !first.joints.is_empty() {
-        return Ok(true);
-    }
-    if mailbox.next_line.is_empty() {
-        return Ok(first.doubtful_line.is_some());
-    }
-    let Some(end) = mime::Part::parse(&first.bytes).missing_end() else { return Ok(true) };
-    while !mailbox.next_line.is_empty() {
-        let line = mailbox.read_line()?;
-        if opens_parts(&line, &end) {
-            break;
-        }
-        if line.trim_ascii() == end.as_bytes() {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+    let first = Mailbox::new(lines)?.next_message()?;
+    Ok(first.is_some_and(|first| !first.is_last || !first.joints.is_empty() || first.doubtful_line.is_some()))
+}
+
+/// Whether another message plainly begins within a file that has no envelope at its start.
+pub fn has_later_envelope(lines: Box<dyn BufRead + Send>) -> Result<bool> {
+    let first = Mailbox::new(Box::new(b"From - Thu Jan  1 00:00:00 1970\n".chain(lines)))?.next_message()?;
+    Ok(first.is_some_and(|first| !first.is_last))
 }
 
 /// An envelope before the line that closes the message's parts has been pasted into one of those. A split there
@@ -315,7 +363,7 @@ fn opens_parts(bytes: &[u8], end: &str) -> bool {
 fn ends_as_announced(bytes: &[u8], place: usize, body_length: usize) -> bool {
     let part = mime::Part::parse(&bytes[..place]);
     let headers = part.headers();
-    let length = headers.header_raw("Content-Length").and_then(|it| it.trim().parse::<usize>().ok());
+    let length = announced_length(&part);
     // The blank line before the next envelope isn't counted.
     let has_length = length.is_some_and(|length| matches!(body_length.checked_sub(length), Some(0 | 1)));
     let rest = String::from_utf8_lossy(&bytes[place..]);
@@ -324,6 +372,10 @@ fn ends_as_announced(bytes: &[u8], place: usize, body_length: usize) -> bool {
     let own_list = headers.header_raw("List-Subscribe").unwrap_or_default();
     // A later message from the same list would name it too.
     has_length || list.is_some_and(|list| own_list.contains(&list) && !rest.contains(&list))
+}
+
+fn announced_length(part: &mime::Part) -> Option<usize> {
+    part.headers().header_raw("Content-Length")?.trim().parse().ok()
 }
 
 fn is_one_word(line: &[u8]) -> bool {

@@ -10,6 +10,7 @@ mod family;
 mod fields;
 mod headers;
 mod html;
+mod identity;
 mod jsonl;
 mod line_ends;
 mod mail;
@@ -37,8 +38,9 @@ pub use cells::dates::{DateNumbers, DateOrder, parse_time_zone};
 pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
-pub use family::MAIL_GROUPINGS;
+pub use family::MAIL_SURROUNDINGS;
 pub use fields::Fields;
+pub use identity::{Identity, MailFile, Place};
 pub use profile::{ProposedSchema, profile};
 use serde::Serialize;
 pub use table::Form;
@@ -80,19 +82,8 @@ trait Records: Send {
         None
     }
 
-    /// Other ids that older versions may have given to the last record, which has this one now.
-    fn former_ids(&self, _id: &DocId) -> Vec<DocId> {
-        Vec::new()
-    }
-
-    /// The `source` that the last record had if its file was once taken for one message.
-    fn former_source(&self) -> Option<String> {
+    fn mail_origin(&self) -> Option<MailOrigin> {
         None
-    }
-
-    /// The documents in which older versions put the last record's text together with that of other messages.
-    fn former_hosts(&self) -> Vec<DocId> {
-        Vec::new()
     }
 
     /// The fields that any record may have. It is empty for a format in which each record names its own.
@@ -204,8 +195,10 @@ impl std::error::Error for BadRecord {}
 /// Where a message or an attachment came from.
 #[derive(Clone, Debug)]
 pub struct MailOrigin {
-    /// The ids under which a collection may have it, the likeliest first.
-    pub ids: Vec<DocId>,
+    /// That of its family's message.
+    pub identity: Arc<Identity>,
+    /// The id of its whole file as one message, if it is of the first message there.
+    pub former_file: Option<DocId>,
     /// The `source` that its file had if that was once taken for one message.
     pub former_source: Option<String>,
     /// The ids of the documents in which older versions put its text together with that of other messages.
@@ -292,13 +285,9 @@ impl Reader {
         self.has_text
     }
 
-    /// `None` unless the last document, which has this id, is mail.
-    pub fn mail_origin(&self, id: &DocId) -> Option<MailOrigin> {
-        (self.format == Format::Mail).then(|| MailOrigin {
-            ids: std::iter::once(id.clone()).chain(self.records.former_ids(id)).collect(),
-            former_source: self.records.former_source(),
-            former_hosts: self.records.former_hosts(),
-        })
+    /// `None` unless the last document is mail.
+    pub fn mail_origin(&self) -> Option<MailOrigin> {
+        self.records.mail_origin()
     }
 
     fn next_untyped(&mut self) -> Result<Option<Result<Untyped>>> {
@@ -316,7 +305,7 @@ impl Reader {
             self.has_text = !self.fields.ignored.contains(text)
                 && (record.contains_key(text) || self.records.columns().contains(text));
             // A collection that was made without this attribute still takes mail.
-            let digest = self.fields.renamed.get(BODY_DIGEST).map_or(BODY_DIGEST, String::as_str);
+            let digest = self.fields.attribute_of(BODY_DIGEST);
             if self.format == Format::Mail && !self.schema.attributes.contains_key(digest) {
                 record.remove(BODY_DIGEST);
             }

@@ -22,12 +22,14 @@ pub fn in_cell(cell: &str, spelling: &Spelling) -> Vec<String> {
         false => split_list(entry, separator),
     };
     let listed = || entries(cell, separator).flat_map(unquoted).collect();
-    in_entries(lists::bracketed(cell, spelling).unwrap_or_else(listed).iter().map(String::as_str))
+    in_entries(lists::bracketed(cell, spelling).unwrap_or_else(listed).iter().map(String::as_str), spelling)
 }
 
-pub fn in_entries<'a>(entries: impl IntoIterator<Item = &'a str>) -> Vec<String> {
+pub fn in_entries<'a>(entries: impl IntoIterator<Item = &'a str>, spelling: &Spelling) -> Vec<String> {
     let in_entry = |entry| match in_entry(entry) {
-        found if found.is_empty() => vec![keyword(entry)],
+        found if found.is_empty() || (spelling.may_have_other_things && !is_people(entry)) => {
+            vec![keyword(entry)]
+        }
         found => found,
     };
     entries.into_iter().map(trimmed).filter(|entry| !entry.is_empty()).flat_map(in_entry).collect()
@@ -52,22 +54,35 @@ pub fn in_entry(entry: &str) -> Vec<String> {
 pub fn has_names(text: &str) -> bool {
     let letters = |text: &str| text.chars().filter(|it| it.is_alphanumeric()).count();
     let has_names = |entry: &str| {
-        let kept: usize = in_entries([entry]).iter().map(|address| letters(address)).sum();
+        let kept: usize =
+            in_entries([entry], &Spelling::default()).iter().map(|address| letters(address)).sum();
         kept < letters(entry)
     };
     text.contains('@') && entries(text, LIST_SEPARATOR).any(has_names)
 }
 
-/// Whether the text ends as a list of addresses does, and not as a sentence or a file's name that mentions one.
+/// Whether the text has people in a form that no folder, file's name or sentence has.
 pub fn is_address_list(text: &str) -> bool {
-    let end = text.trim_end_matches([';', ',', ' ']);
-    let is_enclosed = |span: &str| {
-        let before = end.trim_end_matches(['>', ']', ')']).strip_suffix(span);
-        before.is_some_and(|before| before.ends_with(['<', '[', '(', ':']))
+    text.contains('@') && entries(text, LIST_SEPARATOR).filter(|it| it.contains('@')).all(is_people)
+}
+
+/// Whether each address stands alone, or ends its part of the entry as in `Bob <bob@firm.com>`.
+fn is_people(entry: &str) -> bool {
+    let is_address = |text: &str| spans(text).next() == Some(text) && !text.contains('/');
+    let is_person = |part: &str| {
+        let in_angles = || Some(part.strip_suffix('>')?.rsplit_once('<')?.1);
+        let after_scheme = || Some(part.strip_suffix(']')?.rsplit_once('[')?.1.split_once(':')?.1);
+        is_address(in_angles().or_else(after_scheme).unwrap_or(part))
     };
-    let is_commented = |span: &str| end.starts_with(span) && end.ends_with(')');
-    spans(end).any(|span| is_enclosed(span) || is_commented(span))
-        || (spans(end).count() > 0 && !has_names(end))
+    let mut parts = entry.trim_end_matches([',', ' ']).split(',').map(str::trim);
+    // A part without an address is the beginning of a name, as in `Roe, Bob <bob@firm.com>`.
+    let mut follows_name = false;
+    let all_fit = parts.all(|part| {
+        let fits = !part.contains('@') || (is_person(part) && !(follows_name && is_address(part)));
+        follows_name = !part.contains('@');
+        fits
+    });
+    all_fit && !follows_name
 }
 
 /// Splits at the separator and at line breaks, but not within quotes.
@@ -93,8 +108,12 @@ fn spans(entry: &str) -> impl Iterator<Item = &str> {
     let searched = if entry.contains('@') { entry } else { "" };
     let words = searched.split(is_outside).map(|word| word.trim_matches(['\'', '.']));
     words.filter(|word| {
-        word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && domain.contains('.'))
+        word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && is_host(domain))
     })
+}
+
+fn is_host(domain: &str) -> bool {
+    domain.contains('.') && domain.chars().all(|it| it.is_alphanumeric() || ".-_".contains(it))
 }
 
 #[cfg(test)]
@@ -131,7 +150,15 @@ mod tests {
 
     #[test]
     fn a_mention_of_an_address_is_no_list() {
-        assert!(["a@x.com", "Bob <b@x.com>;", "b@x.com (Bob)"].into_iter().all(is_address_list));
-        assert!(!["Mail from Bob <b@x.com>.msg", "Write to b@x.com", "Bob"].into_iter().any(is_address_list));
+        assert!(
+            ["a@x.com", "Bob <b@x.com>;", "a@x.com, Roe, Bob [mailto:b@x.com]"]
+                .into_iter()
+                .all(is_address_list)
+        );
+        assert!(
+            !["Mail from Bob <b@x.com>.msg", "Write to b@x.com", "Bob", "Legal (b@x.com)", "Top/b@x.com"]
+                .into_iter()
+                .any(is_address_list)
+        );
     }
 }

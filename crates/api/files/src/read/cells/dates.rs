@@ -60,10 +60,8 @@ pub fn parse(cell: &str, spelling: &Spelling, beside: Beside) -> Result<Date> {
     let Some(written) = Written::of(cell) else { return counted(cell, spelling) };
     let day = written.day(spelling)?;
     let mut time = Some(&written.time).filter(|time| !time.is_empty()).map(|it| clock(it)).transpose()?;
-    // A database that has no type for a day alone gives each one the time of midnight.
-    let is_bare = time.is_none_or(|(time, zone)| {
-        time == civil::Time::midnight() && zone.is_none_or(|zone| zone == Offset::UTC)
-    });
+    // A database that has no type for a day alone gives each one the time of midnight. With a zone that is a moment.
+    let is_bare = time.is_none_or(|(time, zone)| time == civil::Time::midnight() && zone.is_none());
     if let Some(other) = beside.time.filter(|_| is_bare) {
         time = Some(clock(&plain(other).to_uppercase()).with_context(|| format!("its time is {other:?}"))?);
     }
@@ -350,9 +348,11 @@ mod tests {
     fn other_cells_give_a_day_its_time_and_zone() {
         let read =
             |cell, time, zone| parse(cell, &month_first(), Beside { time, zone }).map(|it| it.to_string());
-        for cell in ["7/4/2001", "7/4/2001 12:00:00 AM", "2001-07-04T00:00:00.000Z"] {
+        for cell in ["7/4/2001", "7/4/2001 12:00:00 AM", "2001-07-04T00:00:00.000"] {
             assert_eq!(read(cell, Some("1:14 pm"), None).unwrap(), "2001-07-04T13:14:00.000Z");
         }
+        let moment = "2001-07-04T00:00:00.000Z";
+        assert_eq!(read(moment, Some("8:00 pm"), None).unwrap(), moment);
         assert_eq!(
             read("7/4/2001 9:00", None, Some("America/New_York")).unwrap(),
             "2001-07-04T13:00:00.000Z"

@@ -42,6 +42,8 @@ pub struct Spelling {
     /// Whether every list is written as `[a, b]`.
     pub has_brackets: bool,
     pub has_addresses: bool,
+    /// Whether its name leaves open that an entry with an address is something else, such as a folder.
+    pub may_have_other_things: bool,
     /// Whether the profile chose the attribute's kind. A cell that doesn't fit then casts doubt on that choice.
     pub is_kind_proposed: bool,
 }
@@ -75,6 +77,9 @@ pub fn parse(
     Ok(Some(match kind {
         AttributeKind::Text => Attribute::Keyword(cell.to_owned()),
         AttributeKind::Keyword if spelling.has_addresses && cell.contains('@') => {
+            if spelling.may_have_other_things && !addresses::is_address_list(cell) {
+                return Ok(Some(Attribute::Keyword(keyword(cell))));
+            }
             let mut found = addresses::in_cell(cell, spelling);
             ensure!(found.len() <= 1, "it has several addresses, but the attribute is not a list");
             Attribute::Keyword(found.pop().unwrap_or_else(|| keyword(cell)))

@@ -91,14 +91,49 @@ pub fn is_list(name: &str) -> bool {
     is_tags(name) || ends_in_word(name, &RECIPIENTS) || is_mail_header(name, &RECIPIENTS)
 }
 
+const ADDRESS_HEADERS: [&str; 8] =
+    ["from", "to", "cc", "bcc", "sender", "recipient", "recipients", "participants"];
+
 pub fn is_address(name: &str) -> bool {
-    const HEADERS: [&str; 8] =
-        ["from", "to", "cc", "bcc", "sender", "recipient", "recipients", "participants"];
-    (has_word(name, &HEADERS) || is_mail_header(name, &HEADERS)) && !is_message_id(name)
+    (has_word(name, &ADDRESS_HEADERS) || is_mail_header(name, &ADDRESS_HEADERS)) && may_have_addresses(name)
+}
+
+/// Whether the name is that of a header and no more, unlike `Collected From` or `Reason To Withhold`.
+pub fn is_only_address(name: &str) -> bool {
+    const OTHERS: [&str; 17] = [
+        "e",
+        "email",
+        "mail",
+        "message",
+        "msg",
+        "address",
+        "addresses",
+        "name",
+        "names",
+        "display",
+        "smtp",
+        "sent",
+        "reply",
+        "list",
+        "all",
+        "original",
+        "header",
+    ];
+    let fits = |word| {
+        ADDRESS_HEADERS.contains(&word) || OTHERS.contains(&word) || is_mail_header(word, &ADDRESS_HEADERS)
+    };
+    is_address(name) && normalized(name).split('_').all(fits)
+}
+
+/// The name of a file such as `Logo@2x.png` has the form of an address.
+pub fn may_have_addresses(name: &str) -> bool {
+    let squashed = squashed(name);
+    let is_of_files = ["filename", "folder", "path", "attachment"].iter().any(|part| squashed.contains(part));
+    !is_message_id(name) && !is_of_files && !has_word(name, &["file", "files"])
 }
 
 /// The id of a message looks like an address, but its case counts.
-pub fn is_message_id(name: &str) -> bool {
+fn is_message_id(name: &str) -> bool {
     let name = squashed(name);
     name.ends_with("id") || ["inreplyto", "references", "thread"].iter().any(|part| name.contains(part))
 }

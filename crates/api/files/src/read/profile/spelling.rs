@@ -17,6 +17,7 @@ pub struct SpellingEvidence {
     bracketed: u64,
     has_bracketed_list: bool,
     is_named_for_addresses: bool,
+    has_only_addresses: bool,
     may_have_addresses: bool,
     /// How many cells have an `@`, and how many of those hold nothing but people.
     mentions: u64,
@@ -29,7 +30,8 @@ impl SpellingEvidence {
     pub fn new(name: &str) -> Self {
         Self {
             is_named_for_addresses: names::is_address(name),
-            may_have_addresses: !names::is_message_id(name),
+            has_only_addresses: names::is_only_address(name),
+            may_have_addresses: names::may_have_addresses(name),
             ..Self::default()
         }
     }
@@ -76,6 +78,7 @@ impl SpellingEvidence {
             has_brackets: self.bracketed == self.cells && self.has_bracketed_list,
             has_addresses: self.is_named_for_addresses
                 || (is_mostly_addresses && (self.has_names || self.has_several_addresses)),
+            may_have_other_things: !self.has_only_addresses,
             ..flags.clone()
         }
     }

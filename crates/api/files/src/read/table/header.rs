@@ -75,8 +75,10 @@ fn readings(sample: &[u8], lines: &[&[u8]], number: usize, form: &Form) -> Vec<S
     let bytes_before = lines[..number].iter().map(|line| line.len()).sum();
     let separators = form.separator.map_or(SEPARATORS.to_vec(), |separator| vec![separator]);
     let read = |separator| {
-        let quote = form.quote.unwrap_or_else(|| Some(quote_of(&lines[number..], separator)));
-        let dialect = Dialect { separator, quote, has_escapes: form.has_escapes };
+        let shown = form.quote.or_else(|| quote_of(&lines[number..], separator).map(Some));
+        let quote = shown.unwrap_or(Some(if separator == SEPARATOR { QUOTE } else { '"' }));
+        let is_quote_known = shown.is_some() || form.has_escapes;
+        let dialect = Dialect { separator, quote, has_escapes: form.has_escapes, is_quote_known };
         let row = Splitter::new(&sample[bytes_before..], dialect, 0).next_row();
         let cells = row.ok().flatten().and_then(Result::ok).unwrap_or_default();
         Start { dialect, lines_before: number, bytes_before, cells }
@@ -85,7 +87,7 @@ fn readings(sample: &[u8], lines: &[&[u8]], number: usize, form: &Form) -> Vec<S
 }
 
 /// Some programs quote every row but the header, so the second line counts too.
-fn quote_of(lines: &[&[u8]], separator: char) -> char {
+fn quote_of(lines: &[&[u8]], separator: char) -> Option<char> {
     let quote_in = |line: &&[u8]| {
         let line = String::from_utf8_lossy(line);
         let line = line.trim();
@@ -95,7 +97,7 @@ fn quote_of(lines: &[&[u8]], separator: char) -> char {
         let is_paired = line.contains(&String::from_iter([first, separator, first]));
         (is_quote && (is_paired || (line.ends_with(first) && first != '\''))).then_some(first)
     };
-    lines.iter().take(2).find_map(quote_in).unwrap_or(if separator == SEPARATOR { QUOTE } else { '"' })
+    lines.iter().take(2).find_map(quote_in)
 }
 
 /// What stands above the header is left out, so it must not be able to be a record.

@@ -38,6 +38,8 @@ pub struct Rows {
     /// How many cells a row has. It is known once the first one has been read.
     width: Option<usize>,
     id_column: String,
+    /// Whether the user has said which line is the header, or that none is.
+    is_header_named: bool,
     text_column: String,
     /// The columns that supply the text of a row whose own cell for it is empty.
     other_text_columns: Vec<String>,
@@ -58,6 +60,7 @@ impl Rows {
             false => options.columns.clone(),
         };
         text::check_is_decoded(&header.concat())?;
+        splitter.width = header.len();
         let name = |(cell, number): (&String, u32)| match normalized(cell).is_empty() {
             true => format!("column_{number}"),
             false => trimmed(cell).to_owned(),
@@ -75,6 +78,7 @@ impl Rows {
             header,
             width: None,
             id_column: fields.id.clone(),
+            is_header_named: options.form.header_line.is_some() || !options.columns.is_empty(),
             text_column: fields.text.clone(),
             other_text_columns: if is_text_named {
                 vec![]
@@ -107,9 +111,17 @@ impl Rows {
         anyhow::bail!("it has {} fields, but there are {} columns{end}", cells.len(), self.columns.len())
     }
 
+    /// A row may have cells that spell the names of columns, but then it has an id of its own where the id belongs.
     fn is_other_header(&self, cells: &[String]) -> bool {
         let has = |column: &String| cells.iter().any(|cell| cell.eq_ignore_ascii_case(column));
-        has(&self.id_column) && self.columns.iter().filter(|column| has(column)).count() > 1
+        let id = self.columns.iter().zip(cells).find(|it| *it.0 == self.id_column).map_or("", |it| it.1);
+        let named = || self.columns.iter().filter(|column| has(column)).count();
+        if !has(&self.id_column) || named() < 2 {
+            return false;
+        }
+        self.columns.iter().any(|column| column.eq_ignore_ascii_case(id))
+            || cells.len() != self.width.unwrap_or(self.columns.len())
+            || (named() * 2 > self.columns.len() && !self.is_header_named)
     }
 
     fn record(&mut self, mut cells: Vec<String>) -> Result<Record> {
@@ -176,7 +188,9 @@ impl Records for Rows {
             match row {
                 Ok(cells) if cells.iter().all(|cell| is_blank(cell)) || is_header(&cells) => {}
                 Ok(cells) if self.is_other_header(&cells) => {
-                    anyhow::bail!("it is a header with other columns; import joined files one by one")
+                    anyhow::bail!(
+                        "it seems to be a header with other columns; import joined files one by one, or give --header-line if it is a row"
+                    )
                 }
                 row => return Ok(Some(row.and_then(|cells| self.record(cells)))),
             }

@@ -9,6 +9,9 @@ use tideline_api::MAX_BODY_BYTES;
 
 use crate::load_file::{NEWLINE, SEPARATOR};
 
+/// How many commas within a field of several lines must fall as those of whole rows do, for that to be a doubt.
+const MIN_SEPARATORS: usize = 4;
+
 /// The marks that a table is written with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dialect {
@@ -16,6 +19,8 @@ pub struct Dialect {
     pub quote: Option<char>,
     /// Whether a quote or a backslash within quotes has a backslash before it, as Spark writes them.
     pub has_escapes: bool,
+    /// Whether the user or the file has shown that quotes enclose fields, and are not just characters of them.
+    pub is_quote_known: bool,
 }
 
 impl Dialect {
@@ -33,6 +38,8 @@ pub struct Splitter<R> {
     quote: Option<Finder<'static>>,
     /// The lines of the row that is being read.
     row: Vec<u8>,
+    /// How many cells the header has, once that is known.
+    pub width: usize,
     /// The line in which the last row began.
     pub first_line: u64,
     pub last_line: u64,
@@ -46,7 +53,16 @@ impl<R: BufRead> Splitter<R> {
     pub fn new(input: R, dialect: Dialect, lines_before: u64) -> Self {
         let finder = |mark: char| Finder::new(mark.to_string().as_bytes()).into_owned();
         let (separator, quote) = (finder(dialect.separator), dialect.quote.map(finder));
-        Self { input, dialect, separator, quote, row: Vec::new(), first_line: 0, last_line: lines_before }
+        Self {
+            input,
+            dialect,
+            separator,
+            quote,
+            row: Vec::new(),
+            width: 0,
+            first_line: 0,
+            last_line: lines_before,
+        }
     }
 
     /// The inner error is about one row. The outer one is for a fault after which nobody can tell where the
@@ -74,8 +90,38 @@ impl<R: BufRead> Splitter<R> {
             }
             start = end + self.separator.needle().len();
         }
+        self.check_quotes(&cells)?;
         let not_utf8 = "it is not UTF-8; if the whole file isn't, name its --encoding";
         Ok(Some(str::from_utf8(&self.row).ok().context(not_utf8).map(|_| cells)))
+    }
+
+    /// In a table without quoting, one cell may begin with a quote and a later one end in it. The lines from the one
+    /// to the other then read as one row too.
+    fn check_quotes(&mut self, cells: &[String]) -> Result<()> {
+        if self.dialect.is_quote_known || self.dialect.is_load_file() || self.width < 2 {
+            return Ok(());
+        }
+        let separator = self.dialect.separator;
+        if self.last_line > self.first_line {
+            let lines = self.row.split(|&byte| byte == b'\n').filter(|line| !line.trim_ascii().is_empty());
+            let fits =
+                Vec::from_iter(lines.map(|line| self.separator.find_iter(line).count() + 1 == self.width));
+            // Sentences have commas and semicolons too, so a few of those in the right number prove nothing.
+            let may_be_rows = match separator {
+                ',' | ';' => !fits.contains(&false) && (fits.len() - 1) * (self.width - 1) >= MIN_SEPARATORS,
+                _ => fits.len() > 1 && fits[0] && fits[fits.len() - 1],
+            };
+            ensure!(
+                !may_be_rows,
+                "its quotes run on to line {}, but each line may as well be a row; give --quote none if quotes \
+                 have no meaning in this file, or else --quote '\"'",
+                self.last_line
+            );
+        }
+        self.dialect.is_quote_known = cells.len() == self.width
+            && cells.iter().any(|it| it.contains(separator))
+            && self.last_line == self.first_line;
+        Ok(())
     }
 
     fn read_line(&mut self) -> Result<bool> {
@@ -173,8 +219,11 @@ mod tests {
     use super::*;
 
     fn rows(text: &str, separator: char, quote: char) -> Vec<Result<Vec<String>, String>> {
-        let mut splitter =
-            Splitter::new(text.as_bytes(), Dialect { separator, quote: Some(quote), has_escapes: false }, 0);
+        let mut splitter = Splitter::new(
+            text.as_bytes(),
+            Dialect { separator, quote: Some(quote), has_escapes: false, is_quote_known: true },
+            0,
+        );
         let next = || splitter.next_row().unwrap().map(|row| row.map_err(|fault| fault.to_string()));
         std::iter::from_fn(next).collect()
     }

@@ -1,8 +1,9 @@
 //! Finds the mail that must not be inserted although its id is new to the collection.
 //!
-//! A message's id is a hash of its bytes, its `source` and `--set`, and its attachments are numbered. The same
+//! A message's id is a hash of its bytes, its file's name and `--set`, and its attachments are numbered. The same
 //! content may therefore be in the collection, or have been removed from it, under another id:
 //!
+//! - It is known by another name of its file, or by a numbered id. [`Recognizer`] finds those.
 //! - A mailbox was one document if an earlier release, or its having a single message, made it look like one.
 //! - An earlier release joined two messages, or missed an attachment and so gave the later ones other numbers.
 //!
@@ -13,17 +14,18 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde_json::json;
 use tideline_api::{
-    Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, Vector, VersionsRequest,
+    Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, VersionsRequest,
 };
-use tideline_files::MailOrigin;
+use tideline_files::{Fields, MailOrigin};
 use tideline_model::{DocId, Snapshot, Value};
 
-use super::records::{BATCH_BYTES, Record};
+use super::recognition::{Known, Recognizer, names_custodian};
+use super::records::{BATCH_BYTES, Held, Record, family_of};
+use super::standing::{RECORDS_A_LOOKUP, Standing, outline, standings};
 use crate::data::Remote;
 
 pub const CUSTODIANS_HINT: &str = "import each custodian's mail with its own --set custodian=NAME, \
                                    or give the folder that holds all custodians";
-const RECORDS_A_LOOKUP: usize = 1000;
 /// How many documents of one `source` are searched for a mailbox that is one document.
 const MAX_NAMESAKES: u32 = 100_000;
 const READ_ANEW: &str = "to read it anew, note the tags of its family, delete that and import it again with \
@@ -42,18 +44,19 @@ pub enum Verdict {
     Doubtful(String),
 }
 
-/// What the collection knows of an id. One that is to be brought back is new.
-#[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    New,
-    Exists,
-    Removed,
+/// What the check has found out about some records.
+#[derive(Default)]
+pub struct Findings {
+    /// The records that are not to be sent, by their own ids.
+    pub verdicts: Vec<(DocId, Record, Verdict)>,
+    /// The ids that messages have in the collection, by their own.
+    pub held_ids: BTreeMap<DocId, Held>,
 }
 
 pub struct MailCheck<'a> {
     remote: &'a Remote,
-    /// The attributes that `--set` names.
-    constants: Vec<String>,
+    fields: &'a Fields,
+    recognizer: Recognizer<'a>,
     bring_back: Vec<Removal>,
     /// The records that have yet to be looked up, and their size.
     waiting: (Vec<Record>, usize),
@@ -65,10 +68,11 @@ pub struct MailCheck<'a> {
 }
 
 impl<'a> MailCheck<'a> {
-    pub fn new(remote: &'a Remote, constants: Vec<String>, bring_back: Vec<Removal>) -> Self {
+    pub fn new(remote: &'a Remote, fields: &'a Fields, bring_back: Vec<Removal>) -> Self {
         Self {
             remote,
-            constants,
+            fields,
+            recognizer: Recognizer::new(remote, fields),
             bring_back,
             waiting: Default::default(),
             last_mailbox: None,
@@ -76,32 +80,40 @@ impl<'a> MailCheck<'a> {
         }
     }
 
-    /// Takes the next record of mail. Returns those of the earlier ones that are now known not to be sent.
-    pub async fn add(&mut self, record: Record) -> Result<Vec<(Record, Verdict)>> {
+    /// Takes the next record of mail. Returns what is now known of the earlier ones.
+    pub async fn add(&mut self, record: Record) -> Result<Findings> {
         let is_full = self.waiting.0.len() >= RECORDS_A_LOOKUP || self.waiting.1 >= BATCH_BYTES;
         let begins_family = self.waiting.0.last().is_none_or(|last| !is_same_family(last, &record));
-        let verdicts = if is_full && begins_family { self.judge_waiting().await? } else { Vec::new() };
+        let verdicts =
+            if is_full && begins_family { self.judge_waiting().await? } else { Findings::default() };
         self.waiting.1 += record.document.total_bytes();
         self.waiting.0.push(record);
         Ok(verdicts)
     }
 
-    pub async fn judge_waiting(&mut self) -> Result<Vec<(Record, Verdict)>> {
-        let (records, _) = std::mem::take(&mut self.waiting);
-        let mut standings = BTreeMap::new();
-        for chunk in records.chunks(RECORDS_A_LOOKUP) {
-            standings.extend(self.standings(chunk.iter().map(|it| (it, it.document.id.clone()))).await?);
+    pub async fn judge_waiting(&mut self) -> Result<Findings> {
+        let (mut records, _) = std::mem::take(&mut self.waiting);
+        let own_ids = Vec::from_iter(records.iter().map(|it| it.document.id.clone()));
+        let messages = Vec::from_iter(records.chunk_by(is_same_family).map(|family| &family[0]));
+        let (mut held_ids, mut alike) = (BTreeMap::new(), BTreeMap::new());
+        for (own, known) in self.recognizer.recognize(&messages).await? {
+            match known {
+                Known::As(held) => _ = held_ids.insert(own, held),
+                Known::Like(id) => _ = alike.insert(own, id),
+            }
         }
+        for record in &mut records {
+            held_ids.get(&record.family()).inspect(|id| record.move_to_family(id));
+        }
+        let standings = self.standings(records.iter().map(|it| (it, it.document.id.clone()))).await?;
         let mut verdicts = Vec::new();
         for family in records.chunk_by(is_same_family) {
             let standings = Vec::from_iter(family.iter().map(|it| standings[&it.document.id]));
-            verdicts.extend(self.judge_family(family, &standings).await?);
+            verdicts.extend(self.judge_family(family, &standings, alike.remove(&family[0].family())).await?);
         }
-        Ok(records
-            .into_iter()
-            .zip(verdicts)
-            .filter_map(|(record, verdict)| Some((record, verdict?)))
-            .collect())
+        let judged = own_ids.into_iter().zip(records).zip(verdicts);
+        let verdicts = judged.filter_map(|((id, record), verdict)| Some((id, record, verdict?))).collect();
+        Ok(Findings { verdicts, held_ids })
     }
 
     /// `lay/Inbox` and `skilling/Inbox` can give the same id, and only the user knows whether that is the same copy.
@@ -120,9 +132,11 @@ impl<'a> MailCheck<'a> {
         &mut self,
         family: &[Record],
         standings: &[Standing],
+        alike: Option<DocId>,
     ) -> Result<Vec<Option<Verdict>>> {
         let message = &family[0];
         let former = match standings[0] {
+            Standing::New if alike.is_some() => alike.clone(),
             Standing::New => self.former_document(message).await?,
             _ => None,
         };
@@ -130,8 +144,9 @@ impl<'a> MailCheck<'a> {
             self.first_known
                 .get_or_insert_with(|| format!("{}, {}", message.place.file, message.place.place));
         }
-        let is_held =
-            standings[0] == Standing::Exists || former.as_ref().is_some_and(|it| is_host(message, it));
+        let is_held = standings[0] == Standing::Exists
+            || alike.is_some()
+            || former.as_ref().is_some_and(|it| is_host(message, it));
         let mailbox_verdict = self.judge_mailbox(message, is_held).await?;
         if let Some(former) = former {
             return self.judge_former_family(family, &former).await;
@@ -158,7 +173,8 @@ impl<'a> MailCheck<'a> {
     async fn is_renumbered(&self, family: &[Record], standings: &[Standing]) -> Result<bool> {
         let attachments = family.iter().zip(standings).skip(1);
         for (record, _) in attachments.filter(|(_, standing)| **standing == Standing::Exists) {
-            let body = DocumentBody { text: Some(record.document.text.clone()), ..self.outline(record) };
+            let body =
+                DocumentBody { text: Some(record.document.text.clone()), ..outline(self.remote, record) };
             let request = LoadRequest { documents: vec![body], dry_run: true, ..Default::default() };
             let different = self.remote.load(&request).await?.different;
             let mut fields = different.iter().flat_map(|it| &it.fields);
@@ -172,8 +188,8 @@ impl<'a> MailCheck<'a> {
     /// Whether the message was once joined to the one before it, in a document that has been removed.
     async fn is_joint_removed(&self, message: &Record) -> Result<bool> {
         let origin = origin_of(message);
-        let joint = origin.former_hosts.get(usize::from(origin.former_source.is_some()));
-        let standings = self.standings(joint.map(|id| (message, id.clone()))).await?;
+        let joints = origin.former_hosts.iter().skip(usize::from(origin.former_source.is_some()));
+        let standings = self.standings(joints.map(|id| (message, id.clone()))).await?;
         Ok(standings.values().any(|&standing| standing == Standing::Removed))
     }
 
@@ -181,9 +197,7 @@ impl<'a> MailCheck<'a> {
     /// id from the bytes that the file had then. If the file has changed since, only its `source` leads to it.
     async fn former_document(&self, message: &Record) -> Result<Option<DocId>> {
         let origin = origin_of(message);
-        let Some((whole, source)) =
-            origin.ids.last().filter(|_| origin.ids.len() > 1).zip(origin.former_source.as_ref())
-        else {
+        let Some((whole, source)) = origin.former_file.as_ref().zip(origin.former_source.as_ref()) else {
             return Ok(None);
         };
         if self.remote.document(whole, None).await?.is_some() {
@@ -217,7 +231,7 @@ impl<'a> MailCheck<'a> {
         Ok(None)
     }
 
-    /// The first message of a mailbox is there as `former`, and its attachments under that id too.
+    /// The message is there as `former`, and its attachments under that id too.
     async fn judge_former_family(&self, family: &[Record], former: &DocId) -> Result<Vec<Option<Verdict>>> {
         let mut verdicts = Vec::new();
         for member in family {
@@ -265,7 +279,7 @@ impl<'a> MailCheck<'a> {
     /// `None` if the collection lacks one of the attributes, so that no document passes.
     fn mailbox_filter(&self, message: &Record, source: &str) -> Result<Option<FilterBody>> {
         let wanted = message.document.attributes.iter().filter_map(|(name, value)| match value {
-            _ if self.constants.contains(name) && matches!(value, Value::Keyword(_)) => {
+            _ if self.fields.constants.contains_key(name) && matches!(value, Value::Keyword(_)) => {
                 Some((name, value.clone()))
             }
             _ if is_place_in(value, source) => Some((name, Value::Keyword(source.into()))),
@@ -289,49 +303,16 @@ impl<'a> MailCheck<'a> {
         Ok(answer.deleted == Some(true))
     }
 
-    /// Asks what a load would do with each record if it had the id beside it.
     async fn standings(
         &self,
         records: impl IntoIterator<Item = (&Record, DocId)>,
     ) -> Result<BTreeMap<DocId, Standing>> {
-        let documents =
-            Vec::from_iter(records.into_iter().map(|(it, id)| DocumentBody { id, ..self.outline(it) }));
-        let mut standings = BTreeMap::from_iter(documents.iter().map(|it| (it.id.clone(), Standing::Exists)));
-        if !documents.is_empty() {
-            let bring_back = self.bring_back.clone();
-            let request = LoadRequest { documents, bring_back, dry_run: true, ..Default::default() };
-            let answer = self.remote.load(&request).await?;
-            standings.extend(answer.inserted.into_iter().map(|id| (id, Standing::New)));
-            standings
-                .extend(answer.deleted.into_iter().chain(answer.purged).map(|id| (id, Standing::Removed)));
-        }
-        Ok(standings)
+        standings(self.remote, records.into_iter().collect(), &self.bring_back).await
     }
-
-    /// The record without its text and vector. It keeps the attributes that the collection has so far, since a key's
-    /// filter may need them.
-    fn outline(&self, record: &Record) -> DocumentBody {
-        let mut body = DocumentBody {
-            text: None,
-            vector: None,
-            ..DocumentBody::new(record.document.clone(), Vector::Packed)
-        };
-        body.attributes.0.retain(|name, _| self.remote.schema.attributes.contains_key(name));
-        body
-    }
-}
-
-pub fn names_custodian(attribute: &str) -> bool {
-    attribute.to_lowercase().contains("custodian")
 }
 
 fn origin_of(record: &Record) -> &MailOrigin {
     record.mail_origin.as_ref().expect("only mail is checked")
-}
-
-/// The id of the message that a document is, or is attached to.
-fn family_of(id: &DocId) -> &str {
-    id.as_str().split('.').next().unwrap_or_default()
 }
 
 fn is_same_family(one: &Record, other: &Record) -> bool {

@@ -7,11 +7,13 @@ mod history;
 mod input;
 mod mail;
 mod progress;
+mod recognition;
 mod records;
 mod rejects;
 pub mod salvage;
 mod schema;
 mod send;
+mod standing;
 mod survey;
 mod totals;
 
@@ -25,8 +27,9 @@ use tideline_model::Digest;
 
 use self::history::History;
 use self::input::Input;
-use self::mail::{MailCheck, names_custodian};
+use self::mail::MailCheck;
 use self::progress::{Job, Progress};
+use self::recognition::names_custodian;
 use self::records::Records;
 use self::rejects::Rejects;
 use self::send::Sender;
@@ -126,7 +129,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let rejects = arguments.rejects.as_ref().map(|path| Rejects::create(path, arguments.check));
     let mut totals = Totals::new(rejects.transpose()?);
     let existing = Remote::find(&arguments.connection, &arguments.collection).await?;
-    let mut mail = existing.as_ref().filter(|_| !arguments.check).map(|remote| arguments.mail_check(remote));
+    let mail_check = |remote| MailCheck::new(remote, &options.fields, arguments.bring_back.clone());
+    let mut mail = existing.as_ref().filter(|_| !arguments.check).map(mail_check);
     let records = Records::new(&sources, &options, &plan.schema, "checked");
     let survey = Survey::take(records, &sources, mail.as_mut(), &mut totals).await?;
     if arguments.check {
@@ -184,11 +188,6 @@ impl Arguments {
             reembed: self.reembed,
             ..Default::default()
         }
-    }
-
-    fn mail_check<'a>(&self, remote: &'a Remote) -> MailCheck<'a> {
-        let constants = self.input.set.iter().map(|(name, _)| name.clone()).collect();
-        MailCheck::new(remote, constants, self.bring_back.clone())
     }
 
     /// Whether a message that the collection has or had is the very same copy, and not another custodian's.

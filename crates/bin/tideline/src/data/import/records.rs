@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use tideline_api::{DocumentBody, Vector};
 use tideline_files::{BadRecord, MailOrigin, Options, Reader, Source};
-use tideline_model::{Document, Schema};
+use tideline_model::{DocId, Document, Schema, Value};
 
 use crate::table::progress_bar;
 
@@ -31,6 +31,14 @@ pub struct Record {
     pub mail_origin: Option<MailOrigin>,
 }
 
+/// How a collection has or had a message.
+pub struct Held {
+    pub id: DocId,
+    /// The attribute `source` and its value, if the id was made from the number in that. The document keeps it, since
+    /// it shows later imports which numbers are taken.
+    pub source: Option<(String, String)>,
+}
+
 impl Record {
     pub fn into_body(self) -> (DocumentBody, BadRecord) {
         let mut body = DocumentBody::new(self.document, Vector::Packed);
@@ -38,15 +46,41 @@ impl Record {
         (body, self.place)
     }
 
+    /// The id of the message that a record of mail is, or is attached to.
+    pub fn family(&self) -> DocId {
+        family_of(&self.document.id).into()
+    }
+
+    /// Gives a record of mail the id, and the attributes, that it has if its message is held so.
+    pub fn move_to_family(&mut self, Held { id: family, source }: &Held) {
+        if let Some((name, source)) = source
+            && let Some(value @ Value::Keyword(_)) = self.document.attributes.get_mut(name)
+        {
+            *value = Value::Keyword(source.as_str().into());
+        }
+        let own = self.family();
+        let id = format!("{family}{}", &self.document.id.as_str()[own.as_str().len()..]);
+        self.document.id = id.as_str().into();
+        self.place.id = Some(id);
+        let own = Value::Keyword(own.as_str().into());
+        for value in self.document.attributes.values_mut().filter(|value| **value == own) {
+            *value = Value::Keyword(family.as_str().into());
+        }
+    }
+
     pub fn named(&self, reason: String) -> BadRecord {
         BadRecord { reason, ..self.place.clone() }
     }
 }
 
+pub fn family_of(id: &DocId) -> &str {
+    id.as_str().split('.').next().unwrap_or_default()
+}
+
 /// One pass over the input.
 pub struct Records<'a> {
     sources: &'a [Source],
-    options: &'a Options,
+    pub options: &'a Options,
     schema: &'a Schema,
     files_done: usize,
     /// The open file, and its columns.
@@ -96,7 +130,7 @@ impl<'a> Records<'a> {
                 place: reader.bad_record(Some(document.id.to_string()), String::new()),
                 columns: columns.clone(),
                 has_text_field: reader.has_text(),
-                mail_origin: reader.mail_origin(&document.id),
+                mail_origin: reader.mail_origin(),
                 document,
             })));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
-use tideline_files::{BadRecord, MAIL_GROUPINGS};
+use tideline_files::{BadRecord, MAIL_SURROUNDINGS};
 use tideline_model::{DocId, Snapshot};
 use tokio::task::JoinHandle;
 
@@ -30,6 +30,8 @@ pub struct Sender<'a> {
     in_flight: VecDeque<Sent>,
     /// Once a record has been named, the saved offset stays before it, so that a resumed run names it too.
     has_named_a_record: bool,
+    /// The fields in which mail may differ from its document and still be the same.
+    surroundings: Vec<String>,
 }
 
 /// Records with the same columns.
@@ -72,21 +74,25 @@ impl<'a> Sender<'a> {
             progress,
             in_flight: VecDeque::new(),
             has_named_a_record: false,
+            surroundings: Vec::new(),
         }
     }
 
     /// Reading the files blocks this thread, which is fine because the batches are sent on other threads.
     pub async fn send_all(mut self, mut records: Records<'_>, survey: &Survey) -> Result<()> {
+        let field = |name| format!("attributes.{}", records.options.fields.attribute_of(name));
+        self.surroundings = MAIL_SURROUNDINGS.map(field).into();
         let offset = self.progress.offset();
         let mut batch = Batch::default();
         let mut met = 0;
         while let Some(record) = records.next()? {
             // The survey has named the bad records.
-            let Ok(record) = record else { continue };
+            let Ok(mut record) = record else { continue };
             if !survey.is_to_be_sent(&record)? {
                 continue;
             }
             met += 1;
+            survey.give_held_id(&mut record);
             if record.number <= offset {
                 self.totals.resumed += 1;
                 continue;
@@ -127,7 +133,7 @@ impl<'a> Sender<'a> {
             loaded.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
         for mut answer in answers {
             if only_adds_mail {
-                overlook_groupings(&mut answer);
+                overlook(&self.surroundings, &mut answer);
             }
             self.count(answer, &places)?;
         }
@@ -175,12 +181,10 @@ impl Batch {
     }
 }
 
-/// Counts a message as unchanged if it differs from its document only in how it is grouped with others.
-fn overlook_groupings(answer: &mut LoadResponse) {
-    let is_grouping =
-        |field: &String| field.strip_prefix("attributes.").is_some_and(|it| MAIL_GROUPINGS.contains(&it));
-    let regrouped = answer.different.extract_if(.., |it| it.fields.iter().all(is_grouping));
-    answer.unchanged.extend(regrouped.map(|it| it.id));
+/// Counts a record as unchanged if it differs from its document only in these fields.
+fn overlook(fields: &[String], answer: &mut LoadResponse) {
+    let same = answer.different.extract_if(.., |it| it.fields.iter().all(|field| fields.contains(field)));
+    answer.unchanged.extend(same.map(|it| it.id));
 }
 
 /// Sends a batch, and then whatever the node has left for later, until nothing is left.

@@ -9,8 +9,8 @@ use anyhow::{Result, bail};
 use tideline_files::Source;
 use tideline_model::{Digest, DocId};
 
-use super::mail::{CUSTODIANS_HINT, MailCheck, Verdict};
-use super::records::{Record, Records};
+use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Verdict};
+use super::records::{Held, Record, Records};
 use super::totals::Totals;
 
 pub const CHANGED: &str = "the files have changed while they were imported; run the command again";
@@ -20,6 +20,8 @@ pub struct Survey {
     pub digest: Digest,
     /// The last record of each id, by the first half of the id's hash.
     last: HashMap<[u8; 16], LastRecord>,
+    /// The ids that messages have in the collection, by their own.
+    held_ids: HashMap<DocId, Held>,
 }
 
 struct LastRecord {
@@ -37,7 +39,7 @@ impl Survey {
         mut mail: Option<&mut MailCheck<'_>>,
         totals: &mut Totals,
     ) -> Result<Self> {
-        let mut survey = Self { digest: Digest::default(), last: HashMap::new() };
+        let mut survey = Self { digest: Digest::default(), last: HashMap::new(), held_ids: HashMap::new() };
         while let Some(record) = records.next()? {
             totals.records += 1;
             let record = match record {
@@ -78,9 +80,10 @@ impl Survey {
         Ok(())
     }
 
-    fn hold_back(&mut self, verdicts: Vec<(Record, Verdict)>, totals: &mut Totals) -> Result<()> {
-        for (record, verdict) in verdicts {
-            let last = self.last.get_mut(&short_hash(&record.document.id)).expect("it has been added");
+    fn hold_back(&mut self, findings: Findings, totals: &mut Totals) -> Result<()> {
+        self.held_ids.extend(findings.held_ids);
+        for (id, record, verdict) in findings.verdicts {
+            let last = self.last.get_mut(&short_hash(&id)).expect("it has been added");
             if last.number != record.number {
                 continue;
             }
@@ -101,6 +104,14 @@ impl Survey {
                 Ok(last.number == record.number && last.is_to_be_sent)
             }
             _ => bail!(CHANGED),
+        }
+    }
+
+    /// Gives mail the id that it has in the collection, unless that is the own id of another record.
+    pub fn give_held_id(&self, record: &mut Record) {
+        let held = record.mail_origin.as_ref().and_then(|_| self.held_ids.get(&record.family()));
+        if let Some(held) = held.filter(|held| !self.last.contains_key(&short_hash(&held.id))) {
+            record.move_to_family(held);
         }
     }
 

@@ -1,0 +1,264 @@
+//! Gives each message its id, and lists the other ids under which a collection may have the same copy of it.
+//!
+//! An id is a hash of three fields: the message, the name of its file and the values of `--set`. A copy in another
+//! file or of another custodian gets another id, since who had a copy is evidence too. Whatever a mail program
+//! changes in a mailbox or a maildir is left out: a message's place, the line ends after it, and its flags.
+//!
+//! Stored collections also have *numbered* ids. Those are hashes of a message's exact bytes and of its whole `source`,
+//! with its number in the mailbox. They are shorter, and are only looked for.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tideline_model::DocId;
+
+use super::mime;
+use super::transfer::lines;
+
+/// How the id of every message and attachment begins.
+const PREFIX: &str = "M-";
+/// How many hex digits an id has. With these 96 bits, the chance that any two of a billion messages get the same id
+/// is below 10^-11.
+const DIGITS: usize = 24;
+/// A message of a mailbox has more, which tells its id from a numbered one.
+const MAILBOX_DIGITS: usize = 32;
+/// How the names of the headers begin in which mail programs note what has been done with a message.
+const BOOKKEEPING: [&str; 14] = [
+    "status",
+    "lines",
+    "content-length",
+    "x-status",
+    "x-keywords",
+    "x-label",
+    "x-uid",
+    "x-tuid",
+    "x-imap",
+    "x-mozilla-",
+    "x-evolution",
+    "x-gmail-labels",
+    "x-kmail-",
+    "x-vm-",
+];
+/// What those headers say of a message that is new, or has only been seen or read.
+const EARLY_FLAGS: [(&str, &str); 4] =
+    [("Status: ", "O"), ("Status: ", "RO"), ("X-Mozilla-Status: ", "0000"), ("X-Mozilla-Status: ", "0001")];
+/// What begins the flags in the name of a maildir's file. Windows allows no colon there.
+const FLAG_MARKS: [&str; 3] = [":2,", "!2,", ";2,"];
+/// The standard flags of a maildir, in the order in which a name has them.
+const FLAGS: &str = "DFPRST";
+
+/// The first field of an id, ready to be hashed with any name.
+#[derive(Clone, Debug)]
+struct Hashed(Box<blake3::Hasher>);
+
+impl Hashed {
+    fn of(message: &[u8]) -> Self {
+        Self(Box::default()).and(message)
+    }
+
+    /// Each field follows its length, as in [`tideline_model::Digest::of_fields`].
+    fn and(mut self, field: &[u8]) -> Self {
+        self.0.update(&(field.len() as u64).to_le_bytes()).update(field);
+        self
+    }
+}
+
+/// A file of mail, as the ids of its messages know it.
+#[derive(Debug, Default)]
+pub struct MailFile {
+    /// Its path from the folder that was given, and then from each other folder that could have been.
+    pub names: Vec<String>,
+    is_in_maildir: bool,
+    constants: String,
+}
+
+impl MailFile {
+    pub(super) fn new(path: &Path, base: &Path, constants: &str) -> Self {
+        let name_from = |folder| path.strip_prefix(folder).unwrap_or(path).display().to_string();
+        let others = path.ancestors().skip(1).filter(|&folder| folder != base);
+        Self {
+            names: [base].into_iter().chain(others).map(name_from).collect(),
+            is_in_maildir: is_in_new_or_cur(path),
+            constants: constants.to_owned(),
+        }
+    }
+
+    fn id(&self, message: &Hashed, name: &str, digits: usize) -> DocId {
+        let digest = message.clone().and(name.as_bytes()).and(self.constants.as_bytes()).0.finalize();
+        format!("{PREFIX}{}", &digest.to_hex()[..digits]).as_str().into()
+    }
+}
+
+/// All that the ids of one message follow from.
+#[derive(Debug)]
+pub struct Identity {
+    pub file: Arc<MailFile>,
+    /// `None` for a message that has its file to itself.
+    pub place: Option<Place>,
+    /// The message as a file of its own, and as one of a mailbox, if it can be that.
+    alone: Option<Hashed>,
+    among_others: Option<Hashed>,
+    /// Its exact bytes, and then those that it may have had with other neighbours or flags.
+    exact: Vec<Hashed>,
+    /// How many messages before it would have had the same id.
+    copy: u32,
+}
+
+/// Where a message is in its mailbox.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub number: u64,
+    /// It is 1 unless the message's envelope lies at the end of another's last line.
+    pub piece: u64,
+}
+
+impl Place {
+    pub fn source(self, file: &str) -> String {
+        match self.piece {
+            1 => format!("{file}#{}", self.number),
+            piece => format!("{file}#{}.{piece}", self.number),
+        }
+    }
+}
+
+impl Identity {
+    pub(super) fn of_file(file: Arc<MailFile>, message: &[u8], has_envelope: bool) -> Self {
+        let kept = if file.is_in_maildir { &without_bookkeeping(message) } else { message };
+        Self {
+            file,
+            place: None,
+            alone: Some(Hashed::of(kept)),
+            among_others: has_envelope.then(|| Hashed::of(&without_layout(message))),
+            exact: with_earlier_flags(message).map(|form| Hashed::of(&form)).collect(),
+            copy: 0,
+        }
+    }
+
+    /// `exact` is the part of the message that goes into a numbered id. Many programs end only those messages with an
+    /// empty line that another one follows.
+    pub(super) fn in_mailbox(
+        file: Arc<MailFile>,
+        place: Place,
+        message: &[u8],
+        exact: &[u8],
+        is_last: bool,
+    ) -> Self {
+        let line_end: &[u8] =
+            if lines(exact).next().is_some_and(|it| it.ends_with(b"\r\n")) { b"\r\n" } else { b"\n" };
+        let with_other_end = |exact: &[u8], count| match is_last {
+            true => Some(Hashed::of(&[exact, &line_end.repeat(count)].concat())),
+            false => exact.strip_suffix(&line_end.repeat(count)[..]).map(Hashed::of),
+        };
+        let with_each_end = |form: Vec<u8>| (0..=2).filter_map(move |count| with_other_end(&form, count));
+        Self {
+            file,
+            place: Some(place),
+            alone: None,
+            among_others: Some(Hashed::of(&without_layout(message))),
+            exact: with_earlier_flags(exact).flat_map(with_each_end).collect(),
+            copy: 0,
+        }
+    }
+
+    /// Equal messages of one mailbox are counted, so that each stays a document.
+    pub(super) fn counted(self, copies: &mut HashMap<DocId, u32>) -> Self {
+        let copy = *copies.entry(self.id()).and_modify(|copy| *copy += 1).or_default();
+        Self { copy, ..self }
+    }
+
+    pub fn id(&self) -> DocId {
+        self.ids_by(&self.file.names[0]).next().expect("a message is alone or among others")
+    }
+
+    /// The id that its exact bytes have where they are.
+    pub(super) fn exact_id(&self) -> DocId {
+        let name = &self.file.names[0];
+        self.file.id(&self.exact[0], &self.place.map_or(name.clone(), |place| place.source(name)), DIGITS)
+    }
+
+    /// The ids that it has if its file has this name.
+    pub fn ids_by(&self, name: &str) -> impl Iterator<Item = DocId> {
+        let alone = self.alone.as_ref().map(|message| {
+            let name = if self.file.is_in_maildir { in_maildir(name, "new", "") } else { name.to_owned() };
+            let name = if self.copy > 0 { format!("{name}#copy{}", self.copy) } else { name };
+            self.file.id(message, &name, DIGITS)
+        });
+        let in_mailbox =
+            |message| self.file.id(message, &format!("{name}#copy{}", self.copy), MAILBOX_DIGITS);
+        alone.into_iter().chain(self.among_others.as_ref().map(in_mailbox))
+    }
+
+    /// The numbered ids that it may have got with this `source`.
+    pub fn numbered_ids(&self, source: &str) -> Vec<DocId> {
+        self.exact.iter().map(|message| self.file.id(message, source, DIGITS)).collect()
+    }
+
+    /// The `source` that it has if its file has this name, and those that it had with other flags.
+    pub fn sources_by(&self, name: &str) -> Vec<String> {
+        let mut sources = vec![self.place.map_or(name.to_owned(), |place| place.source(name))];
+        if self.place.is_none() && self.file.is_in_maildir && name == self.file.names[0] {
+            let mark = FLAG_MARKS.into_iter().find(|mark| name.contains(mark)).unwrap_or(FLAG_MARKS[0]);
+            let flags = |set: u32| FLAGS.char_indices().filter(move |it| set >> it.0 & 1 == 1).map(|it| it.1);
+            let with_flags =
+                |set| in_maildir(name, "cur", &String::from_iter(mark.chars().chain(flags(set))));
+            sources.extend((0..1 << FLAGS.len()).map(with_flags).chain([in_maildir(name, "new", "")]));
+        }
+        sources
+    }
+
+    /// Whether a mailbox's message that has this id got it from its number.
+    pub fn is_numbered(id: &DocId) -> bool {
+        id.as_str().strip_prefix(PREFIX).is_some_and(|digits| digits.len() == DIGITS)
+    }
+}
+
+pub(super) fn is_in_new_or_cur(path: &Path) -> bool {
+    path.parent().is_some_and(|it| it.ends_with("cur") || it.ends_with("new"))
+}
+
+/// The name that a maildir's file has in `folder`, with these flags in the place of its own.
+fn in_maildir(name: &str, folder: &str, flags: &str) -> String {
+    let mut path = PathBuf::from(name);
+    let file = path.file_name().unwrap_or_default().display().to_string();
+    let unique = FLAG_MARKS.iter().find_map(|mark| file.split_once(mark)).map_or(&*file, |it| it.0);
+    path.pop();
+    if path.pop() {
+        path.push(folder);
+    }
+    path.join(format!("{unique}{flags}")).display().to_string()
+}
+
+/// The message as it is, and then as it was before a mail program noted anything in it, or when it had just been read.
+fn with_earlier_flags(message: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let with_value = |(name, value): (&str, &str)| {
+        let start =
+            memchr::memmem::find_iter(message, name).find(|&at| at == 0 || message[at - 1] == b'\n')?;
+        let end = start + memchr::memchr2(b'\r', b'\n', &message[start..])?;
+        Some([&message[..start + name.len()], value.as_bytes(), &message[end..]].concat())
+    };
+    let others = EARLY_FLAGS.into_iter().filter_map(with_value).chain([without_bookkeeping(message)]);
+    [message.to_vec()].into_iter().chain(others.filter(move |other| other != message))
+}
+
+fn without_bookkeeping(message: &[u8]) -> Vec<u8> {
+    let mut kept = Vec::with_capacity(message.len());
+    let (mut length, mut is_left_out) = (0, false);
+    for line in lines(message).take_while(|line| !line.trim_ascii().is_empty()) {
+        if !b" \t".contains(&line[0]) {
+            let Some(name) = mime::header_name(line) else { break };
+            is_left_out = BOOKKEEPING.iter().any(|start| name.starts_with(start));
+        }
+        kept.extend(if is_left_out { &[] } else { line });
+        length += line.len();
+    }
+    kept.extend(&message[length..]);
+    kept
+}
+
+/// A program that writes a mailbox anew may also end its lines in another way.
+fn without_layout(message: &[u8]) -> Vec<u8> {
+    let mut kept = without_bookkeeping(message.trim_ascii_end());
+    kept.retain(|&byte| byte != b'\r');
+    kept
+}

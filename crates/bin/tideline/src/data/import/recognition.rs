@@ -1,0 +1,280 @@
+//! Finds the id under which a collection has or had a message, if that is not the message's own.
+//!
+//! Its file may have been given by another folder, or its document may have a numbered id, which depends on the place
+//! that the message had in its mailbox. Documents that are there show those places in their `source`. Nothing is left
+//! of a purged one but its id, so the message is tried at every number that no document has.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::Result;
+use serde_json::json;
+use tideline_api::{After, Attribute, HitBody, SearchRequest};
+use tideline_files::{Fields, Identity, MailFile, Place};
+use tideline_model::{DocId, Value};
+
+use super::records::{Held, Record};
+use super::standing::{Standing, standings};
+use crate::data::Remote;
+
+/// How many numbers are tried past the highest that is known to have had a document.
+const NUMBERS_PAST_THE_END: u64 = 300;
+/// If nothing shows that a mailbox has had numbered ids, only its first few new messages are tried at other numbers.
+const TRIES_WITHOUT_EVIDENCE: u32 = 5;
+const HITS_A_PAGE: u32 = 5000;
+/// The attributes in which two copies of a message agree, even if a mail program has changed the flags of one.
+const CONTENT: [&str; 6] = ["message_id", "subject", "from", "to", "sent", "body_digest"];
+
+/// How a collection has or had a message.
+pub enum Known {
+    /// The id follows from the message's bytes.
+    As(Held),
+    /// This document of the same mailbox has the same headers and body.
+    Like(DocId),
+}
+
+pub struct Recognizer<'a> {
+    remote: &'a Remote,
+    fields: &'a Fields,
+    /// A document stands for only one message of the input.
+    claimed: HashSet<DocId>,
+    mailbox: Mailbox,
+}
+
+/// What is known of the numbered ids of the mailbox that is being read.
+#[derive(Default)]
+struct Mailbox {
+    file: Arc<MailFile>,
+    /// The name with which its numbered ids were made, if it is known to have any.
+    name: Option<String>,
+    /// Its documents by [`Recognizer::key`], once they have been listed.
+    held: Option<HashMap<Option<String>, Vec<HitBody>>>,
+    /// The numbers that are accounted for.
+    numbers: BTreeSet<u64>,
+    /// The number that the last recognized message had.
+    last_number: u64,
+    tries: u32,
+}
+
+impl<'a> Recognizer<'a> {
+    pub fn new(remote: &'a Remote, fields: &'a Fields) -> Self {
+        Self { remote, fields, claimed: HashSet::new(), mailbox: Mailbox::default() }
+    }
+
+    /// Returns, by their own ids, those of the messages that are known under another.
+    pub async fn recognize(&mut self, messages: &[&Record]) -> Result<BTreeMap<DocId, Known>> {
+        let own = self.look_up(messages.iter().map(|&it| (it, it.document.id.clone())).collect()).await?;
+        let new = Vec::from_iter(messages.iter().filter(|it| !own.contains(&it.document.id)));
+        self.claimed.extend(own);
+        let in_place = Vec::from_iter(new.iter().map(|message| ids_in_place(identity_of(message))));
+        let asked =
+            new.iter().zip(&in_place).flat_map(|(&&it, ids)| ids.iter().map(move |id| (it, id.0.clone())));
+        let taken = self.look_up(asked.collect()).await?;
+        let mut known = BTreeMap::new();
+        for (message, ids) in new.into_iter().zip(in_place) {
+            let file = &identity_of(message).file;
+            if !Arc::ptr_eq(file, &self.mailbox.file) {
+                self.mailbox = Mailbox { file: file.clone(), ..Mailbox::default() };
+            }
+            let found = match self.claim(ids, &taken) {
+                None => self.find_moved(message).await?,
+                found => found,
+            };
+            known.extend(found.map(|found| (message.document.id.clone(), found)));
+        }
+        Ok(known)
+    }
+
+    /// Those of the ids that the collection has or had.
+    async fn look_up(&self, ids: Vec<(&Record, DocId)>) -> Result<BTreeSet<DocId>> {
+        let all = standings(self.remote, ids, &[]).await?;
+        Ok(all.into_iter().filter(|it| it.1 != Standing::New).map(|it| it.0).collect())
+    }
+
+    /// Takes the first of the ids that is `taken` in the collection, and still free for a message of the input.
+    fn claim(&mut self, ids: Vec<(DocId, String)>, taken: &BTreeSet<DocId>) -> Option<Known> {
+        let (id, source) =
+            ids.into_iter().find(|(id, _)| taken.contains(id) && !self.claimed.contains(id))?;
+        self.claimed.insert(id.clone());
+        let Some((name, number)) = name_and_number(&source) else {
+            return Some(Known::As(Held { id, source: None }));
+        };
+        self.mailbox.name = Some(name.to_owned());
+        self.mailbox.numbers.insert(number);
+        self.mailbox.last_number = number;
+        Some(Known::As(Held { id, source: Some((self.fields.attribute_of("source").to_owned(), source)) }))
+    }
+
+    async fn find_moved(&mut self, message: &Record) -> Result<Option<Known>> {
+        let Some(place) = identity_of(message).place else { return Ok(None) };
+        if self.mailbox.held.is_none() {
+            self.list_mailbox(message).await?;
+        }
+        let key = self.key(|name| message.document.attributes.get(name).cloned());
+        let namesakes =
+            self.mailbox.held.as_ref().and_then(|held| held.get(&key)).cloned().unwrap_or_default();
+        let sources = namesakes.iter().filter_map(|hit| self.source_of(hit));
+        let ids = numbered_ids(identity_of(message), sources);
+        if let Some(found) = self.claim(ids, &namesakes.iter().map(|hit| hit.id.clone()).collect()) {
+            return Ok(Some(found));
+        }
+        if let Some(found) = self.try_free_numbers(message, place).await? {
+            return Ok(Some(found));
+        }
+        let alike =
+            namesakes.into_iter().find(|it| !self.claimed.contains(&it.id) && self.is_alike(message, it));
+        Ok(alike.map(|hit| Known::Like(hit.id)))
+    }
+
+    async fn try_free_numbers(&mut self, message: &Record, place: Place) -> Result<Option<Known>> {
+        let mailbox = &mut self.mailbox;
+        mailbox.tries += 1;
+        if mailbox.name.is_none() && mailbox.tries > TRIES_WITHOUT_EVIDENCE {
+            return Ok(None);
+        }
+        let name = mailbox.name.as_ref().unwrap_or(&mailbox.file.names[0]).clone();
+        let end = mailbox.numbers.last().unwrap_or(&0) + NUMBERS_PAST_THE_END;
+        // A message that is joined to another has that one's number.
+        let is_free = |number: &u64| match place.piece {
+            1 => !mailbox.numbers.contains(number),
+            _ => *number == mailbox.last_number,
+        };
+        let free = Vec::from_iter((mailbox.last_number..=end).chain(1..mailbox.last_number).filter(is_free));
+        for numbers in free.chunks(NUMBERS_PAST_THE_END as usize) {
+            let sources = numbers.iter().map(|&number| Place { number, ..place }.source(&name));
+            let ids = numbered_ids(identity_of(message), sources);
+            let taken = self.look_up(ids.iter().map(|(id, _)| (message, id.clone())).collect()).await?;
+            if let Some(found) = self.claim(ids, &taken) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Notes the documents of the message's mailbox that have numbered ids.
+    async fn list_mailbox(&mut self, message: &Record) -> Result<()> {
+        let hits = self.numbered_documents(message).await?;
+        let sources = Vec::from_iter(hits.iter().filter_map(|hit| self.source_of(hit)));
+        let places = Vec::from_iter(sources.iter().filter_map(|source| name_and_number(source)));
+        let Mailbox { file, name, numbers, .. } = &mut self.mailbox;
+        let listed = file.names.iter().find(|name| places.iter().any(|place| place.0 == *name));
+        *name = name.take().or(listed.cloned());
+        numbers.extend(places.iter().filter(|place| Some(place.0) == name.as_deref()).map(|place| place.1));
+        let mut held = HashMap::<_, Vec<_>>::new();
+        for hit in hits {
+            held.entry(self.key(|name| self.value_of(&hit, name))).or_default().push(hit);
+        }
+        self.mailbox.held = Some(held);
+        Ok(())
+    }
+
+    async fn numbered_documents(&self, message: &Record) -> Result<Vec<HitBody>> {
+        let (schema, attributes) = (&self.remote.schema, &message.document.attributes);
+        let source = self.fields.attribute_of("source");
+        let constants = attributes.iter().filter(|it| self.fields.constants.contains_key(it.0));
+        let constants = Vec::from_iter(constants.filter(|it| matches!(it.1, Value::Keyword(_))));
+        if !constants
+            .iter()
+            .map(|it| it.0.as_str())
+            .chain([source])
+            .all(|it| schema.attributes.contains_key(it))
+        {
+            return Ok(Vec::new());
+        }
+        let in_file =
+            |name| json!({"range": {source: {"gte": format!("{name}#0"), "lt": format!("{name}#:")}}});
+        let mut all = vec![json!({"or": Vec::from_iter(self.mailbox.file.names.iter().map(in_file))})];
+        all.extend(
+            constants.into_iter().map(|(name, it)| json!({"eq": {name: Attribute::from(it.clone())}})),
+        );
+        let wanted =
+            self.compared_attributes().chain([source]).filter(|it| schema.attributes.contains_key(*it));
+        let mut request = SearchRequest {
+            k: Some(HITS_A_PAGE),
+            filter: Some(serde_json::from_value(json!({"and": all}))?),
+            scope: schema.cluster_by.as_ref().and_then(|name| attributes.get(name)).cloned().map(Into::into),
+            attributes: Some(BTreeSet::from_iter(wanted.map(str::to_owned)).into_iter().collect()),
+            ..Default::default()
+        };
+        let mut hits = Vec::new();
+        loop {
+            let page = self.remote.search(&request).await?.hits;
+            let last = page.last().filter(|_| page.len() == HITS_A_PAGE as usize);
+            request.after =
+                last.map(|it| After { score_bits: Some(it.score_bits), sort: None, id: it.id.clone() });
+            hits.extend(page.into_iter().filter(|hit| Identity::is_numbered(&hit.id)));
+            if request.after.is_none() {
+                return Ok(hits);
+            }
+        }
+    }
+
+    fn compared_attributes(&self) -> impl Iterator<Item = &str> {
+        let custodians = self.remote.schema.attributes.keys().filter(|name| names_custodian(name));
+        CONTENT.into_iter().map(|name| self.fields.attribute_of(name)).chain(custodians.map(String::as_str))
+    }
+
+    /// A collection may have been filled before it had an attribute for digests.
+    fn is_alike(&self, message: &Record, hit: &HitBody) -> bool {
+        let held = |name| self.value_of(hit, name);
+        let [id, digest] = ["message_id", "body_digest"].map(|name| self.fields.attribute_of(name));
+        let mut compared =
+            self.compared_attributes().filter(|&name| name != digest || held(digest).is_some());
+        let own = |name| message.document.attributes.get(name).cloned().and_then(comparable);
+        (held(id).is_some() || held(digest).is_some())
+            && compared.all(|name| held(name).and_then(comparable) == own(name))
+    }
+
+    /// The Message-ID, or else the subject.
+    fn key(&self, value: impl Fn(&str) -> Option<Value>) -> Option<String> {
+        let value = CONTENT[..2].iter().find_map(|name| value(self.fields.attribute_of(name)))?;
+        serde_json::to_string(&Attribute::from(value)).ok()
+    }
+
+    fn source_of(&self, hit: &HitBody) -> Option<String> {
+        match self.value_of(hit, self.fields.attribute_of("source"))? {
+            Value::Keyword(source) => Some(source.to_string()),
+            _ => None,
+        }
+    }
+
+    fn value_of(&self, hit: &HitBody, name: &str) -> Option<Value> {
+        hit.attributes.as_ref()?.get(name).cloned().map(Into::into)
+    }
+}
+
+pub fn names_custodian(attribute: &str) -> bool {
+    attribute.to_lowercase().contains("custodian")
+}
+
+/// A value in a form that is the same before and after it has been stored.
+fn comparable(value: Value) -> Option<BTreeSet<String>> {
+    match value {
+        Value::Keywords(words) => Some(BTreeSet::from_iter(words)).filter(|words| !words.is_empty()),
+        other => serde_json::to_string(&Attribute::from(other)).ok().map(|it| [it].into()),
+    }
+}
+
+fn identity_of(message: &Record) -> &Identity {
+    &message.mail_origin.as_ref().expect("only mail is recognized").identity
+}
+
+/// The ids that a message may have without having moved, the likeliest first. A numbered one comes with its `source`.
+fn ids_in_place(identity: &Identity) -> Vec<(DocId, String)> {
+    let by_name = |name: &String| {
+        let ids = identity.ids_by(name).map(|id| (id, String::new()));
+        Vec::from_iter(ids.chain(numbered_ids(identity, identity.sources_by(name))))
+    };
+    identity.file.names.iter().flat_map(by_name).collect()
+}
+
+fn numbered_ids(identity: &Identity, sources: impl IntoIterator<Item = String>) -> Vec<(DocId, String)> {
+    let with_source =
+        |source: String| identity.numbered_ids(&source).into_iter().map(move |id| (id, source.clone()));
+    sources.into_iter().flat_map(with_source).collect()
+}
+
+fn name_and_number(source: &str) -> Option<(&str, u64)> {
+    let (name, number) = source.rsplit_once('#')?;
+    Some((name, number.parse().ok()?))
+}

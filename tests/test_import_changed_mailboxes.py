@@ -1,0 +1,119 @@
+"""A message stays the same document when a mail program changes its neighbours, its place or its flags."""
+
+import os
+import uuid
+from pathlib import Path
+
+import pytest
+from blake3 import blake3
+
+from test_import_keeps_tags import mail, marked, texts  # noqa: F401
+from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
+from test_import_ordinary_files import save
+from test_import_removed_mail import LAY
+from test_load_files import documents, kinds
+
+
+def message(word, flags=b""):
+    parts = multipart(b"mixed", b"\nIt is about " + word, attached(b"text/plain", b"More on " + word))
+    return flags + HEADERS + b"Message-ID: <%s@x>\n" % word + parts
+
+
+def mailbox(words, flags=b"", end=b"\n"):
+    return b"\n".join(ENVELOPE + message(word, flags) for word in words.split()) + end
+
+
+def numbered_id(source):
+    """The id that release 0.7.0 gave to Lay's message with this `source`."""
+    file, _, number = source.partition("#")
+    content = Path(file).read_bytes().split(ENVELOPE)[int(number or 0)]
+    fields = [content, source.encode(), b'{"custodian":"lay"}']
+    return "M-" + blake3(b"".join(len(it).to_bytes(8, "little") + it for it in fields)).hexdigest()[:24]
+
+
+@pytest.fixture(params=["own ids", "numbered ids"])
+def reviewed(cluster, mail, request):  # noqa: F811
+    """Imports a path, purges the family about the clawback, and marks that about advice."""
+
+    def review(path):
+        cluster.run("import", mail.name, path, "--create", LAY)
+        cases = mail
+        if request.param == "numbered ids":
+            cases = cluster.client().create_collection(uuid.uuid4().hex, attributes=kinds(cluster, mail.name))
+            for id, it in documents(cluster, mail.name).items():
+                family = numbered_id(it["source"])
+                cases.write([it | {"id": id.replace(it["family"], family), "family": family}])
+        cases.write(patch=[{"id": id, "set": {"privileged": True}} for id in texts(cases, text="advice")])
+        cluster.run("purge", cases.name, *texts(cases, text="clawback"), "--yes")
+        return cases
+
+    return review
+
+
+def check_repeat(cluster, cases, path, messages, *flags):
+    for _ in range(2):
+        cluster.run("import", cases.name, path, LAY, *flags)
+        assert not texts(cases, text="clawback") and set(texts(cases, text="advice")) == marked(cases)
+        assert len(texts(cases)) == 2 * messages and len(marked(cases)) == 2
+
+
+#: What a mailbox of `lunch advice clawback` has become, and how many messages the collection then has.
+CHANGED = {
+    "compacted": (mailbox(b"advice clawback", end=b""), 2),
+    "grown": (mailbox(b"lunch advice clawback dinner"), 3),
+    "sorted": (mailbox(b"dinner clawback lunch advice"), 3),
+}
+
+
+@pytest.mark.parametrize("flag", ["--repeat", "--replace"])
+@pytest.mark.parametrize("change", CHANGED)
+def test_a_message_is_known_whatever_its_neighbours(cluster, reviewed, change, flag):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback", end=b"")))
+    content, messages = CHANGED[change]
+    check_repeat(cluster, cases, save("Inbox.mbox", content), messages, flag)
+
+
+@pytest.mark.parametrize(
+    "before, after", [(b"", b"Status: RO\n"), (b"X-Mozilla-Status: 0000\n", b"X-Mozilla-Status: 0003\n")]
+)
+def test_a_message_is_known_after_it_has_been_read(cluster, reviewed, before, after):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback", before)))
+    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback", after)), 2)
+
+
+@pytest.mark.parametrize(
+    "reviewed",
+    [
+        "own ids",
+        pytest.param(
+            "numbered ids",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+            ),
+        ),
+    ],
+    indirect=True,
+)
+def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback", b"X-Keywords: todo\n")))
+    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback", b"Status: RO\n")), 1)
+
+
+def test_a_message_is_known_after_it_has_moved_within_its_maildir(cluster, reviewed):
+    for word in ["advice", "clawback"]:
+        save(f"Maildir/new/{word}", message(word.encode()))
+    cases = reviewed("Maildir")
+    for word in ["advice", "clawback"]:
+        os.renames(f"Maildir/new/{word}", f"Maildir/cur/{word}:2,RS")
+    check_repeat(cluster, cases, "Maildir", 1)
+
+
+def test_a_mailbox_is_known_when_its_folder_is_given(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
+    save("ken/Inbox.mbox", mailbox(b"advice clawback"))
+    check_repeat(cluster, cases, "ken", 2)
+
+
+def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"lunch lunch advice clawback")))
+    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4)

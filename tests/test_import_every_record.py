@@ -1,0 +1,68 @@
+"""Every record of a file becomes a document of its own with its values whole, or is named as refused."""
+
+import pytest
+
+from test_import_again import SECOND, messages
+from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
+from test_import_ordinary_files import importer, jsonl, save  # noqa: F401
+
+
+@pytest.fixture
+def into(importer):  # noqa: F811
+    return importer
+
+
+@pytest.mark.parametrize("file, separator", [("in.tsv", "\t"), ("in.psv", "|"), ("in.csv", ",")])
+def test_two_stray_quotes_swallow_no_rows(into, file, separator):
+    table = 'id,subject,text\nA1,"Draft,one\nA2,Lunch,two\nA3,Pipe of 12",three\n'.replace(",", separator)
+    assert "--quote none" in into.refuse(file, table, "--rejects=rejects.jsonl")
+    assert [it["text"] for it in into.read(file, table, "--quote=none").values()] == ["one", "two", "three"]
+
+
+def test_a_quoted_field_may_have_lines_that_look_like_rows(into):
+    table = 'id\ttext\nA1\t"one\nA2\ttwo"\n'
+    assert into.read("in.tsv", table, '--quote="') == {"A1": {"text": "one\nA2\ttwo"}}
+
+
+def test_a_row_may_spell_the_names_of_columns(into):
+    assert list(into.read("in.csv", "id,field,kind,note,text\nA1,id,text,x,y\nA2,a,b,c,d\n")) == ["A1", "A2"]
+
+
+def test_every_table_in_a_folder_is_read(into):
+    for file in ["a.jsonl", "_b.jsonl", "_late/c.jsonl"]:
+        save(f"set/{file}", jsonl({"id": file}))
+    save("set/_SUCCESS", "")
+    assert len(into.read("set")) == 3
+
+
+@pytest.mark.parametrize("folder", [".old", "_temporary", "a/_delta_log"])
+def test_a_table_that_may_be_stale_is_named(into, folder):
+    for file in ["a.jsonl", f"{folder}/b.jsonl"]:
+        save(f"set/{file}", jsonl({"id": file}))
+    assert folder in into.refuse("set")
+
+
+@pytest.mark.parametrize("heading", ["Folder", "File Name", "Collected From", "Location"])
+def test_a_path_with_an_at_sign_is_no_address(into, heading):
+    cells = ["Ann@acme.example/Inbox/Legal - Privileged", "Acme Banner@2x.png", r"Ann@acme.example\Sent"]
+    assert into.column(heading, cells) == ("keyword", cells)
+
+
+def test_an_envelope_within_an_attachment_begins_no_message(into):
+    saved = b"Content-Disposition: attachment; filename=saved\n\n" + ENVELOPE + SECOND
+    parts = multipart(b"mixed", b"\nSee these.", saved, attached(b"text/plain", b"Shred"))
+    found = into.read("in.mbox", ENVELOPE + HEADERS + parts + b"\n" + messages([1])).values()
+    family = [it["text"] for it in found if it["source"] == "in.mbox#1"]
+    assert len(found) == 4 and "Privileged" in family[1] and family[2] == "Shred"
+
+
+def test_an_envelope_within_the_announced_length_begins_no_message(into):
+    body = b"See this.\n\n" + ENVELOPE + SECOND
+    first = ENVELOPE + HEADERS + b"Content-Length: %d\n\n%s\n" % (len(body), body)
+    assert len(into.read("in.mbox", first + messages([1]))) == 2
+
+
+@pytest.mark.parametrize("start", [b"\x01\x01\x01\x01\n", b"Saved by Ann\n", b"\n", b"X-Saved: yes\n"])
+def test_a_mailbox_with_an_odd_beginning_is_not_one_message(into, start):
+    save("box/Inbox", start + messages(range(3)))
+    assert "mailbox" in into.refuse("box")
