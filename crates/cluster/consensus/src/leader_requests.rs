@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::liveness::{CUT_OFF_AFTER, Leader};
 use crate::message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
+use crate::routes::time_to_carry;
 use crate::{Log, catch_up};
 
 /// No attempt begins later than this after the request was made. It is long enough for an election.
@@ -45,6 +46,8 @@ struct PendingRequest {
     request: LeaderRequest,
     /// The ticket of a commit's first command.
     ticket: Option<Ticket>,
+    /// What the request's size adds to each of its waits. Until then a copy of it would only share its links.
+    slack: Duration,
     ends_at: Instant,
     /// How many attempts may have put something in the log. While this is zero, a failure is known to have
     /// had no effect.
@@ -145,7 +148,8 @@ impl Log {
             }
             LeaderRequest::Commit(_) => {
                 let leader = self.leader().ok_or(LeaderError::NotLeading)?;
-                self.attempt(leader, leader, request, None, RETRY_WINDOW).await?
+                let limit = RETRY_WINDOW + slack_for(&request);
+                self.attempt(leader, leader, request, None, limit).await?
             }
         };
         Ok((outcome, self.context.tail.update_from(position)))
@@ -186,7 +190,8 @@ impl Log {
     /// or refusal. Returns `None` when the request's time is up.
     async fn race(&self, leader: Option<Leader>, pending: &PendingRequest) -> Option<Result<Vec<Outcome>>> {
         if let Some(leader) = leader {
-            let head_start = if pending.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START };
+            let head_start =
+                if pending.is_read() { READ_HEAD_START } else { COMMIT_HEAD_START + pending.slack };
             let try_route = async |(index, route): (u32, NodeId)| {
                 if index > 0 {
                     timeout_at(pending.ends_at, sleep(head_start * index)).await.ok()?;
@@ -217,7 +222,7 @@ impl Log {
         leader: Leader,
         pending: &PendingRequest,
     ) -> Option<Result<Vec<Outcome>>> {
-        let mut limit = if pending.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT };
+        let mut limit = if pending.is_read() { READ_TIMEOUT } else { COMMIT_TIMEOUT + pending.slack };
         while Instant::now() < pending.ends_at && self.context.liveness.leader() == Some(leader) {
             // A node that is cut off sends no commits. They would probably be lost, and the client would get
             // `outcome_unknown` instead of a plain refusal.
@@ -333,10 +338,24 @@ impl Log {
 
 impl PendingRequest {
     fn new(request: LeaderRequest, ticket: Option<Ticket>) -> Self {
-        Self { request, ticket, ends_at: Instant::now() + RETRY_WINDOW, unsure: AtomicUsize::new(0) }
+        let slack = slack_for(&request);
+        Self {
+            request,
+            ticket,
+            slack,
+            ends_at: Instant::now() + RETRY_WINDOW + slack,
+            unsure: AtomicUsize::new(0),
+        }
     }
 
     fn is_read(&self) -> bool {
         matches!(self.request, LeaderRequest::Read)
+    }
+}
+
+fn slack_for(request: &LeaderRequest) -> Duration {
+    match request {
+        LeaderRequest::Commit(commands) => time_to_carry(commands.iter().map(|it| it.rough_bytes()).sum()),
+        LeaderRequest::Read => Duration::ZERO,
     }
 }

@@ -12,6 +12,13 @@ use crate::message::LeaderRequest;
 
 /// How long a node keeps to another route before it tries the usual one again.
 pub const DETOUR: Duration = Duration::from_secs(10);
+/// What is left of the slowest link if a leader shares it among four followers.
+const SLOWEST_BYTES_PER_SECOND: usize = 256 << 10;
+
+/// How much longer than a small call one with so many bytes of commands may take, in whole seconds.
+pub fn time_to_carry(bytes: usize) -> Duration {
+    Duration::from_secs((bytes / SLOWEST_BYTES_PER_SECOND) as u64)
+}
 
 /// Remembers the route that last worked when the usual one did not.
 #[derive(Default)]

@@ -100,3 +100,10 @@ pub(crate) fn connection_index(service: Service) -> usize {
         Service::Copy => 2,
     }
 }
+
+/// The service on whose connection a call travels. A large entry of the log would hold up the heartbeats behind it, and
+/// on a slow link for so long that its leader is deposed.
+pub(crate) fn carrier_of(service: Service, request_bytes: usize) -> Service {
+    const MOST_URGENT_BYTES: usize = 512 << 10;
+    if service == Service::Log && request_bytes > MOST_URGENT_BYTES { Service::Copy } else { service }
+}

@@ -18,7 +18,7 @@ use tonic::{Request, Response, Status};
 
 use crate::handshake::Handshake;
 use crate::inbound::{self, Inbound};
-use crate::links::{Connection, Links, Peer, connection_index};
+use crate::links::{Connection, Links, Peer, carrier_of, connection_index};
 use crate::proto::CallRequest;
 use crate::proto::peer_client::PeerClient;
 use crate::stream::StreamEnd;
@@ -111,8 +111,9 @@ impl TlsNetwork {
         if to == self.me {
             return dispatch(self.handler.get().ok_or(NoReply::NotSent)?.clone(), to, service, payload).await;
         }
+        let carrier = carrier_of(service, payload.len());
         let connection =
-            self.links.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, service));
+            self.links.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, carrier));
         let question = self.with_headers(CallRequest { service: service as u32, payload });
         match connection.ok_or(NoReply::NotSent)?.call(question).await {
             Ok(reply) => Ok(reply.into_inner().payload),
@@ -216,6 +217,19 @@ mod tests {
     use super::*;
     use crate::links::{IDLE_AFTER, KEPT_CONNECTIONS};
     use crate::tls::Authority;
+
+    #[tokio::test]
+    async fn a_large_call_of_the_log_does_not_use_the_connection_of_its_heartbeats() {
+        let credentials = Authority::generate().unwrap().issue(NodeId(0)).unwrap();
+        let network = TlsNetwork::bind(NodeId(0), "127.0.0.1:0", credentials).await.unwrap();
+        let deaf = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (node, bytes, is_urgent) in [(NodeId(1), 1 << 10, true), (NodeId(2), 1 << 20, false)] {
+            network.introduce(node, &deaf.local_addr().unwrap().to_string());
+            _ = network.call(node, Service::Log, vec![0; bytes].into(), Duration::from_millis(10)).await;
+            let connections = &network.links.peers.lock()[&node].connections;
+            assert_eq!(connections[connection_index(Service::Log)].is_some(), is_urgent);
+        }
+    }
 
     #[tokio::test]
     async fn idle_connections_are_closed_but_for_a_bounded_number_of_urgent_ones() {

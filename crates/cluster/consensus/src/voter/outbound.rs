@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Voter;
 use crate::message::{Appended, BoundReply, Chunk, LogRequest, RaftRequest};
-use crate::routes::DETOUR;
+use crate::routes::{DETOUR, time_to_carry};
 use crate::store::rough_bytes;
 use crate::types::{RaftSnapshot, Types, Vote};
 
@@ -28,8 +28,6 @@ use crate::types::{RaftSnapshot, Types, Vote};
 /// short, so that a lost message costs little, and then stays at twice the time that the last call took.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
-/// The last call may have been a small one, so a large one also gets the time that it takes at this rate.
-const SLOWEST_BYTES_PER_SECOND: usize = 256 << 10;
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 const CHUNK_ATTEMPTS: usize = 3;
@@ -175,7 +173,7 @@ impl RaftNetworkV2<Types> for Peer {
         request.leader_commit.take_if(|commit| !self.voter.store.read(|image| image.holds(*commit)));
         let began = Instant::now();
         let bytes: usize = request.entries.iter().map(rough_bytes).sum();
-        let timeout = self.append_timeout + Duration::from_secs((bytes / SLOWEST_BYTES_PER_SECOND) as u64);
+        let timeout = self.append_timeout + time_to_carry(bytes);
         let reply = self.ask::<Appended>(RaftRequest::Append(request), timeout).await;
         self.append_timeout = (began.elapsed() * 2).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
         Ok(reply?.into())

@@ -69,3 +69,18 @@ async fn a_voter_gets_its_entries_in_pages() {
 async fn a_voter_gets_entries_with_long_descriptions_in_pages() {
     returns_after(3, Settings::default(), (0..16).map(|number| large_command(number, 60))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_takes_seconds_on_each_link_is_committed_through_any_node() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.settings = Settings { direct_nodes: usize::MAX, ..Settings::default() };
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    (1..=4).for_each(|node| cluster.slow_down(node, BYTES_PER_SECOND));
+    let leader = cluster.leader();
+    for node in 1..=4 {
+        cluster.log(node).commit(large_command(node, 400)).await.unwrap().unwrap();
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert_eq!(cluster.leader(), leader);
+}
