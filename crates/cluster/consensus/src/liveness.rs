@@ -49,6 +49,9 @@ pub struct Announcement {
     pub membership: Arc<Membership>,
     /// The nodes that are silent or dead.
     pub missing: BTreeMap<NodeId, Health>,
+    /// For how long those had been missing at the announcement before. A node that has just started counts on from here.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub absences: BTreeMap<NodeId, Duration>,
     /// The nodes that have lately said that they can't take writes.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub full: BTreeSet<NodeId>,
@@ -85,6 +88,12 @@ impl Absences {
         let counted = if gap > CUT_OFF_AFTER { Duration::ZERO } else { gap };
         let absence = |node| self.0.get(&node).map_or(Duration::ZERO, |&before| before + counted);
         self.0 = missing.map(|node| (node, absence(node))).collect();
+    }
+
+    /// Takes in the first announcement of this process.
+    fn inherit(&mut self, Announcement { missing, absences, .. }: &Announcement) {
+        self.0 =
+            missing.keys().map(|&node| (node, absences.get(&node).copied().unwrap_or_default())).collect();
     }
 
     /// For how long any leader has listened for `node`. The earlier ones count only once this one has listened for
@@ -207,13 +216,22 @@ impl Liveness {
         if known < Some(announcement.edition) {
             let gap = announced_at.map_or(Duration::MAX, |at| at.elapsed());
             let has_new_leader = known.is_none_or(|(leader, _)| leader != announcement.edition.0);
-            self.absences.lock().note(announcement.missing.keys().copied(), gap, has_new_leader);
+            match known {
+                Some(_) => {
+                    self.absences.lock().note(announcement.missing.keys().copied(), gap, has_new_leader)
+                }
+                None => self.absences.lock().inherit(&announcement),
+            }
             *announced_at = Some(Instant::now());
             self.first_announced_at.get_or_init(Instant::now);
             self.hear_of_leader(announcement.edition.0);
             self.router.set_silent_nodes(announcement.missing.keys().copied().collect());
             self.announcement.send_replace(Some(announcement));
         }
+    }
+
+    pub fn absences(&self) -> BTreeMap<NodeId, Duration> {
+        self.absences.lock().0.clone()
     }
 
     /// Records that each of these nodes was alive the given time ago.

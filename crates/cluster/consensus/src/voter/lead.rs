@@ -213,8 +213,8 @@ impl Voter {
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
         let alarm = tail.alarm();
         let full = liveness.full.recent().into_iter().map(|(node, _)| node).collect();
-        let announcement =
-            Announcement { edition, membership, missing, full, alarm, process: Some(self.process) };
+        let (absences, process) = (liveness.absences(), Some(self.process));
+        let announcement = Announcement { edition, membership, missing, absences, full, alarm, process };
         liveness.accept_announcement(Arc::new(announcement));
     }
 

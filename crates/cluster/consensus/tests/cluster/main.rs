@@ -337,3 +337,23 @@ async fn a_dead_voter_is_replaced_although_no_leader_lasts_for_the_whole_wait() 
     }
     assert!(crashed.elapsed() > A_WHILE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_is_given_up_although_no_voter_runs_for_the_whole_wait() {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.settings.dead_after = 2 * A_WHILE;
+    (1..=6).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.crash(5);
+    let crashed = Instant::now();
+    for voter in (1..=4).cycle() {
+        if !cluster.log(6).status().voters.contains(&NodeId(5)) {
+            break;
+        }
+        assert!(crashed.elapsed() < 6 * A_WHILE, "the dead voter stays");
+        sleep(Duration::from_secs(8)).await;
+        cluster.restart_on(voter, cluster.disks[&voter].copy());
+        cluster.wait_ready().await;
+    }
+    assert!(crashed.elapsed() > 2 * A_WHILE);
+}
