@@ -1,10 +1,13 @@
 //! The file `log/spare`, which holds room for a voter to start on a disk that something else has filled.
 //!
 //! A starting voter must write its journal anew, and then vote. Until it has, a lone node can't search, and
-//! can't even drop a collection to make room. The file's content means nothing.
+//! can't even drop a collection to make room. The file's content means nothing, but must not compress, or
+//! some file systems would keep no room for it.
 
 use std::io;
+use std::ops::Range;
 
+use tideline_model::Digest;
 use tideline_runtime::Disk;
 
 use super::SNAPSHOT;
@@ -16,22 +19,37 @@ const MARGIN_BYTES: u64 = 64 << 10;
 const AMPLE_BYTES: u64 = 16 << 20;
 /// With less than this free, writes are close to being refused. It is twice the disk's reserve.
 const TIGHT_BYTES: u64 = 256 << 20;
+/// The length of a digest.
+const NOISE_BLOCK: u64 = 32;
 
 /// Makes the file large enough for a journal of this length, if there is room. Returns the length of journal
 /// up to which it need not be called again.
 pub fn grow(disk: &dyn Disk, journal_bytes: u64) -> io::Result<u64> {
     let covered = journal_bytes + MARGIN_BYTES;
     let wanted = covered + MARGIN_BYTES;
-    let length = disk.length(FILE).unwrap_or(0);
+    // A file with any other content may take no room.
+    let has_noise =
+        disk.read_at(FILE, 0, NOISE_BLOCK as usize).is_ok_and(|head| head == noise(0..NOISE_BLOCK));
+    let length = if has_noise { disk.length(FILE)? } else { 0 };
     // The log can only shrink if there is room to write a snapshot, and then the journal, anew.
     let to_compact = disk.length(SNAPSHOT).unwrap_or(0).max(wanted);
     if length < wanted && disk.free_bytes()? > wanted - length + to_compact + AMPLE_BYTES {
         let mut file = if length == 0 { disk.create(FILE)? } else { disk.reopen(FILE, length)? };
-        file.append(&vec![0xff; (wanted - length) as usize])?;
+        file.append(&noise(length..wanted))?;
     } else if length > 4 * wanted {
         disk.reopen(FILE, wanted)?;
     }
     Ok(covered)
+}
+
+/// The bytes to append at these offsets. No two blocks of the file are alike.
+fn noise(offsets: Range<u64>) -> Vec<u8> {
+    let length = (offsets.end - offsets.start) as usize;
+    offsets
+        .step_by(NOISE_BLOCK as usize)
+        .flat_map(|at| Digest::of(&at.to_le_bytes()).0)
+        .take(length)
+        .collect()
 }
 
 /// Whether writes need the room that a long journal and this file take, and there is enough left to compact the log.

@@ -307,3 +307,17 @@ async fn no_copy_of_an_abandoned_log_replaces_an_earlier_one() {
         assert_eq!(disk.length(&format!("{SNAPSHOT}.{suffix}")).is_ok(), suffix == "abandoned");
     }
 }
+
+#[test]
+fn the_spare_file_takes_its_room_on_a_file_system_that_compresses() {
+    for earlier in [None, Some(vec![0xff; 1 << 20])] {
+        let disk = MemoryDisk::default();
+        earlier.inspect(|content| disk.replace("log/spare", content).unwrap());
+        for journal_bytes in [1_001, 200_003] {
+            spare::grow(&disk, journal_bytes).unwrap();
+        }
+        let file = disk.read("log/spare").unwrap().unwrap();
+        let words = std::collections::BTreeSet::from_iter(file.chunks_exact(8));
+        assert!(file.len() > 200_003 && words.len() == file.len() / 8, "its content repeats");
+    }
+}
