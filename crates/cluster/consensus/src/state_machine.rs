@@ -151,6 +151,9 @@ impl RaftStateMachine<Types> for StateMachine {
         let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
         let contents = self.env.blocking(move || raft_snapshot::read_contents(&file)).await?;
         self.state = State { meta: meta.clone(), contents };
+        self.store
+            .keep_if_given_up(meta.last_log_id.map(|id| Tip::from(id).lineage()).unwrap_or_default())
+            .await;
         self.store.save_snapshot(&snapshot).await;
         self.publish(self.state.contents.cluster_state.position(), Vec::new());
         Ok(())

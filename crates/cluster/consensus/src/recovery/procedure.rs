@@ -80,6 +80,9 @@ impl Procedure {
             self.strangers.clear();
         }
         self.recovery.forced = circumstances.is_forced;
+        self.recovery
+            .heard
+            .retain(|voter| !(circumstances.is_forced && circumstances.excused.contains(voter)));
         // A force gives up a commit that the roll call has found lost, and so must begin a new lineage.
         if let Some((_, place)) = self.roll_call.lost.filter(|_| circumstances.is_forced) {
             self.recovery.witnessed = self.recovery.witnessed.max(Some(Tip::end_of(place.lineage)));

@@ -208,6 +208,16 @@ impl Store {
         self.persist(|disk| disk.remove(SNAPSHOT).and_then(|()| disk.sync_folder("log"))).await;
     }
 
+    /// Keeps copies of the files as `log/*.abandoned` if the log ends in an earlier lineage than that of the leader which is
+    /// about to replace some of it. A force has given those entries up, and this may be their last copy.
+    pub async fn keep_if_given_up(&self, leaders: Lineage) {
+        if self.tip().is_some_and(|tip| tip.lineage() < leaders) {
+            tracing::warn!("a force has given up the end of this log; its files are kept as log/*.abandoned");
+            self.flush().await;
+            self.persist(copy_abandoned).await;
+        }
+    }
+
     /// Tries `work` until the disk allows it.
     async fn persist(&self, work: fn(&dyn Disk) -> io::Result<()>) {
         loop {

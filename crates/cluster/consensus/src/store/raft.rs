@@ -81,6 +81,9 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        if self.read(|image| image.last()) > last {
+            self.keep_if_given_up(self.lineage()).await;
+        }
         self.write([JournalRecord::Truncate(last.next_index())]);
         Ok(())
     }

@@ -160,6 +160,9 @@ impl Voter {
         procedure.roll_call.alarm.inspect(|&alarm| tail.disks.raise(alarm));
         absences.lock().here = match &decision {
             Err(Obstacle::RollCall { absent, .. }) => absent.clone(),
+            Err(Obstacle::Quorum) if circumstances.is_forced => {
+                procedure.recovery.fallen_silent(&procedure.reports)
+            }
             _ => Vec::new(),
         };
         // A node joins the cluster of the first quorum that it finds, unless it has joined another meanwhile.

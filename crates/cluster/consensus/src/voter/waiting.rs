@@ -37,7 +37,7 @@ impl Voter {
         if recovery.forced && !silent.is_empty() {
             reason += &format!(
                 "; voters {silent:?} have answered before, so the force waits for them. If they are gone for good, \
-                 see \"A lost majority\" in the runbook"
+                 name them to `tideline cluster go-on-without`: see \"A lost majority\" in the runbook"
             );
         } else if recovery.has_gone_back(reports) {
             reason += "; none has all the changes that were seen before. Start the voter or put back the disk \

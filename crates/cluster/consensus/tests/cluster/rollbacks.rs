@@ -1221,3 +1221,51 @@ async fn a_removal_can_end_after_a_force_that_lost_a_change_of_members() {
     sleep(MARKING).await;
     assert!(cluster.log(1).is_rid_of(|node| node == NodeId(9)).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_force_goes_on_without_a_voter_that_has_answered_once_an_operator_names_it() {
+    for is_second_empty in [false, true] {
+        let mut cluster = named(3, 4, 0).await;
+        cluster.crash_all(1..=4);
+        if is_second_empty {
+            cluster.replace(2);
+        }
+        cluster.start_all(1..=3);
+        cluster.expect_refusal(1..=3, "nodes [4] to answer").await;
+        cluster.crash(3);
+        (1..=2).for_each(|node| cluster.log(node).force_recovery());
+        cluster.expect_refusal(1..=2, "voters [3] have answered before").await;
+        assert!(cluster.log(1).go_on_without([NodeId(4)].into()).await.is_err());
+        cluster.log(1).go_on_without([NodeId(3)].into()).await.unwrap();
+        cluster.expect_collections(1).await;
+    }
+}
+
+/// The found log has no snapshot, so Raft itself replaces its end: by entries, or by the leader's snapshot.
+#[tokio::test(start_paused = true)]
+async fn a_short_log_that_a_force_has_given_up_is_kept_before_it_is_overwritten() {
+    for later in [1, 200] {
+        let mut cluster = Cluster::new(3, 0);
+        cluster.settings.raft_snapshot_entries = 64;
+        cluster.start_all(1..=3);
+        cluster.wait_ready().await;
+        cluster.crash(1);
+        cluster.create(2, "only-in-this-log").await.unwrap();
+        let found = cluster.disks[&2].copy();
+        assert!(found.read("log/snapshot").unwrap().is_none());
+        [2, 3].into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
+        cluster.start(1);
+        cluster.expect_refusal(1..=3, "more voters").await;
+        cluster.logs().iter().for_each(|log| log.force_recovery());
+        cluster.wait_ready().await;
+        cluster.create_many(1, "later", later).await;
+        cluster.restart_on(2, found);
+        cluster.expect_collections(later as usize).await;
+        let kept = cluster.disks[&2].read("log/journal.abandoned").unwrap().expect("the log is gone");
+        assert!(kept.windows(16).any(|it| it == b"only-in-this-log"));
+        assert!(
+            cluster.disks[&1].read("log/journal.abandoned").unwrap().is_none(),
+            "nothing of it was given up"
+        );
+    }
+}
