@@ -31,6 +31,13 @@ def shown(page):
     return page.locator(".hit .id").all_text_contents()
 
 
+def clear_the_coding(page):
+    """Says in the export dialog that no value of unknown meaning is a mark of privilege."""
+    page.wait_for_selector("#export-formats:not([inert])")
+    for box in page.get_by_label("No such value of").all():
+        box.check()
+
+
 def downloaded(page, button, suffix):
     if not page.is_visible(button):
         page.click("#export")

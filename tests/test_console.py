@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
-from browsing import downloaded, search, settled, shown
+from browsing import clear_the_coding, downloaded, search, settled, shown
 from support import TIMEOUT_S, corpus, demo
 from test_export_safety import MARKS, MARKS_BY_PRESENCE, column
 
@@ -347,9 +347,12 @@ def test_an_export_warns_of_a_relative_that_was_marked_since_the_search(
     search(page, words="rigged", family="M00;M03")
     mail.write(patch=[{"id": "M00", "set": {"privileged": True}}, {"id": "M03", "add": {"tags": ["weak"]}}])
     page.click("#export")
-    expect(page.locator(".warning")).to_contain_text("1 document marked privileged")
+    expect(page.locator(".warning", has_text="This search finds")).to_contain_text(
+        "1 document marked privileged"
+    )
     page.get_by_role("button", name=remedy).click()
     expect(page.locator("#export-dialog h2").first).to_have_text(f"Export {len(produced)} documents")
+    clear_the_coding(page)
     load_file = downloaded(page, "#export-dat", ".dat")
     assert not re.search("weak|tags|privileged", Path(load_file).read_text())
     copy = uuid.uuid4().hex
@@ -671,10 +674,12 @@ def test_a_saved_answer_is_not_confirmed_if_it_hides_something(visit, cluster, m
 def test_an_export_warns_of_any_mark_of_privilege(visit, cluster, name, kind, clear, marked, _):
     page = visit(cluster, column(cluster, name, kind, clear, marked, clear))
     page.click("#export")
-    expect(page.locator(".warning")).to_contain_text(f"1 document marked {name}")
+    expect(page.locator(".warning", has_text="This search finds")).to_contain_text(
+        f"1 document marked {name}"
+    )
     page.get_by_role("button", name="Withhold them").click()
     expect(page.locator("#export-dialog h2").first).to_have_text("Export 2 documents")
-    page.wait_for_selector("#export-formats:not([inert])")
+    clear_the_coding(page)
     load_file = Path(downloaded(page, "#export-dat", ".dat")).read_text()
     assert "þbþ" not in load_file and (name in load_file) == (name == "doc_type")
 

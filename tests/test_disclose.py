@@ -68,6 +68,8 @@ class Firm:
 
     def __init__(self, cluster, name=None, headers=None):
         self.cluster, self.name, self.headers = cluster, name or uuid.uuid4().hex, headers
+        #: Flags which say that the coding from `fill` is no mark of privilege.
+        self.harmless = []
 
     def reviewer(self, **grant):
         """The same collection, as a key sees it that has a filter."""
@@ -98,6 +100,7 @@ class Firm:
         self.write(
             patch=[{"id": id, "add": {"tags": ["smokinggun"]}} for id in ("A001", "advice1", "GLOBEX2")]
         )
+        self.harmless = ["--not-privileged=tags", "--not-privileged=globex_code"]
         return self
 
     def has_passages(self):
@@ -115,7 +118,7 @@ class Firm:
     def disclosing(self, receipts, *flags):
         output = Path(uuid.uuid4().hex)
         Path("receipts.jsonl").write_text("\n".join(map(json.dumps, receipts)))
-        return output, ("disclose", "receipts.jsonl", "-o", output, *flags)
+        return output, ("disclose", "receipts.jsonl", "-o", output, *self.harmless, *flags)
 
     def disclose(self, receipts, *flags):
         output, words = self.disclosing(receipts, "--accept", *flags)
@@ -169,10 +172,11 @@ def test_documents_that_are_marked_even_after_the_search_are_withheld_and_the_ve
         part in refusal for part in ("statistics", 'withheld hits: "advice', "facets", "key that asked")
     )
     assert not output.exists() and not list(Path().glob("*.partial"))
-    code, said = verify(firm.disclose(receipts))
+    code, said = verify(firm.disclose(receipts, "--accept-contents"))
     assert (code, said.count("8\nVERIFIED OVER 62 DISCLOSED DOCUMENTS, with 10 withheld")) == (4, 8), said
     assert_verdict(firm.disclose(receipts, "--include-privileged"), 0)
-    assert_verdict(firm.disclose(receipts, "--withhold", "tags=smokinggun"), 4, "with 11 withheld")
+    package = firm.disclose(receipts, "--accept-contents", "--withhold", "tags=smokinggun")
+    assert_verdict(package, 4, "with 11 withheld")
 
 
 def test_a_package_holds_nothing_of_another_matter_and_nothing_that_is_withheld(firm):
@@ -354,6 +358,7 @@ def test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore(own_cluster
     own_cluster.run("backup", firm.name, "--archive", "archive")
     cluster.run("restore", firm.name, "--archive", "archive", "--shards", 2)
     restored = Firm(cluster, firm.name)
+    restored.harmless = firm.harmless
     restored.write(delete=["A009"], patch=[{"id": "A010", "add": {"tags": ["late"]}}])
     code, said = verify(restored.disclose(receipts + restored.receipts(requests)))
     assert (code, said.count("with 1 withheld"), said.count("VERIFIED: this search")) == (4, 2, 2), said
@@ -394,7 +399,7 @@ def test_the_list_of_signers_confirms_an_old_backup_without_listing_every_write(
 def test_an_export_is_checked_against_its_signed_list(firm, name):
     odd = [{"id": "=odd\r\nid þ", "text": "\ufeff'=1 price\r\n"}, {"id": "no text"}]
     firm.write(upsert=[*odd, *({"id": f"many{n}", "text": f"text{n}"} for n in range(1100))])
-    firm.cluster.run("export", firm.name, "-o", name)
+    firm.cluster.run("export", firm.name, *firm.harmless, "-o", name)
     Path("signers.json").write_text(firm.cluster.run("signers"))
     assert_verdict(name, 0, "exactly the 1215 documents")
     signed = Path(f"{name}.signed.jsonl")
@@ -412,7 +417,7 @@ def test_an_export_is_checked_against_its_signed_list(firm, name):
 
 
 def test_an_export_without_texts_has_no_digests_of_them_and_its_other_columns_are_covered(firm):
-    firm.cluster.run("export", firm.name, "--scope", "acme", "--no-text", "-o", "log.csv")
+    firm.cluster.run("export", firm.name, "--scope", "acme", "--no-text", *firm.harmless, "-o", "log.csv")
     Path("signers.json").write_text(firm.cluster.run("signers"))
     assert {it["text"] for it in json.loads(Path("log.csv.signed.jsonl").read_text())["documents"]} == {None}
     assert_verdict("log.csv", 0)

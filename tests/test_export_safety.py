@@ -3,6 +3,7 @@
 import csv
 import json
 import uuid
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -63,15 +64,18 @@ def test_an_export_stops_at_any_mark_of_privilege(cluster, name, kind, clear, ma
     cases = column(cluster, name, kind, clear, marked, clear)
     said = refusal(cluster, cases)
     assert "(1 in all, such as b)" in said and f"--withhold '{condition}' leaves" in said
-    assert exported(cluster, cases, "--withhold", condition) == "ac"
+    others = [f"--not-privileged={name}"] * (name in ["tags", "coding", "designation"])
+    assert exported(cluster, cases, "--withhold", condition, *others) == "ac"
     assert exported(cluster, cases, "--include-privileged") == "abc"
-    assert exported(cluster, cases, "--not-privileged", condition) == "abc"
-    assert exported(cluster, cases, "--limit=1") == "a"
+    assert exported(cluster, cases, "--not-privileged", condition, *others) == "abc"
+    assert exported(cluster, cases, "--limit=1", *others) == "a"
 
     before = ["--withhold", condition, f"--snapshot={cases.describe()['snapshot']}"]
     cases.write(patch=[{"id": "c", "set": {name: marked}}])
-    assert "c has come under" in refusal(cluster, cases, *before)
-    assert "c has come under a mark of privilege" in refusal(cluster, cases, before[2], "--where=_id!=b")
+    assert "c has come under" in refusal(cluster, cases, *before, *others)
+    assert "c has come under a mark of privilege" in refusal(
+        cluster, cases, before[2], "--where=_id!=b", *others
+    )
 
 
 @pytest.mark.parametrize("name, kind, clear, marked, condition", MARKS_BY_PRESENCE)
@@ -123,7 +127,9 @@ def test_a_load_file_has_the_reviewers_work_only_if_it_is_named(cluster):
     cases = collection_of(cluster, kinds | work, {"assessment": "damaging"})
 
     def columns(name, *flags):
-        said = cluster.run("export", cases.name, "--no-text", *flags, "-o", name)
+        said = cluster.run(
+            "export", cases.name, "--no-text", "--not-privileged=assessment", *flags, "-o", name
+        )
         heading = Path(name).read_text("utf-8-sig").splitlines()[0].replace("þ", "").replace("\x14", ",")
         return set(next(csv.reader([heading]))) - {"id", "rank", "score"}, said
 
@@ -164,12 +170,13 @@ def test_a_condition_that_cannot_hold_is_refused(cluster, kind, values, conditio
 def test_conditions_that_are_meant_as_they_stand_run(cluster):
     kinds = {"tag": "keyword", "hot": "boolean", "size": "integer"}
     cases = collection_of(cluster, kinds, {"tag": "x", "hot": True, "size": 1}, {"tag": "X"}, {"tag": "10"})
-    assert exported(cluster, cases, '--where=tag="x"') == "a"
-    assert exported(cluster, cases, "--where=tag~x") == "ab"
-    assert exported(cluster, cases, '--where=tag<"9"') == "c"
-    assert exported(cluster, cases, "--withhold=hot=Yes") == "bc"
-    assert exported(cluster, cases, "--where=hot=no") == exported(cluster, cases, "--where=size>1") == ""
-    assert exported(cluster, cases, "--withhold=tag=clawback", "--allow-absent-values") == "abc"
+    found = partial(exported, cluster, cases, "--not-privileged=tag", "--not-privileged=hot")
+    assert found('--where=tag="x"') == "a"
+    assert found("--where=tag~x") == "ab"
+    assert found('--where=tag<"9"') == "c"
+    assert found("--withhold=hot=Yes") == "bc"
+    assert found("--where=hot=no") == found("--where=size>1") == ""
+    assert found("--withhold=tag=clawback", "--allow-absent-values") == "abc"
     assert "can meet both" in refusal(cluster, cases, "--where=size=1", "--where=size=2")
     search = cluster.spawn("search", cases.name, "--where=tag=nobody")
     assert "no document has such a value" in search.communicate()[1] and search.returncode == 0

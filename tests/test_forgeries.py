@@ -20,7 +20,7 @@ def firm(cluster):
 
 def export(firm, name, *flags):
     """Returns its receipts."""
-    firm.cluster.run("export", firm.name, "--scope", "acme", "-o", name, *flags)
+    firm.cluster.run("export", firm.name, "--scope", "acme", "-o", name, *firm.harmless, *flags)
     return [json.loads(line) for line in Path(f"{name}.receipts.jsonl").read_text().splitlines()]
 
 

@@ -30,6 +30,7 @@ MAIL = [
     {"id": "c", "text": "lunch", "family": "2", "to": ["Jeff@Comcast.net"], "sent": "1969-12-31"},
     {"id": "d", "text": "a bid", "to": ["lay@enron.com", "lay@enron.com"], "subject": "Re: bids"},
 ]
+PLAIN_TAGS = "--not-privileged=tags"
 EVERYTHING = {"include": ["text", "attributes"]}
 
 
@@ -144,7 +145,7 @@ def exported(cluster, collection, *flags):
 
 
 def test_a_privileged_relative_is_exported_only_on_purpose(cluster, coded):
-    flags = ["--match=bid", "--families=family"]
+    flags = [PLAIN_TAGS, "--match=bid", "--families=family"]
     refusal = cluster.refuse("export", coded.name, *flags, "-o", "out.dat")
     assert "marked as privileged (1 in all, such as b)" in refusal
     assert not list(Path().glob("out*"))
@@ -155,7 +156,13 @@ def test_a_privileged_relative_is_exported_only_on_purpose(cluster, coded):
 
 def test_a_relative_that_a_condition_excludes_stops_the_export(cluster, coded):
     coded.write(patch=[{"id": "d", "add": {"tags": ["clawback"]}}])
-    flags = ["--match=bid", "--families=family", "--withhold=privileged=true", "--where=tags!=clawback"]
+    flags = [
+        PLAIN_TAGS,
+        "--match=bid",
+        "--families=family",
+        "--withhold=privileged=true",
+        "--where=tags!=clawback",
+    ]
     assert "with tags=clawback" in cluster.refuse("export", coded.name, *flags, "-o", "out.csv")
     assert exported(cluster, coded, *flags, "--withhold=tags=clawback") == "ac"
 
@@ -174,8 +181,8 @@ def test_a_misspelt_attribute_is_not_exported_by_mistake(cluster, coded):
 
 
 def test_dtsearch_and_term_lists_choose_what_is_exported_and_patched(cluster, coded):
-    assert exported(cluster, coded, "--syntax=dtsearch", "bid and not rigged bid") == "c"
-    assert exported(cluster, coded, "--syntax=dtsearch", "--match=bid and rig* or lunch") == "a"
+    assert exported(cluster, coded, PLAIN_TAGS, "--syntax=dtsearch", "bid and not rigged bid") == "c"
+    assert exported(cluster, coded, PLAIN_TAGS, "--syntax=dtsearch", "--match=bid and rig* or lunch") == "a"
     Path("terms.txt").write_text("# agreed\nrigged bid\nlunch or dinner\n")
     flags = ["--syntax=dtsearch", "--term-list=terms.txt", "--families=family"]
     cluster.run("patch", coded.name, *flags, "--add=tags=hit")
@@ -183,7 +190,7 @@ def test_dtsearch_and_term_lists_choose_what_is_exported_and_patched(cluster, co
 
 
 def test_families_go_with_a_boolean_search_and_not_with_a_ranking(cluster, coded):
-    assert exported(cluster, coded, "pric*", "--families=family", "--sort=family") == "cd"
+    assert exported(cluster, coded, PLAIN_TAGS, "pric*", "--families=family", "--sort=family") == "cd"
     assert "--match" in cluster.refuse("search", coded.name, "price", "--families=family")
 
 
@@ -215,7 +222,7 @@ def test_an_export_stops_at_a_document_that_was_marked_since_its_snapshot(cluste
 
 
 def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster, coded):
-    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    flags = [PLAIN_TAGS, "--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write(delete=["d"])
     assert "d" in exported(cluster, coded, *flags)
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
@@ -228,7 +235,7 @@ def test_an_export_stops_at_a_document_that_was_marked_and_then_deleted(cluster,
 
 
 def test_an_export_stops_at_a_document_that_was_marked_between_two_deletions(cluster, coded):
-    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    flags = [PLAIN_TAGS, "--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write(delete=["c"])
     for number in range(100):
         coded.write([{"id": f"filler-{number}"}])
@@ -255,9 +262,9 @@ def test_a_condition_that_could_be_misread_is_refused_unless_its_value_is_quoted
             assert "To mean these very characters" in refusal
     coded.write(patch=[{"id": "a", "set": {"tags": ["=a;*"]}}, {"id": "b", "set": {"tags": ['"q"']}}])
     coded.write(patch=[{"id": "b", "unset": ["privileged"]}])
-    assert exported(cluster, coded, '--withhold=tags="=a;*"') == "bcde"
-    assert exported(cluster, coded, "--withhold=tags='secret'") == "ab"
-    assert exported(cluster, coded, '--where=tags=""q""') == "b"
+    assert exported(cluster, coded, PLAIN_TAGS, '--withhold=tags="=a;*"') == "bcde"
+    assert exported(cluster, coded, PLAIN_TAGS, "--withhold=tags='secret'") == "ab"
+    assert exported(cluster, coded, PLAIN_TAGS, '--where=tags=""q""') == "b"
 
 
 def test_an_export_that_is_sorted_by_an_omitted_attribute_does_not_hold_its_values(cluster, coded):
@@ -270,7 +277,7 @@ def test_an_export_that_is_sorted_by_an_omitted_attribute_does_not_hold_its_valu
 
 
 def test_an_export_stops_at_a_text_that_was_marked_and_then_replaced(cluster, coded):
-    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    flags = [PLAIN_TAGS, "--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write([{"id": "d", "text": "corrected"}])
     assert "d" in exported(cluster, coded, *flags)
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
@@ -279,7 +286,7 @@ def test_an_export_stops_at_a_text_that_was_marked_and_then_replaced(cluster, co
 
 
 def test_an_export_stops_at_a_marked_document_that_is_deleted_during_its_check(cluster, coded):
-    flags = ["--no-text", "--withhold=family=a", f"--snapshot={coded.describe()['snapshot']}"]
+    flags = [PLAIN_TAGS, "--no-text", "--withhold=family=a", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
 
     def delete(_, request, answer):
@@ -293,7 +300,7 @@ def test_an_export_stops_at_a_marked_document_that_is_deleted_during_its_check(c
 
 
 def test_an_export_says_so_if_a_purge_hides_how_a_document_was_marked(cluster, coded):
-    flags = ["--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
+    flags = [PLAIN_TAGS, "--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
     coded.write([{"id": "stray"}])
     coded.write(delete=["d"])
     cluster.run("purge", coded.name, "stray", "--yes")
@@ -316,7 +323,7 @@ def test_an_export_of_a_scope_stops_at_a_document_that_was_marked_and_moved_out_
 
 
 def test_a_relative_that_is_excluded_by_its_id_stops_the_export(cluster, coded):
-    flags = ["--match=bid", "--families=family", "--withhold=privileged=true", "--where=_id!=d"]
+    flags = [PLAIN_TAGS, "--match=bid", "--families=family", "--withhold=privileged=true", "--where=_id!=d"]
     assert "with _id=d" in cluster.refuse("export", coded.name, *flags, "-o", "out.csv")
     assert exported(cluster, coded, *flags, "--withhold=_id=d") == "ac"
 

@@ -14,7 +14,7 @@ import pytest
 from playwright.sync_api import expect
 
 import tideline
-from browsing import downloaded, settled, shown
+from browsing import clear_the_coding, downloaded, settled, shown
 from providers import SigningKey, StandIn, real_provider
 from support import Cluster, Proxy, eventually
 
@@ -553,6 +553,8 @@ def review(page, everything):
     expect(page.locator("#search-error")).to_contain_text("hidden")
     page.reload()
     expect(page.locator("#count")).to_contain_text("57")
+    page.click("#export")
+    clear_the_coding(page)
     assert len(Path(downloaded(page, "#export-jsonl", ".jsonl")).read_text().splitlines()) == 57
 
     page.click("#key-button")

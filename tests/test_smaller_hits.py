@@ -90,7 +90,7 @@ def test_no_export_has_the_reviewers_tags_unasked(cluster, empty, file):
     empty.write([{"id": "a", "custodian": "lay", "tags": ["hot-damaging"]}])
 
     def exported(*flags):
-        said = cluster.run("export", empty.name, "-o", file, *flags)
+        said = cluster.run("export", empty.name, "-o", file, "--not-privileged=tags", *flags)
         return said, str(pq.read_table(file).to_pylist()) if "parquet" in file else Path(file).read_text()
 
     said, content = exported()

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
-from browsing import control, downloaded, search, settled, shown
+from browsing import clear_the_coding, control, downloaded, search, settled, shown
 from support import PROGRAM, ROOT, TIMEOUT_S
 
 TUTORIAL = (ROOT / "docs/tutorial.md").read_text()
@@ -190,6 +190,7 @@ def draw_the_sample(page):
     expect(page.locator("#count")).to_have_text("A sample of 400 from 6,169 documents")
     page.click("#export")
     page.get_by_label("Export them too").check()
+    clear_the_coding(page)
     return ids_in(downloaded(page, "#export-csv", ".csv"))
 
 
@@ -202,6 +203,7 @@ def produce(page):
     page.click("#export")
     page.get_by_role("button", name="Withhold them").click()
     expect(page.locator("#export-dialog h2").first).to_have_text("Export 75 documents")
+    clear_the_coding(page)
     with page.expect_download(lambda download: download.suggested_filename.endswith(".jsonl")) as receipts:
         load_file = downloaded(page, "#export-dat", ".dat")
     receipts.value.save_as("receipts.jsonl")

@@ -239,6 +239,11 @@ impl<'a> HitCollector<'a> {
         self.by_vector.merge(other.by_vector);
     }
 
+    /// The two rankings that reciprocal rank fusion would combine, by text and by vector.
+    pub fn into_windows(self) -> [Vec<DocId>; 2] {
+        [self.by_text, self.by_vector].map(|side| side.finish().into_iter().map(|(key, _)| key.id).collect())
+    }
+
     pub fn finish(self) -> Expected {
         self.finish_around(&Default::default())
     }

@@ -3,13 +3,14 @@
 
 import { call, collectionPath, pageAfter, post, toJson } from "./api.js";
 import { button, byId, download, element, number, plural } from "./dom.js";
-import { caption, layoutOf, valueOf } from "./layout.js";
-import { isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
+import { caption, display, layoutOf, valueOf } from "./layout.js";
+import { countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
+import { PAGE_OF_IDS } from "./query.js";
 
 const PAGE = 1000;
 const LARGEST_PAGE = 100_000;
-const PAGE_OF_IDS = 50_000;
 const PAGE_OF_MARKS = 5000;
+const LISTED_VALUES = 10;
 // The file is built in the tab's memory.
 const MAX_HITS = 200_000;
 const HIDDEN_SINCE = "Nothing was exported, because some of these documents have been hidden from you since. Search again.";
@@ -49,7 +50,7 @@ function offerFields(layout) {
   byId("export-none").onclick = () => tickAll(false);
 }
 
-// Nothing can be exported until the check has ended. For each attribute that it warns of, it returns the marked ids
+// Nothing can be exported until the check has ended. For each group of marks that it warns of, it returns the marked ids
 // and the box with which the user can let them go.
 async function warnOfPrivilege(result, onWithhold) {
   const box = element("div");
@@ -58,17 +59,13 @@ async function warnOfPrivilege(result, onWithhold) {
   byId("export-formats").inert = true;
   const warned = new Map();
   try {
-    const [now, then] = await Promise.all([marksAt(result), marksAt(result, result.request.snapshot)]);
-    for (const [name, { field, ids, values }] of now) {
-      const all = [...new Set([...values, ...(then.get(name)?.values ?? [])])];
-      const key = keyOfMarks(field, all);
-      const { filter, label } = readMarks(key);
-      const count = all.length > 0 ? await countMarked(result, filter, [...ids]) : 0;
-      if (count === 0) continue;
+    const fields = await privilegeFieldsNow(result);
+    const { hits } = fields.length > 0 ? await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS) : { hits: [] };
+    for (const [key, marks] of marksIn([...hits, ...(await statesOf(result, hits, fields))], fields)) {
       const consent = element("input", { type: "checkbox" });
-      const choices = [...(result.isRerun ? [] : remedies(key, result.layout, onWithhold)), element("label", { className: "inline" }, consent, "Export them too")];
-      box.append(warning(`This search finds ${plural(count, "document")} marked ${label}. An export stops at any of them, unless you choose:`, choices));
-      warned.set(name, { ids: new Set([...ids, ...(then.get(name)?.ids ?? [])]), consent });
+      const withhold = (label, how, values) => (result.isRerun ? [] : [remedy(label, () => onWithhold(how, keyOfMarks(marks.field, values)))]);
+      box.append((marks.verdict === "privileged" ? warningOfMarks : warningOfUnknown)(marks, consent, withhold, result.layout));
+      warned.set(key, { ...marks, consent });
     }
   } catch (error) {
     box.append(warning(`Documents marked as privileged could not be looked for: ${error.message}`, []));
@@ -77,52 +74,76 @@ async function warnOfPrivilege(result, onWithhold) {
   return warned;
 }
 
-// For each attribute that can hold a mark, the marked ids and their marks, at `snapshot` or now. The schema is read again,
-// because a colleague may have added such an attribute since the page was opened.
-async function marksAt({ collection, request: { scope } }, snapshot, signal) {
-  const marks = new Map();
-  for (const field of layoutOf(await call(collectionPath(collection), undefined, signal)).privilegeFields) {
-    const request = { filter: field.candidates, scope, k: PAGE_OF_MARKS, include: ["attributes"] };
-    const [ids, values] = [new Set(), new Set()];
-    let page;
-    do {
-      page = await pageAfter(collection, { ...request, snapshot: page?.snapshot ?? snapshot }, page?.hits.at(-1), signal);
-      for (const hit of page.hits) {
-        for (const value of marksOn(hit, field)) {
-          ids.add(hit.id);
-          values.add(value);
-        }
-      }
-    } while (page.hits.length === PAGE_OF_MARKS);
-    marks.set(field.name, { field, ids, values });
+function warningOfMarks({ field, ids, values }, consent, withhold, { family }) {
+  const all = [...values];
+  const choices = [
+    ...withhold("Withhold them", "withhold", all),
+    ...(family ? withhold("Withhold their whole families", "withhold_families", all) : []),
+    element("label", { className: "inline" }, consent, "Export them too"),
+  ];
+  const { label } = readMarks(keyOfMarks(field, all));
+  return warning(`This search finds ${plural(ids.size, "document")} marked ${label}. An export stops at any of them, unless you choose:`, choices);
+}
+
+function warningOfUnknown({ field, ids, values }, consent, withhold) {
+  const listed = countsByPresence(field) ? ["them"] : [...values].slice(0, LISTED_VALUES);
+  const choices = [
+    ...listed.flatMap((value) => withhold(`Withhold ${countsByPresence(field) ? "all" : `“${display(value, field.kind)}”`}`, "withhold", [value])),
+    element("label", { className: "inline" }, consent, `No such value of ${field.name} is a mark of privilege`),
+  ];
+  const examples = [...values].slice(0, LISTED_VALUES).map((value) => display(value, field.kind).slice(0, 80));
+  const among = `${examples.join(", ")}${values.size > LISTED_VALUES ? ", …" : ""}`;
+  return warning(`Only you can tell whether ${field.name} marks ${plural(ids.size, "document")} as privileged: ${among}. An export stops unless you choose:`, choices);
+}
+
+// The schema is read again, because a colleague may have added an attribute since the page was opened.
+const privilegeFieldsNow = async ({ collection }, signal) => layoutOf(await call(collectionPath(collection), undefined, signal)).privilegeFields;
+
+const namesOf = (fields) => fields.map(({ name }) => name);
+
+// The hits with their values of `fields`, at `snapshot` or now. The search is not simply run again at the newest snapshot,
+// because a document that has been marked since may no longer pass it.
+async function statesOf({ collection, request: { scope } }, hits, fields, snapshot, signal) {
+  const states = [];
+  for (let at = 0; fields.length > 0 && at < hits.length; at += PAGE_OF_MARKS) {
+    const ids = hits.slice(at, at + PAGE_OF_MARKS).map(({ id }) => id);
+    const request = { filter: { in: { _id: ids } }, scope, snapshot, k: ids.length, attributes: namesOf(fields) };
+    states.push(...(await post(collection, "search", request, signal)).hits);
   }
-  return marks;
+  return states;
 }
 
-// How many of the result's documents were marked at its snapshot, or are among `ids`. The search is not simply run again
-// at the newest snapshot, because a document that has been marked since may no longer pass it.
-async function countMarked({ collection, request: { text, vector, filter, scope, snapshot } }, marked, ids) {
-  // Rank fusion would count only its window.
-  const fusion = text !== undefined && vector ? { sum: { text: 1, vector: 1 } } : undefined;
-  const count = async (...conditions) => {
-    const narrowed = { and: [...(filter ? [filter] : []), ...conditions] };
-    return (await post(collection, "search", { text, vector, fusion, filter: narrowed, scope, snapshot, k: 1, count: true })).count;
-  };
-  let sum = await count(marked);
-  for (let at = 0; at < ids.length; at += PAGE_OF_IDS) sum += await count({ not: marked }, { in: { _id: ids.slice(at, at + PAGE_OF_IDS) } });
-  return sum;
+// For each field and each verdict that stops an export, the ids and the values that have it.
+function marksIn(states, fields) {
+  const groups = ["privileged", "unknown"].flatMap((verdict) => fields.map((field) => ({ field, verdict, ids: new Set(), values: new Set() })));
+  for (const { field, verdict, ids, values } of groups) {
+    for (const state of states) {
+      for (const value of marksOn(state, field, verdict)) {
+        ids.add(state.id);
+        values.add(value);
+      }
+    }
+  }
+  return new Map(groups.filter(({ ids }) => ids.size > 0).map((it) => [`${it.verdict} ${it.field.name}`, it]));
 }
 
-// A marked document leaves only if the user was warned of that very one, and has agreed. The marks are read again,
-// because the dialog may have stood open for long, and an export takes time too.
+// A marked document leaves only if the user was warned of that very one, and has agreed. Likewise for a value of unknown
+// meaning. The marks are read again, because the dialog may have stood open for long, and an export takes time too.
 async function refuseMarked(result, hits, warned, signal) {
-  const then = await marksAt(result, result.request.snapshot, signal);
-  const now = await marksAt(result, undefined, signal);
-  if (now.size > 0) await refuseDeleted(result, hits, signal);
-  for (const [name, { ids }] of [...now, ...then]) {
-    const { ids: known, consent } = warned.get(name) ?? {};
-    const hit = hits.find(({ id }) => ids.has(id) && !(consent?.checked && known.has(id)));
-    if (hit) throw new Error(`Nothing was exported, because ${hit.id} is ${known?.has(hit.id) ? "" : "now "}marked ${name}. Export again to choose what to do with it.`);
+  const fields = await privilegeFieldsNow(result, signal);
+  const then = await statesOf(result, hits, fields, result.request.snapshot, signal);
+  const now = await statesOf(result, hits, fields, undefined, signal);
+  if (fields.length > 0) await refuseDeleted(result, hits, signal);
+  const states = [...now, ...then];
+  for (const [key, { field, verdict }] of marksIn(states, fields)) {
+    const { ids, values, consent } = warned.get(key) ?? {};
+    for (const state of states) {
+      const marks = marksOn(state, field, verdict);
+      const isKnown = verdict === "privileged" ? ids?.has(state.id) : marks.every((value) => values?.has(value));
+      if (marks.length === 0 || (isKnown && consent.checked)) continue;
+      const what = verdict === "privileged" ? field.name : `with a value of ${field.name} that may mean privilege`;
+      throw new Error(`Nothing was exported, because ${state.id} is ${isKnown ? "" : "now "}marked ${what}. Export again to choose what to do with it.`);
+    }
   }
 }
 
@@ -161,49 +182,55 @@ async function refuseHidden({ collection, request: { scope, snapshot } }, hits, 
 
 const warning = (text, buttons) => element("div", { className: "warning", role: "alert" }, text, element("div", { className: "row" }, ...buttons));
 
-function remedies(key, { family }, onWithhold) {
-  const remedy = (label, field) =>
-    button(label, () => {
-      byId("export-dialog").close();
-      onWithhold(field, key);
-    });
-  return [remedy("Withhold them", "withhold"), ...(family ? [remedy("Withhold their whole families", "withhold_families")] : [])];
+function remedy(label, withhold) {
+  return button(label, () => {
+    byId("export-dialog").close();
+    withhold();
+  });
 }
 
 async function exportAll(result, format, content, warned, signal) {
   const label = byId("export").textContent;
   const showProgress = (share) => (byId("export").textContent = `${Math.round(100 * share)}%`);
-  const inPagesOf = (size) => fetchAll(result, content, size, showProgress, signal);
-  // Any colleague's mark ends the later pages of families, so they are read again as a single page.
-  const fetching = inPagesOf(PAGE).catch((error) => (error.code === "forbidden" && hasFamilies(result) ? inPagesOf(LARGEST_PAGE) : Promise.reject(error)));
+  const { names, hasText } = content;
+  const fetching = fetchAll(result, { include: hasText ? ["text"] : [], attributes: names }, PAGE, showProgress, signal);
   const { hits, receipts } = await fetching.finally(() => (byId("export").textContent = label));
+  const sortedBy = result.request.sort?.by;
+  if (receipts.length > 1 && sortedBy !== undefined && !names.includes(sortedBy)) {
+    throw new Error(`the receipts would hold values of ${sortedBy}; tick that field, or sort by another`);
+  }
   await refuseMarked(result, hits, warned, signal);
   await refuseMarkedFamilies(result, hits, signal);
   await refuseHidden(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
-  download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy: result.request.sort?.by }));
+  download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy }));
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
 }
 
 const hasFamilies = ({ relatedBy, withholdings = [] }) => relatedBy || withholdings.some(({ familiesOf }) => familiesOf);
 
-async function fetchAll({ collection, request, total }, { names, hasText }, pageSize, onProgress, signal) {
+// Any colleague's mark ends the later pages of families, so they are read again as a single page.
+function fetchAll(result, content, pageSize, onProgress, signal) {
+  const inPagesOf = (size) => fetchPages(result, content, size, onProgress, signal);
+  return inPagesOf(pageSize).catch((error) => (error.code === "forbidden" && hasFamilies(result) ? inPagesOf(LARGEST_PAGE) : Promise.reject(error)));
+}
+
+async function fetchPages({ collection, request, total, sample }, content, pageSize, onProgress, signal) {
   const k = Math.min(pageSize, request.fusion?.rrf?.window ?? pageSize);
-  const paged = { ...request, k, count: true, profile: false, watch: false, include: hasText ? ["text"] : [], attributes: names };
+  const paged = { ...request, k, count: true, profile: false, watch: false, include: [], ...content };
   const hits = [];
   const receipts = [];
   // For a sample, `total` is less than the count. For a receipt whose search had no count, and for groups, it is undefined.
   let wanted = total ?? Infinity;
   do {
     if ((total ?? hits.length) > MAX_HITS) throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
-    if (hits.length > 0 && request.sort?.by !== undefined && !names.includes(request.sort.by)) {
-      throw new Error(`the receipts would hold values of ${request.sort.by}; tick that field, or sort by another`);
-    }
     const page = await pageAfter(collection, { ...paged, k: Math.min(k, wanted - hits.length || 1) }, hits.at(-1), signal);
+    // For each hidden document of a sample, one from outside it moves up.
+    if (sample && page.hits.some(({ id }) => !sample.has(id))) throw new Error(HIDDEN_SINCE);
     if (total === undefined) wanted = page.count;
     hits.push(...page.hits);
     receipts.push(page.receipt);
-    onProgress(hits.length / Math.max(wanted, 1));
+    onProgress?.(hits.length / Math.max(wanted, 1));
     if (page.hits.length < k) break;
   } while (hits.length < wanted);
   if (hits.length !== wanted && !request.collapse) throw new Error(receipts.some((it) => it.hidden) ? HIDDEN_SINCE : `${hits.length} of ${wanted} documents arrived`);

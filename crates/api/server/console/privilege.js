@@ -1,53 +1,50 @@
-// Recognizes the documents that are marked as privileged. The command line has the same rule, in `privilege.rs`.
-//
-// A mark is any value but no in an attribute whose name mentions privilege or redaction, whatever its type. So "Yes", 1,
-// "Partial" and a date all count. A tag that mentions either is a mark too.
+// Recognizes the documents that are marked as privileged, or may be. The rules are in `vocabulary.json`, which also says how
+// to read them, so that the command line judges an export alike.
 
 import { fromJson, toJson } from "./api.js";
 import words from "./vocabulary.js";
 
-const PRIVILEGE = new RegExp(words.privilege, "i");
-const DENIAL = new RegExp(words.denial, "gi");
-const REDACTION = new RegExp(words.redaction, "i");
-const CLASSIFYING = new RegExp(words.classifying, "i");
 const METADATA = new RegExp(`^(?:(?:${words.metadata.join("|")})s?[ _.-]*)+$`, "i");
+const TRAITS = new Map(Object.entries(words.traits).map(([name, it]) => [name, testOf(it)]));
 
-const claimsPrivilege = (text) => PRIVILEGE.test(text.replace(DENIAL, " "));
-const spellingsOf = (flag) => (flag ? words.yes : words.no);
+function testOf({ has, like, among = [], outside }) {
+  const [pattern, blanked] = [has && new RegExp(has, "i"), outside && new RegExp(outside, "gi")];
+  return (text) => {
+    const rest = blanked ? text.replace(blanked, " ") : text;
+    return pattern?.test(rest) || (like && hasTrait(rest, like)) || among.includes(rest.trim().toLowerCase());
+  };
+}
+
+export const hasTrait = (text, trait) => TRAITS.get(trait)(text);
+
+const hasAll = (traits, has) => (traits ?? []).every((it) => (it.startsWith("!") ? !has(it.slice(1)) : has(it)));
 
 // Whether the attribute is known to describe the document itself. Any other may hold the reviewers' work.
-export const isMetadata = (name, scope) => !PRIVILEGE.test(name) && (name === scope || (name.length <= words.longest_metadata && METADATA.test(name)));
+export const isMetadata = (name, scope) => !hasTrait(name, "privilege") && (name === scope || (name.length <= words.longest_metadata && METADATA.test(name)));
 
-// The attributes that can hold a mark. Each has a test of one value, and a filter that passes at least the marked documents.
+// The attributes that can hold a mark, each with the rules that can apply to its values.
 export function privilegeFieldsOf(kinds, scope) {
-  const likeAny = (name, patterns) => ({ or: patterns.map((pattern) => ({ like: { [name]: pattern } })) });
-  return Object.entries(kinds).flatMap(([name, kind]) => {
-    if (!PRIVILEGE.test(name)) {
-      const holdsTags = kind.startsWith("keyword") && (!isMetadata(name, scope) || CLASSIFYING.test(name));
-      return holdsTags ? [{ name, kind, isMark: claimsPrivilege, candidates: likeAny(name, words.privilege_likes) }] : [];
-    }
-    // The answer that clears a document is no, unless the name is like "not_privileged".
-    const clearing = !claimsPrivilege(name);
-    const cleared = { boolean: { eq: { [name]: clearing } }, integer: { eq: { [name]: Number(clearing) } }, keyword: likeAny(name, spellingsOf(clearing)) };
-    const candidates = { and: [{ exists: name }, { not: cleared[kind] ?? { or: [] } }] };
-    return [{ name, kind, isMark: (value) => isAnswerOtherThan(clearing, name, String(value)), candidates }];
+  const fields = Object.entries(kinds).map(([name, kind]) => {
+    const has = (trait) => ({ scope: name === scope, metadata: isMetadata(name, scope) })[trait] ?? hasTrait(name, trait);
+    const rules = words.rules.filter((rule) => (rule.kinds?.includes(kind) ?? true) && hasAll(rule.name, has));
+    return { name, kind, rules: rules.slice(0, rules.findIndex(({ value }) => !value) + 1) };
   });
+  return fields.filter(({ rules }) => rules.some(({ verdict }) => verdict !== "clear"));
 }
 
-function isAnswerOtherThan(clearing, name, value) {
-  const word = value.trim().toLowerCase();
-  if (spellingsOf(clearing).includes(word) || words.blank.includes(word)) return false;
-  // A denial clears only what it denies, so "not privileged" is no answer to whether to redact.
-  return !PRIVILEGE.test(value) || REDACTION.test(value) !== REDACTION.test(name) || claimsPrivilege(value);
+// The hit's values of one of those attributes that get this verdict.
+export function marksOn({ attributes = {} }, { name, rules }, verdict = "privileged") {
+  const verdictOn = (value) => rules.find((rule) => hasAll(rule.value, (trait) => hasTrait(String(value), trait))).verdict;
+  return Object.hasOwn(attributes, name) ? [attributes[name]].flat().filter((value) => verdictOn(value) === verdict) : [];
 }
 
-// The values with which the hit is marked in one of those attributes.
-export const marksOn = ({ attributes = {} }, { name, isMark }) => (Object.hasOwn(attributes, name) ? [attributes[name]].flat().filter(isMark) : []);
+// Of a text or a date, what counts is that it is there.
+export const countsByPresence = ({ kind }) => kind === "text" || kind === "date";
 
-// How the address names some marks of one attribute. Of a text or a date, what counts is that it is there, so the values are left out.
-export function keyOfMarks({ name, kind }, values) {
-  if (kind === "boolean" && values[0] === true && !name.startsWith("[")) return name;
-  return toJson([name, ...(kind === "text" || kind === "date" ? [] : values)]);
+// How the address names some marks of one attribute.
+export function keyOfMarks(field, values) {
+  if (field.kind === "boolean" && values[0] === true && !field.name.startsWith("[")) return field.name;
+  return toJson([field.name, ...(countsByPresence(field) ? [] : values)]);
 }
 
 // The filter for the documents that have one of those marks, and a label for people.

@@ -1,12 +1,13 @@
 // Turns a query, which is the fields of the address after "#search?", into a request for the API.
 
-import { fetchDocument, post } from "./api.js";
+import { fetchDocument, pageAfter, post } from "./api.js";
 import { conditionsOf, readInteger, scopeOf, withholdingsOf } from "./filters.js";
 import { neededBy } from "./layout.js";
 import { looksLikeExpression } from "./reading.js";
 import { columnsOf } from "./table.js";
 
 export const PAGE = 50;
+export const PAGE_OF_IDS = 50_000;
 // Without a vector, a document is searched for by its first words.
 const LIKE_CHARACTERS = 4000;
 // Each takes two searches, and a batch has at most a thousand.
@@ -56,7 +57,19 @@ export async function plan(query, layout, signal) {
   if (collapse && (by || sampleSize)) throw new Error("A search that keeps only the first hit of each group can't have families or a sample.");
   const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true };
   const content = { include: request.vector ? ["excerpt", "passage"] : ["excerpt"], attributes: neededBy(columnsOf(layout), layout) };
-  return { collection, ...reading, sampleSize, relatedBy: by, withholdings, request: { ...request, sort, collapse, ...page, ...content } };
+  const { sample, snapshot } = sampleSize === undefined ? request : await draw(collection, { ...request, sort }, sampleSize, signal);
+  return { collection, ...reading, sample, relatedBy: by, withholdings, request: { ...request, snapshot, sort, collapse, ...page, ...content } };
+}
+
+// A sample is drawn once, as a set of ids. A second draw would give others if some had been hidden from the user meanwhile.
+async function draw(collection, request, size, signal) {
+  const sample = new Set();
+  let page;
+  do {
+    page = await pageAfter(collection, { ...request, snapshot: page?.snapshot ?? request.snapshot, k: Math.min(size - sample.size, PAGE_OF_IDS) }, page?.hits.at(-1), signal);
+    page.hits.forEach(({ id }) => sample.add(id));
+  } while (page.hits.length === PAGE_OF_IDS && sample.size < size);
+  return { sample, snapshot: page.snapshot };
 }
 
 export function newSince(typed, { kinds }) {

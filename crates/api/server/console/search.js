@@ -194,11 +194,12 @@ export async function showRerun(receipt, answer, receiptCount, signal) {
   showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}`);
 }
 
-function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
-  const { collection, request, sampleSize, isRerun } = planned;
+function show(planned, { snapshot, count, receipt, profile, hits: page }, basis) {
+  const { collection, request, sample, isRerun } = planned;
+  const hits = among(sample, page);
   // The count is of documents, so the number of groups is unknown.
   const rows = request.collapse ? undefined : count;
-  const total = sampleSize === undefined ? rows : Math.min(count, sampleSize);
+  const total = sample?.size ?? rows;
   const window = filledWindow(request, count);
   const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
   shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, window, receipt, hits, selected: 0 };
@@ -211,12 +212,15 @@ function show(planned, { snapshot, count, receipt, hits, profile }, basis) {
   byId("scroller").hidden = hits.length === 0;
   byId("no-hits").hidden = hits.length > 0 || Boolean(isRerun);
   byId("no-hits").textContent = adviceForNoHits(request);
-  showTable(shown, { onSelect: select, onSort: !isRerun && hasSetOfHits(request) && sampleSize === undefined && sortBy });
+  showTable(shown, { onSelect: select, onSort: !isRerun && hasSetOfHits(request) && !sample && sortBy });
   showMoreButton(hits);
   if (hits.length > 0) select(0, false);
   // In a narrow window the filters stand below the answer.
   byId("count").scrollIntoView({ block: "nearest" });
 }
+
+// If a document of a sample has been hidden since it was drawn, the last page has one from outside it.
+const among = (sample, hits) => (sample ? hits.filter(({ id }) => sample.has(id)) : hits);
 
 // The window of rank fusion, if a ranking may have filled it.
 function filledWindow({ text, vector, fusion }, count) {
@@ -229,10 +233,10 @@ function adviceForNoHits({ text, filter }) {
   return "Check how the search was read, in the line under the box. If there are conditions above, click one to remove it.";
 }
 
-function headline({ request, count, total, window, sampleSize, hits, relatedBy }) {
+function headline({ request, count, total, window, sample, hits, relatedBy }) {
   if (count === undefined) return plural(hits.length, "hit");
   if (count === 0) return "No document matches";
-  if (sampleSize !== undefined) return `A sample of ${number(total)} from ${plural(count, "document")}`;
+  if (sample) return `A sample of ${number(total)} from ${plural(count, "document")}`;
   if (window) return `${plural(count, "document")} in rank fusion's window of ${number(window)}, and more may match`;
   if (request.vector && hasSetOfHits(request)) return `${plural(count, "document")} ${count === 1 ? "is" : "are"} at least this close`;
   // A vector ranks every document, so calling them matches would mislead.
@@ -259,12 +263,12 @@ function showMoreButton(page) {
 
 const showMore = () =>
   attempt(async (signal) => {
-    const { collection, request, hits, sampleSize = Infinity } = shown;
-    const k = request.k && Math.min(request.k, sampleSize - hits.length);
-    const page = await pageAfter(collection, { ...request, k }, hits.at(-1), signal);
-    hits.push(...page.hits);
-    addRows(page.hits);
-    showMoreButton(page.hits);
+    const { collection, request, hits, sample } = shown;
+    const k = request.k && Math.min(request.k, (sample?.size ?? Infinity) - hits.length);
+    const page = among(sample, (await pageAfter(collection, { ...request, k }, hits.at(-1), signal)).hits);
+    hits.push(...page);
+    addRows(page);
+    showMoreButton(page);
   });
 
 function select(at, takesFocus = true) {

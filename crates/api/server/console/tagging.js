@@ -51,10 +51,11 @@ export function showCoding(result, hit, onCoded, signal) {
       await refresh(now);
     };
     lastPatch = lastPatch.then(write).catch((error) => showFailedSave(hit.id, error));
+    return lastPatch;
   };
   const patch = (change) => save(async () => change);
   tagBoxes = coding.tags.map((name) => tagBox(name, patch));
-  toggleNumbered = (key) => save(() => numberedToggle(result, hit, key));
+  toggleNumbered = numberedToggle(result, save);
   // Until this document has loaded, the panel still shows the previous one, so it must ignore clicks.
   panel.inert = true;
   lastPatch
@@ -97,12 +98,21 @@ const isFocused = (box) => box === document.activeElement;
 
 const bareRow = (box) => element("div", { className: "row" }, element("b", {}, caption(box.name)), box);
 
-async function numberedToggle(result, hit, key) {
+// A key goes by what the reviewer has seen and done, and not by the document, which a colleague may have changed. So it removes
+// a tag only if the panel shows that as on, or if her last press, which is still being saved, has added it.
+function numberedToggle(result, save) {
   const [name] = codingOf(result).tags;
-  const tag = name && [...(await offeredTags(result, name))][key - 1];
-  if (tag === undefined) return null;
-  const held = valueOf(await fetchDocument(result.collection, hit.id), name) ?? [];
-  return { [held.includes(tag) ? "remove" : "add"]: { [name]: [tag] } };
+  const unsaved = new Map();
+  return async (key) => {
+    const isShownOn = Boolean(document.querySelector(`#coding:not([inert]) [data-key="${key}"][aria-pressed="true"]`));
+    const press = { adds: !(unsaved.get(key)?.adds ?? isShownOn) };
+    unsaved.set(key, press);
+    await save(async () => {
+      const tag = name && [...(await offeredTags(result, name))][key - 1];
+      return tag === undefined ? null : { [press.adds ? "add" : "remove"]: { [name]: [tag] } };
+    });
+    if (unsaved.get(key) === press) unsaved.delete(key);
+  };
 }
 
 function tagRow(box, offered, now, patch) {
@@ -186,11 +196,7 @@ export function askToTagAll(result, onTagged) {
   });
 }
 
-async function patchAll({ collection, request, sampleSize }, change, idempotency_key) {
-  const { filter = { and: [] }, scope, snapshot } = await unranked(collection, request);
-  if (sampleSize === undefined) return (await post(collection, "patch", { filter, scope, snapshot, ...change, idempotency_key })).count;
-  // A sample can't be written as a filter, so its documents are patched by id.
-  const { hits } = await post(collection, "search", { filter, scope, snapshot, sort: request.sort, k: sampleSize });
-  await post(collection, "write", { patch: hits.map(({ id }) => ({ id, ...change })), idempotency_key });
-  return hits.length;
+async function patchAll({ collection, request, sample }, change, idempotency_key) {
+  const { filter = { and: [] }, scope, snapshot } = sample ? { ...request, filter: { in: { _id: [...sample] } } } : await unranked(collection, request);
+  return (await post(collection, "patch", { filter, scope, snapshot, ...change, idempotency_key })).count;
 }

@@ -4,16 +4,22 @@
 //! is trusted: all of it must hash to the roots in those. `docs/reference/packages.md` defines the format.
 
 mod check;
+mod contents;
+mod fusion;
+mod history;
 mod ledger;
 mod manifest;
 mod pack;
+mod policy;
 mod record;
 mod revelations;
 mod unpack;
 mod withheld;
 
 pub use check::verify;
+pub use history::{Histories, VisitHistories};
 pub use manifest::{MANIFEST, Manifest, StatedFindings, WithheldHit, WithheldPart};
-pub use pack::{Packed, Packer, Policy};
+pub use pack::{Packed, Packer};
+pub use policy::Policy;
 pub use record::{Content, Field, Record, RecordedEvent};
-pub use revelations::revelations;
+pub use revelations::Revelations;

@@ -13,52 +13,29 @@ use tideline_model::scope_chain::{
     ChainId, Event, EventKind, ScopeId, ScopeKeys, Tracer, events_of_document, operation_bytes, salted,
     sha256,
 };
-use tideline_model::{Change, DocId, Filter, Schema, Scope, Snapshot, Value};
-use tideline_reference::{Analyzed, passes};
+use tideline_model::{Change, DocId, Query, Schema, Scope, Snapshot, Value};
 
+use super::contents::Contents;
+use super::fusion;
+use super::history::{Histories, History, changes_by_version, versions_of};
 use super::ledger::{Chains, Ledger};
 use super::manifest::{Entry, ListedAttribute, ListedChain, Manifest, Settings, VERSION};
+use super::policy::{Policy, Screen, States};
 use super::record::{Content, Field, Record, RecordedEvent};
 use crate::hidden::HidingRule;
-use crate::passes::Version;
 use crate::rerun::Task;
 
 const HIDDEN_RECORDS_PER_FILE: usize = 1 << 14;
-
-type History = [(Snapshot, Change)];
-
-/// What a package withholds.
-pub struct Policy {
-    /// The attributes that may be disclosed.
-    pub attributes: BTreeSet<String>,
-    /// A document is withheld if it passes this at a receipt's snapshot, or at the end of that version or a later one.
-    pub filter: Filter,
-    /// Likewise if this holds of the name and the value of one of its attributes.
-    pub is_mark: Box<MarkTest>,
-}
-
-type MarkTest = dyn Fn(&str, &Value) -> bool + Send + Sync;
-
-impl Policy {
-    fn withholds(&self, state: &mut Analyzed) -> bool {
-        if self.filter.clauses().any(|clause| matches!(clause, Filter::Match(_))) {
-            state.read();
-        }
-        state.document.attributes.iter().any(|(name, value)| (self.is_mark)(name, value))
-            || passes(&self.filter, state)
-    }
-}
 
 /// Turns histories into files. Many threads can use it at once.
 pub struct Packer {
     keys: ScopeKeys,
     schema: Schema,
     scope: Scope,
-    policy: Policy,
+    screen: Screen,
+    contents: Contents,
     receipts: Vec<Receipt>,
     seal: Option<Receipt>,
-    /// The receipts' snapshots, ascending and without repeats.
-    snapshots: Vec<Snapshot>,
     /// The last write that any root covers.
     through: Snapshot,
     /// The attributes that some search collapses by.
@@ -94,6 +71,7 @@ impl Packer {
         policy: Policy,
         receipts: Vec<Receipt>,
         seal: Option<Receipt>,
+        histories: &dyn Histories,
     ) -> Result<Self> {
         let second = receipts.iter().filter_map(|receipt| Some((receipt.snapshot, receipt.hidden.as_ref()?)));
         let hidings = second.map(|(first, hidden)| HidingRule::new(first, &hidden.hiding()?, &schema));
@@ -103,14 +81,30 @@ impl Packer {
         let through = roots.map(|root| root.as_of).max().unwrap_or_default();
         let grouping = receipts.iter().filter_map(|receipt| receipt.search().ok()?.collapse).collect();
         let found = Mutex::new(Found::new(keys.since, snapshots.len()));
-        Ok(Self { keys, schema, scope, policy, receipts, seal, snapshots, through, grouping, hidings, found })
+        let screen = Screen::new(policy, States { snapshots, rule: schema.token_rule }, histories)?;
+        let contents = Contents::of(&receipts);
+        Ok(Self { keys, schema, scope, screen, contents, receipts, seal, through, grouping, hidings, found })
+    }
+
+    /// Whether any document may be withheld only for its family's sake.
+    pub fn withholds_relatives(&self) -> bool {
+        self.screen.has_withheld_families() || !self.screen.policy.filter.all_related().is_empty()
+    }
+
+    /// These documents are not withheld for the sake of [`Policy::families`].
+    pub fn spare(&mut self, ids: impl IntoIterator<Item = DocId>) {
+        self.screen.spared.extend(ids);
+    }
+
+    fn snapshots(&self) -> &[Snapshot] {
+        &self.screen.states.snapshots
     }
 
     /// Returns a file with the records of those ids that are shown, unless there is none. The others come last, in
     /// [`Packed::finish`], where their order says nothing about their ids.
     pub fn add(&self, histories: &[Vec<(Snapshot, Change)>]) -> Result<Option<Vec<u8>>> {
         let (mut tracer, mut found) =
-            (Tracer::new(&self.keys), Found::new(self.keys.since, self.snapshots.len()));
+            (Tracer::new(&self.keys), Found::new(self.keys.since, self.snapshots().len()));
         let records =
             Vec::from_iter(histories.iter().filter_map(|it| self.record(&mut tracer, it, &mut found)));
         self.found.lock().merge(found);
@@ -134,7 +128,11 @@ impl Packer {
             }
         }
         events.sort_by_key(|event| (event.number, event.content.chain()));
+        for ((_, change), &is_shown) in history.iter().zip(&shown) {
+            change.document().into_iter().for_each(|version| self.contents.note_vectors(version, is_shown));
+        }
         if shown.contains(&true) {
+            self.screen.note_shown(history, &self.contents);
             return Some(Record { id: self.shown_id(id), events });
         }
         let record = Record { id: Field::Withheld(tag?.0), events };
@@ -148,16 +146,16 @@ impl Packer {
 
     fn discloses(&self, chain: ChainId) -> bool {
         chain.place().is_none_or(|place| {
-            self.keys.name_at(place).is_some_and(|it| self.policy.attributes.contains(it))
+            self.keys.name_at(place).is_some_and(|it| self.screen.policy.attributes.contains(it))
         })
     }
 
     /// For each change, whether its content is shown. It notes the versions that a snapshot has and that are not.
     fn shown_changes(&self, history: &History, found: &mut Found) -> Vec<bool> {
         let (is_withheld, mut shown) =
-            (self.is_left_out(history) || self.is_withheld(history), vec![false; history.len()]);
+            (self.is_left_out(history) || self.screen.withholds(history), vec![false; history.len()]);
         for (changes, snapshots) in self.versions(history).filter(|(_, snapshots)| !snapshots.is_empty()) {
-            let last = self.snapshots[snapshots.end - 1];
+            let last = self.snapshots()[snapshots.end - 1];
             match &history[changes.start].1 {
                 Change::Upsert(document) if !self.scope.contains(document) => {}
                 Change::Upsert(_) if !is_withheld => {
@@ -177,47 +175,20 @@ impl Packer {
 
     /// Each upsert or removal with the patches that follow it, and the indexes of the snapshots before the next.
     fn versions(&self, history: &History) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
-        let is_patch = |change: &Change| matches!(change, Change::Patch(_) | Change::ErasedPatch { .. });
         let first_at = |index: usize| {
             history
                 .get(index)
-                .map_or(self.snapshots.len(), |it| self.snapshots.partition_point(|&at| at < it.0))
+                .map_or(self.snapshots().len(), |it| self.snapshots().partition_point(|&at| at < it.0))
         };
-        history.chunk_by(move |_, next| is_patch(&next.1)).scan(0, move |end, changes| {
+        changes_by_version(history).scan(0, move |end, (changes, _)| {
             let start = std::mem::replace(end, *end + changes.len());
             Some((start..*end, first_at(start)..first_at(*end)))
         })
     }
 
     fn is_left_out(&self, history: &History) -> bool {
-        let version = |(changes, _): (Range<usize>, _)| {
-            let ended = history.get(changes.end).map(|(number, _)| *number);
-            let ((written, upsert), patches) =
-                history[changes].split_first().expect("a version has a change");
-            let patches =
-                patches.iter().map(|(number, it)| (*number, it.patch().map(|patch| patch.edit.clone())));
-            Version { written: *written, ended, upsert: upsert.clone(), patches: patches.collect() }
-        };
         let mut rules = self.hidings.iter().filter(|rule| history.iter().any(|it| rule.is_between(it.0)));
-        rules.any(|rule| rule.leaves_out(&Vec::from_iter(self.versions(history).map(version))))
-    }
-
-    fn is_withheld(&self, history: &History) -> bool {
-        self.versions(history).filter(|(_, snapshots)| snapshots.end > 0).any(|(changes, _)| {
-            let [(written, Change::Upsert(document)), patches @ ..] = &history[changes] else { return false };
-            let mut state =
-                Analyzed { written: *written, ..Analyzed::unread(document.clone(), self.schema.token_rule) };
-            let mut since = *written;
-            for (number, patch) in patches {
-                let next_snapshot = self.snapshots.get(self.snapshots.partition_point(|&at| at < since));
-                if next_snapshot.is_some_and(|at| at < number) && self.policy.withholds(&mut state) {
-                    return true;
-                }
-                patch.patch().into_iter().for_each(|patch| patch.edit.apply(&mut state.document.attributes));
-                since = *number;
-            }
-            self.policy.withholds(&mut state)
-        })
+        rules.any(|rule| rule.leaves_out(&versions_of(history)))
     }
 
     /// A version's values of the attributes in `grouping`, for each stretch of the snapshots that have it.
@@ -230,7 +201,7 @@ impl Packer {
         let (mut stretches, mut start) = (Vec::new(), snapshots.start);
         for patch in version[1..].iter().map(Some).chain([None]) {
             let end =
-                patch.map_or(snapshots.end, |(number, _)| self.snapshots.partition_point(|at| at < number));
+                patch.map_or(snapshots.end, |(number, _)| self.snapshots().partition_point(|at| at < number));
             values.retain(|name, _| self.grouping.contains(name));
             stretches.extend((start < end).then(|| (start..end, values.clone())));
             patch
@@ -363,7 +334,7 @@ pub struct Packed {
 
 impl Packed {
     fn index_of(&self, snapshot: Snapshot) -> usize {
-        self.packer.snapshots.binary_search(&snapshot).expect("it is a receipt's snapshot")
+        self.packer.snapshots().binary_search(&snapshot).expect("it is a receipt's snapshot")
     }
 
     /// Whether the receipt at this place has documents withheld, and can be checked all the same.
@@ -382,6 +353,34 @@ impl Packed {
     pub fn withheld_groups(&self, id: &DocId, snapshot: Snapshot) -> Option<&BTreeMap<String, Value>> {
         let mut stretches = self.hidden.get(id)?.stretches.iter();
         stretches.find(|(stretch, _)| stretch.contains(&self.index_of(snapshot))).map(|(_, values)| values)
+    }
+
+    pub(super) fn contents(&self) -> &Contents {
+        &self.packer.contents
+    }
+
+    /// Completes the [`WithheldPart`](super::WithheldPart)s of the searches that fuse by rank.
+    pub fn add_withheld_ranks(&mut self, histories: &dyn Histories) -> Result<()> {
+        let fuses = |it: &Entry| {
+            it.withheld.is_some() && it.receipt.search().is_ok_and(|it| matches!(it.query, Query::Rrf(_)))
+        };
+        let places = Vec::from_iter(
+            (0..self.manifest.receipts.len()).filter(|&it| fuses(&self.manifest.receipts[it])),
+        );
+        if places.is_empty() {
+            return Ok(());
+        }
+        let receipts = Vec::from_iter(places.iter().map(|&place| &self.packer.receipts[place]));
+        for (place, sides) in
+            places.into_iter().zip(fusion::windows(histories, &self.packer.schema, &receipts)?)
+        {
+            let is_withheld = |id| self.withheld_groups(id, self.packer.receipts[place].snapshot).is_some();
+            let ranks = sides
+                .each_ref()
+                .map(|ids| ids.iter().zip(1..).filter(|it| is_withheld(it.0)).map(|it| it.1).collect());
+            self.manifest.receipts[place].withheld.get_or_insert_default().ranks = ranks;
+        }
+        Ok(())
     }
 
     /// Has `store` keep the last files under their names. `files` are the digests of those from [`Packer::add`].

@@ -3,18 +3,41 @@
 use std::collections::BTreeMap;
 
 use tideline_api::Receipt;
+use tideline_model::DocId;
 
-use super::manifest::{Entry, WithheldPart};
+use super::manifest::{Entry, StatedFindings, WithheldPart};
 use super::pack::Packed;
 use crate::rerun::Task;
 
-/// What the package's maker must accept. Each line begins with the numbers of the receipts that it is about.
-pub fn revelations(packed: &Packed) -> Vec<String> {
+/// What the package's maker must accept. Each line begins with the receipts that it is about.
+pub struct Revelations {
+    /// What most receipts tell: statistics, the ids and scores of withheld hits, and the request itself.
+    pub usual: Vec<String>,
+    /// The vectors, values and words of documents that the package doesn't show.
+    pub contents: Vec<String>,
+}
+
+impl Revelations {
+    pub fn of(packed: &Packed) -> Self {
+        let mut usual = lines(packed, |_, entry| of_entry(packed, entry));
+        if let Some(Entry { receipt, .. }) = &packed.manifest.seal {
+            let name = receipt.asked_by.as_ref().map(|name| format!(", and the name of your key, {name:?}"));
+            usual.push(format!(
+                "the receipt by which a key in use confirms those of a retired one: how many documents each write has \
+                 had in the scope up to now{}",
+                name.unwrap_or_default()
+            ));
+        }
+        Self { usual, contents: lines(packed, |place, entry| contents_of(packed, place, entry)) }
+    }
+}
+
+fn lines(packed: &Packed, sentences: impl Fn(usize, &Entry) -> Vec<String>) -> Vec<String> {
     let mut numbers = BTreeMap::<String, Vec<usize>>::new();
-    for (entry, number) in packed.manifest.receipts.iter().zip(1..) {
-        of_entry(packed, entry)
+    for (place, entry) in packed.manifest.receipts.iter().enumerate() {
+        sentences(place, entry)
             .into_iter()
-            .for_each(|sentence| numbers.entry(sentence).or_default().push(number));
+            .for_each(|sentence| numbers.entry(sentence).or_default().push(place + 1));
     }
     let mut lines = Vec::from_iter(numbers);
     lines.sort_by_key(|(_, numbers)| numbers[0]);
@@ -39,11 +62,10 @@ fn of_entry(packed: &Packed, Entry { receipt, attributes, withheld: part, .. }: 
     if withheld > 0 && receipt.count.is_some() {
         all.push(format!("its count tells how many of the {withheld} withheld documents match"));
     }
-    let after = receipt.search().ok().and_then(|search| search.after);
-    if let Some(after) = after.filter(|after| packed.withheld_groups(&after.id, receipt.snapshot).is_some()) {
+    if let Some(after) = withheld_start(packed, receipt) {
         all.push(format!(
-            "its request begins after the withheld {:?}, and has that document's score or sort value",
-            after.id.as_str()
+            "its request begins after the withheld {:?}, and has that document's score",
+            after.as_str()
         ));
     }
     all.extend(part.iter().flat_map(of_withheld_part));
@@ -51,13 +73,50 @@ fn of_entry(packed: &Packed, Entry { receipt, attributes, withheld: part, .. }: 
     all
 }
 
+/// The withheld document after which the receipt's page begins, if there is one.
+fn withheld_start(packed: &Packed, receipt: &Receipt) -> Option<DocId> {
+    let after = receipt.search().ok()?.after?.id;
+    packed.withheld_groups(&after, receipt.snapshot).map(|_| after)
+}
+
+fn contents_of(packed: &Packed, place: usize, Entry { receipt, withheld: part, .. }: &Entry) -> Vec<String> {
+    let mut all = Vec::from_iter(packed.contents().owners_of_vectors(place).iter().map(|id| {
+        format!("the vector of the withheld {:?}, from which much of its text can be recovered", id.as_str())
+    }));
+    let has_sort_value = receipt.search().is_ok_and(|search| search.after_sort.is_some());
+    if let Some(after) = withheld_start(packed, receipt).filter(|_| has_sort_value) {
+        all.push(format!("the value that the withheld {:?} is sorted by", after.as_str()));
+    }
+    let Some(part) = part else { return all };
+    if part.hits.iter().any(|hit| hit.sort.is_some() || hit.group.is_some()) {
+        all.push("the values that its withheld hits are sorted or grouped by".to_owned());
+    }
+    for (name, buckets) in &part.facets {
+        let values = buckets.iter().map(|bucket| &bucket.value);
+        let secret =
+            Vec::from_iter(values.filter(|&it| packed.contents().is_secret_value(name, &it.clone().into())));
+        if !secret.is_empty() {
+            all.push(format!(
+                "values of {name} that only withheld documents have: {}",
+                serde_json::json!(secret)
+            ));
+        }
+    }
+    let has_lists = part.findings.as_ref().is_some_and(|findings| match findings {
+        StatedFindings::Explain(explanation) => !explanation.expansions.is_empty(),
+        StatedFindings::Terms(figures) => figures.split.is_some(),
+    });
+    all.extend(
+        has_lists.then(|| "its lists may have words or values that only withheld documents have".to_owned()),
+    );
+    all
+}
+
 fn of_withheld_part(part: &WithheldPart) -> Vec<String> {
     let mut all = Vec::new();
     if !part.hits.is_empty() {
         let ids = Vec::from_iter(part.hits.iter().map(|hit| format!("{:?}", hit.id.as_str()))).join(", ");
-        let has_values = part.hits.iter().any(|hit| hit.sort.is_some() || hit.group.is_some());
-        let values = if has_values { ", and the values that they are sorted or grouped by" } else { "" };
-        all.push(format!("the ids, ranks and scores of {} withheld hits{values}: {ids}", part.hits.len()));
+        all.push(format!("the ids, ranks and scores of {} withheld hits: {ids}", part.hits.len()));
     }
     if part.ranks.iter().any(|ranks| !ranks.is_empty()) {
         all.push("the ranks of withheld documents in the two rankings that it fuses".to_owned());
@@ -67,10 +126,7 @@ fn of_withheld_part(part: &WithheldPart) -> Vec<String> {
         all.push(format!("its facets count the withheld documents' values of {names}"));
     }
     if part.findings.is_some() {
-        all.push(
-            "its figures count withheld documents, and may list words or values that only those have"
-                .to_owned(),
-        );
+        all.push("its figures count withheld documents".to_owned());
     }
     all
 }
@@ -84,7 +140,7 @@ fn of_request(receipt: &Receipt) -> Vec<String> {
     if request.get("vector").is_some() {
         all.push(
             "its vector, from which much of a text can be recovered. With --like it is that of a document, which \
-             may be withheld or of another scope"
+             may be of another scope"
                 .to_owned(),
         );
     }

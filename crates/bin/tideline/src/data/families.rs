@@ -42,6 +42,11 @@ impl Families {
         self.conditions(schema)?.into_iter().map(with_filter).collect()
     }
 
+    /// The conditions of all flags that withhold.
+    pub fn withholding(&self, schema: &Schema) -> Result<Vec<Condition>> {
+        Ok(self.conditions(schema)?.into_iter().map(|(_, condition, _)| condition).collect())
+    }
+
     /// Fails if a flag would withhold nothing, or less than it seems to, because of how its value is spelt.
     pub async fn check(&self, values: &Values<'_>) -> Result<()> {
         for (flag, condition, _) in self.conditions(&values.remote.schema)? {

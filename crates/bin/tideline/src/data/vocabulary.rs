@@ -1,33 +1,59 @@
-//! What the names and values of attributes mean in a review. The words are in the console's `vocabulary.json`, so
-//! that both judge an export alike.
+//! What the names and values of attributes mean in a review. The rules are in the console's `vocabulary.json`, which
+//! also says how to read them, so that both judge an export alike.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
-use serde::Deserialize;
-use tideline_model::Schema;
+use serde::{Deserialize, Deserializer};
+use tideline_model::{AttributeKind, Schema};
 
 #[derive(Deserialize)]
 struct Words {
-    privilege: String,
-    privilege_likes: Vec<String>,
-    denial: String,
-    redaction: String,
-    classifying: String,
-    yes: Vec<String>,
-    no: Vec<String>,
-    blank: Vec<String>,
+    rules: Vec<Rule>,
+    traits: BTreeMap<String, Trait>,
     metadata: Vec<String>,
     /// No longer name is tested, since that could take a browser very long.
     longest_metadata: usize,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Rule {
+    kinds: Option<Vec<AttributeKind>>,
+    #[serde(default)]
+    name: Vec<String>,
+    #[serde(default)]
+    value: Vec<String>,
+    verdict: Verdict,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Trait {
+    has: Option<Pattern>,
+    like: Option<String>,
+    among: Vec<String>,
+    outside: Option<Pattern>,
+}
+
+struct Pattern(Regex);
+
+/// What one value of an attribute says about its document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Privileged,
+    /// It may be a mark of privilege in words that only the user knows.
+    Unknown,
+    Clear,
+}
+
+/// The rules that can apply to the values of one attribute.
+pub struct Judge(Vec<&'static Rule>);
+
 static WORDS: LazyLock<Words> =
     LazyLock::new(|| serde_json::from_str(tideline_server::VOCABULARY).expect("the vocabulary is JSON"));
-static PRIVILEGE: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.privilege));
-static DENIAL: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.denial));
-static REDACTION: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.redaction));
-static CLASSIFYING: LazyLock<Regex> = LazyLock::new(|| pattern(&WORDS.classifying));
 static METADATA: LazyLock<Regex> =
     LazyLock::new(|| pattern(&format!("^(?:(?:{})s?[ _.-]*)+$", WORDS.metadata.join("|"))));
 
@@ -35,55 +61,68 @@ fn pattern(source: &str) -> Regex {
     Regex::new(&format!("(?i){source}")).expect("the vocabulary's patterns are well formed")
 }
 
+impl<'de> Deserialize<'de> for Pattern {
+    fn deserialize<D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+        Ok(Self(pattern(&String::deserialize(source)?)))
+    }
+}
+
+fn has_trait(text: &str, wanted: &str) -> bool {
+    let Trait { has, like, among, outside } = &WORDS.traits[wanted];
+    let rest = outside.as_ref().map_or(text.into(), |it| it.0.replace_all(text, " "));
+    has.as_ref().is_some_and(|it| it.0.is_match(&rest))
+        || like.as_ref().is_some_and(|it| has_trait(&rest, it))
+        || among.iter().any(|word| word.eq_ignore_ascii_case(rest.trim()))
+}
+
+fn has_all(traits: &[String], has: impl Fn(&str) -> bool) -> bool {
+    traits.iter().all(|it| it.strip_prefix('!').map_or_else(|| has(it), |absent| !has(absent)))
+}
+
+impl Judge {
+    pub fn of(name: &str, kind: AttributeKind, schema: &Schema) -> Self {
+        let has = |wanted: &str| match wanted {
+            "scope" => schema.cluster_by.as_deref() == Some(name),
+            "metadata" => is_metadata(name, schema),
+            _ => has_trait(name, wanted),
+        };
+        let mut rules = Vec::from_iter(WORDS.rules.iter().filter(|rule| {
+            rule.kinds.as_ref().is_none_or(|kinds| kinds.contains(&kind)) && has_all(&rule.name, has)
+        }));
+        rules.truncate(rules.iter().take_while(|rule| !rule.value.is_empty()).count() + 1);
+        Self(rules)
+    }
+
+    pub fn can_give(&self, verdict: Verdict) -> bool {
+        self.0.iter().any(|rule| rule.verdict == verdict)
+    }
+
+    pub fn verdict_on(&self, value: &str) -> Verdict {
+        let rule = self.0.iter().find(|rule| has_all(&rule.value, |wanted| has_trait(value, wanted)));
+        rule.expect("the last rule fits any value").verdict
+    }
+}
+
 /// Whether the attribute is known to describe the document itself, as `date_sent` and `BegBates` do. Any other may
 /// hold the reviewers' work.
 pub fn is_metadata(name: &str, schema: &Schema) -> bool {
     let is_known = name.len() <= WORDS.longest_metadata && METADATA.is_match(name);
-    !mentions_privilege(name) && (is_known || schema.cluster_by.as_deref() == Some(name))
+    !has_trait(name, "privilege") && (is_known || schema.cluster_by.as_deref() == Some(name))
 }
 
-/// Whether the attribute's keywords may be tags. Of the metadata, that is only what sorts documents into classes, as
-/// `doc_type` does. A subject or a file's name often mentions privilege without being a mark.
-pub fn may_hold_tags(name: &str, schema: &Schema) -> bool {
-    !is_metadata(name, schema) || CLASSIFYING.is_match(name)
-}
-
-pub fn mentions_redaction(text: &str) -> bool {
-    REDACTION.is_match(text)
-}
-
-/// Whether the text mentions privilege, or a way to protect it, such as withholding or redaction.
-pub fn mentions_privilege(text: &str) -> bool {
-    PRIVILEGE.is_match(text)
-}
-
-/// Whether the text mentions privilege other than to deny it, as "not privileged" does.
-pub fn claims_privilege(text: &str) -> bool {
-    mentions_privilege(text) && mentions_privilege(&DENIAL.replace_all(text, " "))
-}
-
-/// Patterns for `like`, of which any keyword that mentions privilege fits one.
-pub fn privilege_likes() -> &'static [String] {
-    &WORDS.privilege_likes
+/// Whether a message shares this attribute's value with its attachments.
+pub fn is_family(name: &str, schema: &Schema) -> bool {
+    schema.attributes.get(name) == Some(&AttributeKind::Keyword) && has_trait(name, "family")
 }
 
 /// The ways to write yes, or no, in lower case.
 pub fn spellings_of(flag: bool) -> &'static [String] {
-    if flag { &WORDS.yes } else { &WORDS.no }
+    &WORDS.traits[if flag { "yes" } else { "no" }].among
 }
 
 /// Reads yes or no, in any spelling and case.
 pub fn flag(text: &str) -> Option<bool> {
-    [true, false].into_iter().find(|&flag| is_among(text, spellings_of(flag)))
-}
-
-/// Whether the text stands for no value, as `N/A` does.
-pub fn is_blank(text: &str) -> bool {
-    is_among(text, &WORDS.blank)
-}
-
-fn is_among(text: &str, words: &[String]) -> bool {
-    words.iter().any(|word| word.eq_ignore_ascii_case(text.trim()))
+    [(true, "yes"), (false, "no")].into_iter().find(|it| has_trait(text, it.1)).map(|it| it.0)
 }
 
 #[cfg(test)]
@@ -103,6 +142,7 @@ mod tests {
 
     #[test]
     fn privilege_is_recognized_unless_it_is_denied() {
+        let claims_privilege = |text| has_trait(text, "claim");
         let claims = ["Privileged", "PRIV", "priv-AC", "Priviledged", "Work Product", "not hot; privileged"];
         assert!(claims.into_iter().all(claims_privilege));
         let others = ["private", "privacy", "Not Privileged", "non-priv", "responsive, not privileged"];

@@ -1,17 +1,15 @@
 //! Finds the documents that the receipts' own requests exclude.
 //!
-//! A package shows the documents that a search passed over. But what an export has kept back with `--withhold`, or what
-//! a key may not see, must not reach the other side that way. Both are a `not` at the top of the request's filter.
+//! A package shows the documents that a search passed over. But what an export has kept back with `--withhold` or `!=`,
+//! or what a key may not see, must not reach the other side that way. Each of those is a negation somewhere in the
+//! request's filter.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Deserialize;
 use tideline_api::{FilterBody, Receipt, SearchRequest};
-use tideline_model::{Filter, Scope, Snapshot, Value};
-
-use crate::data::Remote;
-use crate::data::export::meeting;
+use tideline_model::{Filter, Match, Schema};
 
 /// The filters of a search or a report.
 #[derive(Deserialize)]
@@ -20,59 +18,81 @@ struct Filters {
     within: Option<FilterBody>,
 }
 
-/// The conditions that some receipt excludes, by their JSON. Each has the snapshots of those receipts.
-#[derive(Default)]
-pub struct Exclusions(BTreeMap<String, (FilterBody, BTreeSet<Snapshot>)>);
+/// What the receipts keep back.
+pub struct Exclusions {
+    /// Validated filters that pass the excluded documents, by their JSON.
+    pub filters: BTreeMap<String, Filter>,
+    /// The attributes by which some receipt finds relatives.
+    pub families: BTreeSet<String>,
+}
 
 impl Exclusions {
-    pub fn of(receipts: &[Receipt]) -> Result<Self> {
-        let mut all = BTreeMap::new();
+    pub fn of(receipts: &[Receipt], schema: &Schema) -> Result<Self> {
+        let (mut filters, mut families) = (BTreeMap::new(), BTreeSet::new());
         for receipt in receipts {
             let Filters { filter, within } = serde_json::from_str(&receipt.request)?;
-            let mut parts = Vec::from_iter(filter.into_iter().chain(within));
-            while let Some(part) = parts.pop() {
-                match part {
-                    FilterBody::And(inner) => parts.extend(inner),
-                    FilterBody::Not(excluded) => {
-                        let entry = all.entry(serde_json::to_string(&excluded)?);
-                        entry.or_insert((*excluded, BTreeSet::new())).1.insert(receipt.snapshot);
-                    }
-                    _ => {}
+            for body in filter.into_iter().chain(within) {
+                let filter = filter_of(body, schema)?;
+                families.extend(filter.all_related().iter().map(|related| related.by.clone()));
+                for excluded in excluded_by(&filter) {
+                    filters.insert(
+                        serde_json::to_string(&FilterBody::from(&excluded))?,
+                        widened(excluded, true),
+                    );
                 }
             }
         }
-        Ok(Self(all))
-    }
-
-    pub fn conditions(&self) -> impl Iterator<Item = &String> {
-        self.0.keys()
-    }
-
-    /// Filters that pass the excluded documents, and that look at one document at a time. So the cluster is asked for
-    /// the ids of those that a `related` finds, then and now.
-    pub async fn filters(&self, remote: &Remote, scope: &Scope) -> Result<Vec<Filter>> {
-        let (mut filters, scope) = (Vec::new(), Some(scope.value.clone().into()));
-        for (json, (body, snapshots)) in &self.0 {
-            let filter = filter_of(body.clone())?;
-            if !filter.clauses().any(|clause| matches!(clause, Filter::Related(_))) {
-                filters.push(filter);
-                continue;
-            }
-            let mut ids = BTreeSet::new();
-            for snapshot in snapshots.iter().copied().map(Some).chain([None]) {
-                let found = meeting(remote, body, None, &scope, snapshot).await;
-                ids.extend(found.with_context(|| {
-                    format!("can't tell what {json} excludes: give --include-excluded, and name that with --withhold")
-                })?);
-            }
-            let values = ids.iter().map(|id| Value::Keyword(id.to_string())).collect();
-            filters.push(Filter::In { attribute: Filter::ID.to_owned(), values });
-        }
-        Ok(filters)
+        Ok(Self { filters, families })
     }
 }
 
-pub fn filter_of(body: FilterBody) -> Result<Filter> {
+fn excluded_by(filter: &Filter) -> Vec<Filter> {
+    match filter {
+        Filter::Not(excluded) => vec![(**excluded).clone()],
+        Filter::And(parts) => parts.iter().flat_map(excluded_by).collect(),
+        Filter::Related(related) => excluded_by(&related.to),
+        Filter::Or(parts) => match Vec::from_iter(parts.iter().flat_map(excluded_by)) {
+            none if none.is_empty() => none,
+            // What one alternative excludes, another may find.
+            some => vec![Filter::And(vec![Filter::Or(some), Filter::Not(filter.clone().into())])],
+        },
+        Filter::Match(expression) => unfolded(expression, &|it| it).as_ref().map_or(Vec::new(), excluded_by),
+        _ => Vec::new(),
+    }
+}
+
+/// The expression with its outermost `AND`, `OR` or `NOT` as a filter's, if it has one. `place` puts a part back into
+/// the field that it is about.
+fn unfolded(expression: &Match, place: &dyn Fn(Match) -> Match) -> Option<Filter> {
+    let part = |it: &Match| Filter::Match(place(it.clone()));
+    match expression {
+        Match::And(parts) => Some(Filter::And(parts.iter().map(part).collect())),
+        Match::Or(parts) => Some(Filter::Or(parts.iter().map(part).collect())),
+        Match::Not(inner) => Some(Filter::Not(part(inner).into())),
+        Match::Field { attribute, expression, position } => unfolded(expression, &|inner| Match::Field {
+            attribute: attribute.clone(),
+            expression: inner.into(),
+            position: *position,
+        }),
+        _ => None,
+    }
+}
+
+/// Drops the relatives of each `related` under a `not`. They are collected over several snapshots at once, which there
+/// would make the filter pass too little.
+fn widened(filter: Filter, is_positive: bool) -> Filter {
+    let each = |parts: Vec<Filter>| parts.into_iter().map(|part| widened(part, is_positive)).collect();
+    match filter {
+        Filter::And(parts) => Filter::And(each(parts)),
+        Filter::Or(parts) => Filter::Or(each(parts)),
+        Filter::Not(inner) => Filter::Not(widened(*inner, !is_positive).into()),
+        Filter::Related(related) if is_positive => Filter::related(related.by, widened(related.to, true)),
+        Filter::Related(related) => widened(related.to, false),
+        other => other,
+    }
+}
+
+pub fn filter_of(body: FilterBody, schema: &Schema) -> Result<Filter> {
     let (search, _) = SearchRequest { filter: Some(body), ..SearchRequest::default() }.into_parts()?;
-    Ok(search.filter.expect("it was given"))
+    Ok(schema.validate_filter(search.filter.expect("it was given"))?)
 }

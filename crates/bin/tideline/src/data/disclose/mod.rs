@@ -3,29 +3,29 @@
 
 mod answers;
 mod exclusions;
+mod histories;
 mod policy;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
-use tideline_api::{FilterBody, Receipt, ScopeHistoryRequest, Seal, SearchRequest};
+use tideline_api::{FilterBody, Receipt, SearchRequest};
 use tideline_archive::{Identities, Recipients};
-use tideline_model::scope_chain::{ScopePage, sha256};
-use tideline_model::{ErrorCode, Schema, Scope};
+use tideline_model::scope_chain::sha256;
+use tideline_model::{Schema, Scope};
 use tideline_verify::Undecided;
-use tideline_verify::package::{self, MANIFEST, Manifest, Packed, Packer};
-use tokio::task::{block_in_place, spawn_blocking};
+use tideline_verify::package::{self, Histories, MANIFEST, Manifest, Packed, Packer, Revelations};
+use tokio::task::block_in_place;
 
+use self::histories::{SealedScope, SplitEnded};
 use self::policy::PolicyArguments;
 use super::Remote;
+use super::export::privilege;
 use crate::connection::ConnectionArguments;
 use crate::receipts::{ENCRYPTED, read_package_file, read_receipts};
-
-const SHARDS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +42,12 @@ pub struct Arguments {
     /// Accept what the receipts themselves reveal, which is otherwise listed, and stops the command
     #[arg(long)]
     accept: bool,
+    // Gains: a package whose receipts hold a part of a withheld document; there is nothing to measure. Off because
+    // --accept is needed so often that it can't guard that. Turn it on if you would hand over what is listed. See
+    // journal/bugs/import-and-export/bug-package-has-parts-of-withheld-documents.md.
+    /// Also accept that the receipts hold vectors, values or words of withheld documents
+    #[arg(long, requires = "accept")]
+    accept_contents: bool,
     /// Encrypt the package for this public key from age-keygen. May be repeated
     #[arg(long = "recipient", value_name = "KEY")]
     recipients: Vec<String>,
@@ -58,59 +64,59 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-/// The history must be read again, from the new shards. Each split multiplies those, so this can't go on for ever.
-#[derive(Debug)]
-struct SplitEnded;
-
-impl std::fmt::Display for SplitEnded {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("a split has ended meanwhile")
-    }
-}
-
 async fn disclose(arguments: &Arguments) -> Result<()> {
-    let Arguments { receipts, output, policy, accept, recipients, connection } = arguments;
+    let Arguments { receipts, output, policy, recipients, connection, .. } = arguments;
     let (receipts, scope) = read_scoped(receipts)?;
-    let draft = Arc::new(Draft::new(output, Recipients::parse(recipients)?)?);
+    let draft = Draft::new(output, Recipients::parse(recipients)?)?;
     let remote = &Remote::open(connection, &receipts[0].collection).await?;
     let confirmation = confirm_if_retired(remote, &receipts, &scope).await?;
     let seal = remote.nodes.with_retries(|node| async move { node.seal(&remote.name).await }).await?;
     let schema = seal.settings.clone().into_schema();
     let scope = schema.validate_scope(Some(scope))?.expect("it was given");
     let chains = seal.decode_scope_chains()?.context(OTHER_HISTORY)?;
-    let exclusions = policy.exclusions(&receipts)?;
-    let policy = policy.policy(remote, &schema, &scope, &chains, &exclusions).await?;
-    let packer = Packer::new(
-        ((*chains.keys).clone(), schema.clone(), scope.clone()),
-        policy,
-        receipts.clone(),
-        confirmation,
-    )?;
-    let mut packed = read_history(remote, (&seal, &scope), packer, &draft).await?;
-    for (place, receipt) in receipts.iter().enumerate() {
-        if packed.needs_withheld_part(place) {
-            let part = answers::withheld_part(remote, &packed, receipt).await;
-            packed.manifest.receipts[place].withheld =
-                Some(part.with_context(|| format!("receipt {}", place + 1))?);
-        }
-    }
+    let exclusions = policy.exclusions(&receipts, &schema)?;
+    let (policy, doubts) = policy.policy(remote, &schema, &scope, &chains, &exclusions).await?;
+    let histories = SealedScope { remote, seal: &seal, scope: &scope };
+    let settings = ((*chains.keys).clone(), schema.clone(), scope.clone());
+    let packer =
+        block_in_place(|| Packer::new(settings, policy, receipts.clone(), confirmation, &histories))?;
+    let packed = pack(packer, &receipts, &histories, &draft).await?;
+    privilege::refuse(&doubts.lock().expect("a panic ends the process"), "nothing was written", false)?;
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
-    let revealed = revealed_by(&packed);
+    let revealed = Revelations::of(&packed);
     let manifest = block_in_place(|| draft.finish(packed))?;
-    ensure!(
-        *accept || revealed.is_empty(),
-        "nothing was written, because the receipts themselves reveal:{revealed}\n\
-         Leave those receipts out, or accept this with --accept"
-    );
-    Arc::into_inner(draft).expect("its tasks have ended").persist(output)?;
+    let accepted = arguments.accept(revealed)?;
+    draft.persist(output)?;
     print_summary(&manifest, &schema, output, withheld);
-    for condition in exclusions.conditions() {
+    for condition in exclusions.filters.keys() {
         println!("Withheld since a receipt excludes it, unless you give --include-excluded: {condition}");
     }
-    if !revealed.is_empty() {
-        println!("As accepted, the receipts reveal:{revealed}");
+    if !accepted.is_empty() {
+        println!("As accepted, the receipts reveal:{accepted}");
     }
     Ok(())
+}
+
+impl Arguments {
+    /// Returns a line for each thing that the receipts reveal, each after a line break.
+    fn accept(&self, Revelations { usual, contents }: Revelations) -> Result<String> {
+        let [usual, contents] =
+            [usual, contents].map(|all| String::from_iter(all.iter().map(|it| format!("\n  {it}"))));
+        let mut reasons = Vec::new();
+        if !self.accept && !usual.is_empty() {
+            reasons.push(format!(
+                "the receipts themselves reveal:{usual}\nLeave those receipts out, or accept this with --accept"
+            ));
+        }
+        if !self.accept_contents && !contents.is_empty() {
+            reasons.push(format!(
+                "the receipts hold parts of withheld documents:{contents}\n\
+                 Leave those receipts out, or hand these parts over with --accept --accept-contents"
+            ));
+        }
+        ensure!(reasons.is_empty(), "nothing was written, because {}", reasons.join("\nBesides, "));
+        Ok(usual + &contents)
+    }
 }
 
 const OTHER_HISTORY: &str = "the collection doesn't have the history that the receipts were issued for";
@@ -156,48 +162,31 @@ async fn confirm_if_retired(remote: &Remote, receipts: &[Receipt], scope: &Scope
     Ok(Some(remote.search(&SearchRequest { scope, filter, ..SearchRequest::default() }).await?.receipt))
 }
 
-async fn read_history(
-    remote: &Remote,
-    (seal, scope): (&Seal, &Scope),
-    packer: Packer,
-    draft: &Arc<Draft>,
+async fn pack(
+    mut packer: Packer,
+    receipts: &[Receipt],
+    histories: &SealedScope<'_>,
+    draft: &Draft,
 ) -> Result<Packed> {
-    let (packer, shards) = (Arc::new(packer), seal.settings.shards.context("the seal has no shards")?);
-    let read_shard = async |shard| {
-        let scope = scope.value.clone().into();
-        let mut request =
-            ScopeHistoryRequest { scope, through: seal.last_write, shard, shards, after_id: None };
-        loop {
-            let (asked, packer, draft) = (&request, packer.clone(), draft.clone());
-            let page = remote
-                .nodes
-                .with_retries(|node| async move { node.scope_history(&remote.name, asked).await })
-                .await;
-            let page = match page {
-                Err(failure) if failure.code() == Some(ErrorCode::Conflict) => bail!(SplitEnded),
-                page => page?,
-            };
-            let pack = move || {
-                let page = ScopePage::from_bytes(&page)?;
-                packer
-                    .add(&page.histories)?
-                    .into_iter()
-                    .try_for_each(|file| draft.add(file))
-                    .map(|()| page.through_id)
-            };
-            request.after_id = spawn_blocking(pack).await??;
-            if request.after_id.is_none() {
-                return anyhow::Ok(());
-            }
+    let (remote, which) = (histories.remote, |place: usize| format!("receipt {}", place + 1));
+    // The reruns also show that no answer has lacked a family for the sake of a member that has since been purged.
+    if packer.withholds_relatives() {
+        for (place, receipt) in receipts.iter().enumerate() {
+            packer.spare(answers::returned(remote, receipt).await.with_context(|| which(place))?);
         }
-    };
-    stream::iter(0..shards).map(Ok).try_for_each_concurrent(SHARDS_AT_ONCE, read_shard).await?;
-    block_in_place(|| Arc::into_inner(packer).expect("its tasks have ended").into_packed())
-}
-
-/// One line for each thing that a receipt reveals, each after a line break.
-fn revealed_by(packed: &Packed) -> String {
-    package::revelations(packed).iter().map(|line| format!("\n  {line}")).collect()
+    }
+    let mut packed = block_in_place(|| {
+        histories.read(&|some| packer.add(some)?.into_iter().try_for_each(|file| draft.add(file)))?;
+        packer.into_packed()
+    })?;
+    for (place, receipt) in receipts.iter().enumerate() {
+        if packed.needs_withheld_part(place) {
+            let part = answers::withheld_part(remote, &packed, receipt).await;
+            packed.manifest.receipts[place].withheld = Some(part.with_context(|| which(place))?);
+        }
+    }
+    block_in_place(|| packed.add_withheld_ranks(histories))?;
+    Ok(packed)
 }
 
 fn print_summary(manifest: &Manifest, schema: &Schema, output: &Path, withheld: u64) {

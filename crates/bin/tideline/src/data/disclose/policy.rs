@@ -1,17 +1,23 @@
 //! The flags that choose what a package withholds.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
 use anyhow::{Context, Result, ensure};
 use tideline_api::{Attribute, Receipt};
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
-use tideline_model::{Filter, Schema, Scope};
+use tideline_model::{DocId, Document, Filter, Schema, Scope, Value};
 use tideline_verify::package::Policy;
 
 use super::exclusions::{Exclusions, filter_of};
 use crate::data::Remote;
 use crate::data::condition::{Condition, unknown_attribute};
-use crate::data::export::PrivilegeArguments;
+use crate::data::export::privilege::{Mark, Marks, PrivilegeArguments};
 use crate::data::values::{Absent, Values};
-use crate::data::vocabulary::is_metadata;
+use crate::data::vocabulary::{Verdict, is_family, is_metadata};
+
+/// The documents that a package would show, although they have values that may be marks of privilege.
+pub type Doubts = Arc<Mutex<BTreeMap<DocId, Vec<Mark>>>>;
 
 #[derive(clap::Args)]
 pub struct PolicyArguments {
@@ -28,7 +34,7 @@ pub struct PolicyArguments {
     // Gains: the other side can see that those documents were rightly excluded; there is nothing to measure. Off because
     // it hands over what an export has kept back. Turn it on if nothing was excluded to protect it. See
     // journal/forging-packages.md.
-    /// Also disclose the documents that a receipt's filter excludes, as an export's --withhold or a != does
+    /// Also disclose the documents that a receipt's filter excludes, as an export's --withhold, a != or a NOT does
     #[arg(long)]
     include_excluded: bool,
     #[command(flatten)]
@@ -36,10 +42,13 @@ pub struct PolicyArguments {
 }
 
 impl PolicyArguments {
-    pub fn exclusions(&self, receipts: &[Receipt]) -> Result<Exclusions> {
-        if self.include_excluded { Ok(Exclusions::default()) } else { Exclusions::of(receipts) }
+    pub fn exclusions(&self, receipts: &[Receipt], schema: &Schema) -> Result<Exclusions> {
+        let mut exclusions = Exclusions::of(receipts, schema)?;
+        exclusions.filters.retain(|_, _| !self.include_excluded);
+        Ok(exclusions)
     }
 
+    /// The doubts are filled in as the policy is applied.
     pub async fn policy(
         &self,
         remote: &Remote,
@@ -47,7 +56,33 @@ impl PolicyArguments {
         scope: &Scope,
         chains: &ScopeChains,
         exclusions: &Exclusions,
-    ) -> Result<Policy> {
+    ) -> Result<(Policy, Doubts)> {
+        let attributes = self.attributes(schema, scope, chains)?;
+        let values = Values {
+            remote,
+            scope: Some(scope.value.clone().into()),
+            snapshot: None,
+            absent: Absent::Refuse,
+        };
+        let conditions = Condition::parse_each("--withhold", &self.withhold, schema)?;
+        let mut filters = Vec::from_iter(exclusions.filters.values().cloned());
+        for condition in &conditions {
+            values.check(condition).await.context("--withhold")?;
+            filters.push(filter_of(condition.filter()?, schema)?);
+        }
+        let mut marks = self.privilege.marks(schema)?;
+        marks.explain_withheld(&conditions);
+        let families = schema.attributes.keys().filter(|name| is_family(name, schema));
+        let families = families.chain(&exclusions.families).cloned().collect();
+        let (marks, doubts) = (Arc::new(marks), Doubts::default());
+        let on_shown = Box::new(doubt_collector(marks.clone(), doubts.clone()));
+        let is_mark = Box::new(move |name: &str, value: &Value| {
+            marks_in(&marks, name, value).iter().any(|mark| mark.verdict == Verdict::Privileged)
+        });
+        Ok((Policy { attributes, filter: Filter::Or(filters), is_mark, families, on_shown }, doubts))
+    }
+
+    fn attributes(&self, schema: &Schema, scope: &Scope, chains: &ScopeChains) -> Result<BTreeSet<String>> {
         for name in self.with_attributes.iter().chain(&self.omit) {
             ensure!(schema.attributes.contains_key(name), unknown_attribute(name, schema));
         }
@@ -59,24 +94,25 @@ impl PolicyArguments {
         let attributes = names.filter(|name| {
             self.with_attributes.contains(name) || is_metadata(name, schema) && !is_patched(name)
         });
-        let values = Values {
-            remote,
-            scope: Some(scope.value.clone().into()),
-            snapshot: None,
-            absent: Absent::Refuse,
-        };
-        let mut filters = exclusions.filters(remote, scope).await?;
-        for condition in Condition::parse_each("--withhold", &self.withhold, schema)? {
-            values.check(&condition).await.context("--withhold")?;
-            filters.push(filter_of(condition.filter()?)?);
+        Ok(attributes.cloned().collect())
+    }
+}
+
+fn marks_in(marks: &Marks, name: &str, value: &Value) -> Vec<Mark> {
+    if marks.can_be_in(name) { marks.in_value(name, &Attribute::from(value.clone())) } else { Vec::new() }
+}
+
+fn doubt_collector(marks: Arc<Marks>, doubts: Doubts) -> impl Fn(&Document) {
+    move |shown| {
+        let found =
+            Vec::from_iter(shown.attributes.iter().flat_map(|(name, value)| marks_in(&marks, name, value)));
+        if !found.is_empty() {
+            doubts
+                .lock()
+                .expect("a panic ends the process")
+                .entry(shown.id.clone())
+                .or_default()
+                .extend(found);
         }
-        let marks = self.privilege.marks(schema, &[])?;
-        Ok(Policy {
-            attributes: attributes.cloned().collect(),
-            filter: schema.validate_filter(Filter::Or(filters))?,
-            is_mark: Box::new(move |name, value| {
-                marks.can_be_in(name) && !marks.in_value(name, &Attribute::from(value.clone())).is_empty()
-            }),
-        })
     }
 }

@@ -16,7 +16,7 @@ pub struct Content {
     // hands over the reviewers' work. Turn it on for a file that stays with you. See journal/safe-exports.md.
     /// Export every attribute, the reviewers' tags too
     #[arg(long, conflicts_with = "attributes")]
-    all_attributes: bool,
+    pub all_attributes: bool,
     /// Leave out these attributes
     #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "attributes")]
     omit: Vec<String>,

@@ -10,8 +10,9 @@ use serde_json::json;
 use tideline_api::{Attribute, FilterBody, Included, SearchRequest};
 use tideline_model::{DocId, ErrorCode, Snapshot};
 
-use super::privilege::Marks;
+use super::privilege::{Mark, Marks};
 use crate::data::Remote;
+use crate::data::vocabulary::Verdict;
 
 const PAGE_SIZE: u32 = 10_000;
 const CANT_TELL: &str = "nothing was exported, because it can't be told whether documents were marked before they were \
@@ -30,16 +31,19 @@ pub struct Exported {
 struct Sighting {
     ids: BTreeSet<DocId>,
     scope: Option<Attribute>,
-    snapshot: Snapshot,
+    /// `None` stands for the newest.
+    snapshot: Option<Snapshot>,
 }
 
 /// Something that a document can come under.
-struct Test<'a> {
-    label: String,
-    filter: FilterBody,
-    /// With these, only the marked documents among those that pass the filter count.
-    marks: Option<&'a Marks>,
+enum Test<'a> {
+    /// A flag that withholds, as it was written.
+    Flag(String),
+    Marks(&'a Marks),
 }
+
+/// Documents that come under a test. For [`Test::Marks`], each is there once for each of its marks.
+type Caught = BTreeSet<(Option<Mark>, DocId)>;
 
 /// Fails if an exported document meets one of the `withheld` conditions or is marked as privileged, now or just
 /// before it was deleted or replaced, and didn't at the export's snapshot. `marks` must be those of a fresh
@@ -50,10 +54,8 @@ pub async fn check(
     withheld: Vec<(String, FilterBody)>,
     marks: &Marks,
 ) -> Result<()> {
-    let label = "a mark of privilege".to_owned();
-    let privilege = marks.candidates().map(|filter| Test { label, filter, marks: Some(marks) });
-    let withheld = withheld.into_iter().map(|(label, filter)| Test { label, filter, marks: None });
-    let tests: Vec<_> = withheld.chain(privilege).collect();
+    let withheld = withheld.into_iter().map(|(flag, filter)| (Test::Flag(flag), filter));
+    let tests = Vec::from_iter(withheld.chain(marks.candidates().map(|it| (Test::Marks(marks), it))));
     if tests.is_empty() {
         return Ok(());
     }
@@ -63,28 +65,42 @@ pub async fn check(
         return Ok(());
     }
     let sightings = last_sightings(remote, exported, newest).await.context(CANT_TELL)?;
-    for Test { label, filter, marks } in tests {
-        let mut now = meeting(remote, &filter, marks, &exported.scope, None).await?;
+    let whole =
+        |snapshot| Sighting { ids: exported.documents.clone(), scope: exported.scope.clone(), snapshot };
+    for (test, filter) in tests {
+        let marks = if let Test::Marks(marks) = test { Some(marks) } else { None };
+        let mut now = among(remote, &whole(None), Some(&filter), marks).await?;
         // A marked document may have been deleted while the others were looked for.
-        now.extend(meeting(remote, &filter, marks, &exported.scope, Some(newest)).await?);
-        now.retain(|id| exported.documents.contains(id));
+        now.extend(among(remote, &whole(Some(newest)), Some(&filter), marks).await?);
         for sighting in &sightings {
             now.extend(among(remote, sighting, Some(&filter), marks).await.context(CANT_TELL)?);
         }
-        if now.is_empty() {
-            continue;
-        }
-        let then = meeting(remote, &filter, marks, &exported.scope, Some(exported.snapshot)).await?;
-        if let Some(id) = now.difference(&then).next() {
-            bail!(
-                "nothing was exported, because {id} has come under {label} since snapshot {} ({} in all).\n\
-                 Export the newest snapshot, or add --ignore-later-marks to export this one as it was",
-                exported.snapshot,
-                now.difference(&then).count()
-            );
+        if !now.is_empty() {
+            let then = among(remote, &whole(Some(exported.snapshot)), Some(&filter), marks).await?;
+            refuse(&now - &then, &test, exported.snapshot)?;
         }
     }
     Ok(())
+}
+
+fn refuse(caught: Caught, test: &Test, snapshot: Snapshot) -> Result<()> {
+    let Some((mark, id)) = caught.first().cloned() else { return Ok(()) };
+    let label = match (test, mark) {
+        (Test::Flag(flag), _) => flag.clone(),
+        (_, Some(mark)) if mark.verdict == Verdict::Unknown => {
+            format!("{mark}, which may be a mark of privilege,")
+        }
+        _ => "a mark of privilege".to_owned(),
+    };
+    bail!(
+        "nothing was exported, because {id} has come under {label} since snapshot {snapshot} ({} in all).\n\
+         Export the newest snapshot, or add --ignore-later-marks to export this one as it was",
+        ids_of(caught).len()
+    )
+}
+
+fn ids_of(caught: Caught) -> BTreeSet<DocId> {
+    caught.into_iter().map(|(_, id)| id).collect()
 }
 
 /// Each version of the exported documents that have been deleted or replaced, at the last snapshot that has it.
@@ -127,8 +143,8 @@ async fn locate(
 ) -> Result<Vec<Sighting>> {
     let mut sightings = Vec::new();
     for scope in scopes {
-        let sought = Sighting { ids, scope: scope.clone(), snapshot };
-        let found = among(remote, &sought, None, None).await?;
+        let sought = Sighting { ids, scope: scope.clone(), snapshot: Some(snapshot) };
+        let found = ids_of(among(remote, &sought, None, None).await?);
         ids = &sought.ids - &found;
         sightings.push(Sighting { ids: found, ..sought });
     }
@@ -168,13 +184,8 @@ impl Exported {
         ids: BTreeSet<DocId>,
         filter: &FilterBody,
     ) -> Result<BTreeSet<DocId>> {
-        among(
-            remote,
-            &Sighting { ids, scope: self.scope.clone(), snapshot: self.snapshot },
-            Some(filter),
-            None,
-        )
-        .await
+        let sighting = Sighting { ids, scope: self.scope.clone(), snapshot: Some(self.snapshot) };
+        among(remote, &sighting, Some(filter), None).await.map(ids_of)
     }
 }
 
@@ -184,25 +195,25 @@ async fn among(
     sighting: &Sighting,
     filter: Option<&FilterBody>,
     marks: Option<&Marks>,
-) -> Result<BTreeSet<DocId>> {
+) -> Result<Caught> {
     let mut found = BTreeSet::new();
     for ids in Vec::from_iter(&sighting.ids).chunks(PAGE_SIZE as usize) {
         let named = serde_json::from_value(json!({"in": {"_id": ids}}))?;
         let both = FilterBody::And([named].into_iter().chain(filter.cloned()).collect());
-        found.extend(meeting(remote, &both, marks, &sighting.scope, Some(sighting.snapshot)).await?);
+        found.extend(meeting(remote, &both, marks, &sighting.scope, sighting.snapshot).await?);
     }
     Ok(found)
 }
 
 /// The documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out, because a
 /// document that has been marked may have been recoded too.
-pub async fn meeting(
+async fn meeting(
     remote: &Remote,
     filter: &FilterBody,
     marks: Option<&Marks>,
     scope: &Option<Attribute>,
     snapshot: Option<Snapshot>,
-) -> Result<BTreeSet<DocId>> {
+) -> Result<Caught> {
     let mut request = SearchRequest {
         filter: Some(filter.clone()),
         scope: scope.clone(),
@@ -211,7 +222,7 @@ pub async fn meeting(
         include: Vec::from_iter(marks.map(|_| Included::Attributes)),
         ..Default::default()
     };
-    let mut ids = BTreeSet::new();
+    let mut caught = Caught::new();
     loop {
         let page = match remote.search(&request).await {
             Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && request.k > Some(1) => {
@@ -223,10 +234,12 @@ pub async fn meeting(
         let is_last = Some(page.hits.len() as u32) < request.k;
         request.snapshot = Some(page.snapshot);
         request.after = page.hits.last().map(|last| last.after());
-        let hits = page.hits.into_iter().filter(|hit| marks.is_none_or(|marks| !marks.on(hit).is_empty()));
-        ids.extend(hits.map(|hit| hit.id));
+        for hit in page.hits {
+            let found = marks.map_or(vec![None], |marks| marks.on(&hit).into_iter().map(Some).collect());
+            caught.extend(found.into_iter().map(|mark| (mark, hit.id.clone())));
+        }
         if is_last {
-            return Ok(ids);
+            return Ok(caught);
         }
     }
 }

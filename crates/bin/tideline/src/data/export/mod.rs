@@ -3,7 +3,7 @@
 
 mod content;
 mod later_marks;
-mod privilege;
+pub(super) mod privilege;
 mod relatives;
 mod signed_list;
 
@@ -16,13 +16,13 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tideline_api::{Attribute, ProductionRequest, SearchRequest, SearchResponse, VectorEncoding};
 use tideline_files::{Columns, Writer};
-use tideline_model::{DocId, ErrorCode, Search, Snapshot};
+use tideline_model::{DocId, ErrorCode, Schema, Search, Snapshot};
 
 use self::content::{Chosen, Content};
 use self::later_marks::Exported;
-pub(super) use self::later_marks::meeting;
-pub(super) use self::privilege::PrivilegeArguments;
+use self::privilege::PrivilegeArguments;
 use super::Remote;
+use super::condition::Operator;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
@@ -90,7 +90,18 @@ pub async fn run(
     let remote = Remote::open(&connection, &collection).await?;
     let Chosen { attributes, unnamed } = content.choose(&remote.schema)?;
     let conditions = query.scope.conditions(&remote.schema)?;
-    let marks = options.privilege.marks(&remote.schema, &conditions)?;
+    let withholding = query.families.withholding(&remote.schema)?;
+    // A file with all of the reviewers' work is not for the other side, and shows those values itself.
+    let shown = Vec::from_iter(attributes.iter().filter(|_| content.all_attributes).map(|it| it.0.clone()));
+    let marks_in = |schema: &Schema| {
+        let mut marks = options.privilege.marks(schema)?;
+        marks.waive_asked_for(&conditions)?;
+        marks.explain_withheld(&withholding);
+        marks.explain_withheld(conditions.iter().filter(|it| it.operator == Operator::Unequal));
+        shown.iter().for_each(|name| marks.explain(name));
+        anyhow::Ok(marks)
+    };
+    let marks = marks_in(&remote.schema)?;
     let withheld = query.families.withheld(&remote.schema)?;
     let has_families = query.families.by.is_some();
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
@@ -134,12 +145,11 @@ pub async fn run(
         let hits = exported.passing(&remote, marked.keys().cloned().collect(), &found).await?;
         marked.retain(|id, _| hits.contains(id));
     }
-    privilege::refuse(&marked, has_families)?;
+    privilege::refuse(&marked, "nothing was exported", has_families)?;
     if !options.ignore_later_marks {
         let check = async {
             let remote = Remote::open(&connection, &collection).await?;
-            let marks = options.privilege.marks(&remote.schema, &conditions)?;
-            later_marks::check(&remote, &exported, withheld, &marks).await
+            later_marks::check(&remote, &exported, withheld, &marks_in(&remote.schema)?).await
         };
         unless_stopped(check).await?;
     }
@@ -356,6 +366,11 @@ impl Pages<'_> {
         }
         bar.finish_and_clear();
         ensure!(hits == wanted || page.receipt.hidden.is_none(), later_marks::HIDDEN_SINCE);
+        // Under a limit, another match moves up for each one that is hidden between two pages.
+        if wanted < count && self.request.after.is_some() && page.receipt.hidden.is_some() {
+            self.request = SearchRequest { after: None, count: true, ..self.request };
+            ensure!(self.next(1).await?.count == Some(count), later_marks::HIDDEN_SINCE);
+        }
         // The count is of documents, so only an empty page shows where the groups end.
         let has_all_groups = self.request.collapse.is_some() && (1..wanted).contains(&hits);
         ensure!(

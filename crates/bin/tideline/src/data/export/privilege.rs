@@ -1,19 +1,15 @@
-//! Recognizes the documents that are marked as privileged. The console has the same rule, in `privilege.js`.
-//!
-//! A mark is any value but no in an attribute whose name mentions privilege or redaction, whatever its type. So `Yes`,
-//! `1`, `Partial` and a date all count. A tag that mentions either is a mark too.
+//! Finds the marks that keep a document from being handed over, less those that the user has waived. What a mark is,
+//! only [`Judge`] says.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tideline_api::{Attribute, FilterBody, HitBody};
 use tideline_model::{AttributeKind, DocId, Schema};
 
-use crate::data::condition::{Condition, Operator, entry, shown, unknown_attribute, written};
-use crate::data::vocabulary::{
-    self, claims_privilege, may_hold_tags, mentions_privilege, mentions_redaction,
-};
+use crate::data::condition::{Condition, Operator, shown, unknown_attribute, written};
+use crate::data::vocabulary::{Judge, Verdict};
 
 const LISTED_MARKS: usize = 10;
 
@@ -24,134 +20,126 @@ pub struct PrivilegeArguments {
     /// Also export the documents that are marked as privileged
     #[arg(long)]
     include_privileged: bool,
-    /// Don't take this attribute, or this value of it, for a mark of privilege. Such as privilege_status=waived
+    /// Don't take this attribute, or this value of it, for a mark of privilege. Such as responsive, or
+    /// privilege_status=waived. A tag that mentions privilege stays a mark unless you name it, or give 'NAME~*'
     #[arg(long, value_name = "NAME[=VALUE]")]
     not_privileged: Vec<String>,
 }
 
-/// How an attribute can say that a document is privileged.
-#[derive(Clone, Copy)]
-enum Role {
-    /// Any value but this answer is a mark. It is no, unless the name is like `not_privileged`.
-    Question {
-        clearing: bool,
-        /// A denial clears only what it denies, so "not privileged" is no answer to whether to redact.
-        is_about_redaction: bool,
-    },
-    Tags,
-}
-
-/// A value that says that a document is privileged. It is shown as the condition that finds it.
+/// A value that says, or may say, that a document is privileged. It is shown as the condition that finds it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
+    pub verdict: Verdict,
     name: String,
     /// `None` for a `text` or a `date`, where what counts is that the attribute is there.
     value: Option<String>,
 }
 
 /// The marks of one collection that stop an export.
-pub struct Marks {
-    attributes: BTreeMap<String, (AttributeKind, Role)>,
-    /// What `--not-privileged` names.
-    harmless: BTreeSet<Mark>,
-    /// What a `--where` asks for. Whoever lists the documents with a mark wants them, as for a privilege log.
-    wanted: BTreeSet<Mark>,
+pub struct Marks(BTreeMap<String, Field>);
+
+/// An attribute that can hold a mark.
+struct Field {
+    kind: AttributeKind,
+    judge: Judge,
+    /// Whether the user has said that its values of unknown meaning are no marks.
+    is_explained: bool,
+    /// The values that the user has waived.
+    harmless: BTreeSet<String>,
 }
 
 impl PrivilegeArguments {
-    pub fn marks(&self, schema: &Schema, conditions: &[Condition]) -> Result<Marks> {
-        let with_role = |(name, &kind): (&String, _)| Some((name.clone(), (kind, role(name, kind, schema)?)));
-        let mut attributes: BTreeMap<_, _> = schema.attributes.iter().filter_map(with_role).collect();
-        attributes.retain(|name, _| !self.include_privileged && !self.not_privileged.contains(name));
-        let mut harmless = BTreeSet::new();
-        for text in self.not_privileged.iter().filter(|text| !schema.attributes.contains_key(*text)) {
-            harmless.insert(named_mark(text, schema).with_context(|| format!("--not-privileged {text}"))?);
+    pub fn marks(&self, schema: &Schema) -> Result<Marks> {
+        let field = |(name, &kind): (&String, _)| {
+            let judge = Judge::of(name, kind, schema);
+            (name.clone(), Field { kind, judge, is_explained: false, harmless: BTreeSet::new() })
+        };
+        let mut marks = Marks(schema.attributes.iter().map(field).collect());
+        for text in &self.not_privileged {
+            marks.waive_named(text, schema).with_context(|| format!("--not-privileged {text}"))?;
         }
-        let asked = conditions.iter().filter(|condition| condition.operator == Operator::Equal);
-        Ok(Marks { attributes, harmless, wanted: asked.map(Mark::of).collect::<Result<_>>()? })
+        marks.0.retain(|_, field| !self.include_privileged && field.can_hold_mark());
+        Ok(marks)
     }
 }
 
-fn named_mark(text: &str, schema: &Schema) -> Result<Mark> {
-    ensure!(text.contains('='), unknown_attribute(text, schema));
-    let condition = Condition::parse(text, schema)?;
-    ensure!(condition.operator == Operator::Equal, "expected NAME or NAME=VALUE");
-    Mark::of(&condition)
-}
-
-fn role(name: &str, kind: AttributeKind, schema: &Schema) -> Option<Role> {
-    match kind {
-        _ if mentions_privilege(name) => Some(Role::Question {
-            clearing: !claims_privilege(name),
-            is_about_redaction: mentions_redaction(name),
-        }),
-        AttributeKind::Keyword | AttributeKind::Keywords => may_hold_tags(name, schema).then_some(Role::Tags),
-        _ => None,
-    }
-}
-
-impl Role {
-    fn is_marked_by(self, value: &str) -> bool {
-        let Self::Question { clearing, is_about_redaction } = self else { return claims_privilege(value) };
-        match vocabulary::flag(value) {
-            Some(answer) => answer != clearing,
-            None if mentions_privilege(value) && mentions_redaction(value) == is_about_redaction => {
-                claims_privilege(value)
-            }
-            None => !vocabulary::is_blank(value),
-        }
+impl Field {
+    fn can_hold_mark(&self) -> bool {
+        self.judge.can_give(Verdict::Privileged)
+            || self.judge.can_give(Verdict::Unknown) && !self.is_explained
     }
 }
 
 impl Marks {
+    fn waive_named(&mut self, text: &str, schema: &Schema) -> Result<()> {
+        if schema.attributes.contains_key(text) {
+            // Most exports need `--not-privileged tags`, so that must not waive the tag `privileged`.
+            match self.0.get_mut(text).filter(|field| field.judge.can_give(Verdict::Unknown)) {
+                Some(field) => field.is_explained = true,
+                None => drop(self.0.remove(text)),
+            }
+            return Ok(());
+        }
+        ensure!(text.contains(['=', '~']), unknown_attribute(text, schema));
+        if let Some(name) = text.strip_suffix("~*").filter(|name| schema.attributes.contains_key(*name)) {
+            self.0.remove(name);
+            return Ok(());
+        }
+        let condition = Condition::parse(text, schema)?;
+        ensure!(condition.operator == Operator::Equal, "expected NAME, NAME=VALUE or NAME~*");
+        self.waive_asked_for(&[condition])
+    }
+
+    /// Waives the very values that the conditions ask for. Whoever lists the documents with a mark wants them, as for a
+    /// privilege log, but has said nothing about their other marks.
+    pub fn waive_asked_for(&mut self, conditions: &[Condition]) -> Result<()> {
+        for condition in conditions.iter().filter(|condition| condition.operator == Operator::Equal) {
+            if let Some(field) = self.0.get_mut(&condition.name) {
+                field.harmless.insert(shown(&condition.attribute()?));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that the user knows what this attribute holds. Its values that mention privilege are still marks.
+    pub fn explain(&mut self, name: &str) {
+        self.0.get_mut(name).into_iter().for_each(|field| field.is_explained = true);
+        self.0.retain(|_, field| field.can_hold_mark());
+    }
+
+    /// Whoever keeps back one value of a boolean has said what the other means.
+    pub fn explain_withheld<'a>(&mut self, withheld: impl IntoIterator<Item = &'a Condition>) {
+        let booleans = withheld.into_iter().filter(|condition| condition.kind == AttributeKind::Boolean);
+        booleans.for_each(|condition| self.explain(&condition.name));
+    }
+
     /// The marks of a hit that has its attributes.
     pub fn on(&self, hit: &HitBody) -> Vec<Mark> {
-        let marks = Vec::from_iter(
-            hit.attributes.iter().flatten().flat_map(|(name, held)| self.in_value(name, held)),
-        );
-        if marks.iter().any(|mark| self.wanted.contains(mark)) { Vec::new() } else { marks }
+        hit.attributes.iter().flatten().flat_map(|(name, held)| self.in_value(name, held)).collect()
     }
 
     pub fn can_be_in(&self, name: &str) -> bool {
-        self.attributes.contains_key(name)
+        self.0.contains_key(name)
     }
 
     /// The marks in one attribute's value.
     pub fn in_value(&self, name: &str, held: &Attribute) -> Vec<Mark> {
-        let Some(&(kind, role)) = self.attributes.get(name) else { return Vec::new() };
+        let Some(field) = self.0.get(name) else { return Vec::new() };
         let values = if let Attribute::Keywords(words) = held { words } else { &vec![shown(held)] };
-        let marks = values.iter().filter(|value| role.is_marked_by(value)).map(|value| Mark {
-            name: name.to_owned(),
-            value: (!matches!(kind, AttributeKind::Text | AttributeKind::Date)).then(|| value.clone()),
-        });
-        marks.filter(|mark| !self.harmless.contains(mark)).collect()
-    }
-
-    /// A filter that passes every marked document and few others, or `None` if no attribute can hold a mark.
-    pub fn candidates(&self) -> Option<FilterBody> {
-        let of_attribute = |(name, &(kind, role)): (&String, &(AttributeKind, Role))| {
-            let like_any = |patterns: &[String]| {
-                FilterBody::Or(patterns.iter().map(|it| FilterBody::Like(entry(name, it.clone()))).collect())
-            };
-            let Role::Question { clearing, .. } = role else {
-                return like_any(vocabulary::privilege_likes());
-            };
-            let cleared = match kind {
-                AttributeKind::Boolean => FilterBody::Eq(entry(name, Attribute::Boolean(clearing))),
-                AttributeKind::Integer => FilterBody::Eq(entry(name, Attribute::Integer(clearing.into()))),
-                AttributeKind::Keyword => like_any(vocabulary::spellings_of(clearing)),
-                _ => FilterBody::Or(Vec::new()),
-            };
-            FilterBody::And(vec![FilterBody::Exists(name.clone()), FilterBody::Not(Box::new(cleared))])
+        let has_values = !matches!(field.kind, AttributeKind::Text | AttributeKind::Date);
+        let mark = |value: &String| match field.judge.verdict_on(value) {
+            Verdict::Clear => None,
+            Verdict::Unknown if field.is_explained => None,
+            verdict => {
+                Some(Mark { verdict, name: name.to_owned(), value: has_values.then(|| value.clone()) })
+            }
         };
-        (!self.attributes.is_empty())
-            .then(|| FilterBody::Or(self.attributes.iter().map(of_attribute).collect()))
+        values.iter().filter(|value| !field.harmless.contains(*value)).filter_map(mark).collect()
     }
-}
 
-impl Mark {
-    fn of(condition: &Condition) -> Result<Self> {
-        Ok(Self { name: condition.name.clone(), value: Some(shown(&condition.attribute()?)) })
+    /// A filter that passes every marked document, or `None` if no attribute can hold a mark.
+    pub fn candidates(&self) -> Option<FilterBody> {
+        (!self.0.is_empty()).then(|| FilterBody::Or(self.0.keys().cloned().map(FilterBody::Exists).collect()))
     }
 }
 
@@ -164,25 +152,58 @@ impl fmt::Display for Mark {
     }
 }
 
-/// Fails if there is a marked document, and says how to go on.
-pub fn refuse(marked: &BTreeMap<DocId, Vec<Mark>>, has_families: bool) -> Result<()> {
-    let Some(example) = marked.keys().next() else { return Ok(()) };
-    let marks: BTreeSet<&Mark> = marked.values().flatten().collect();
-    let flags = |flag: &str| {
-        let each = marks.iter().take(LISTED_MARKS).map(|it| it.to_string().replace('\'', r"'\''"));
-        let more = (marks.len() > LISTED_MARKS).then(|| "...".to_owned());
-        each.map(|mark| format!("{flag} '{mark}'")).chain(more).collect::<Vec<_>>().join(" ")
-    };
-    let mut choices = vec![format!("{} leaves out such documents", flags("--withhold"))];
+/// Fails if there is a marked document, and says how to go on. `outcome` says what was not done.
+pub fn refuse(marked: &BTreeMap<DocId, Vec<Mark>>, outcome: &str, has_families: bool) -> Result<()> {
+    let mut reasons = Vec::new();
+    for verdict in [Verdict::Privileged, Verdict::Unknown] {
+        let is_such = |mark: &&Mark| mark.verdict == verdict;
+        let ids =
+            Vec::from_iter(marked.iter().filter(|it| it.1.iter().any(|it| is_such(&it))).map(|it| it.0));
+        let Some(example) = ids.first() else { continue };
+        let marks = BTreeSet::from_iter(marked.values().flatten().filter(is_such));
+        let (cause, choices) = match verdict {
+            Verdict::Privileged => {
+                ("documents are marked as privileged", for_privileged(&marks, has_families))
+            }
+            _ => ("documents have values that may mark them as privileged", for_unknown(&marks)),
+        };
+        reasons.push(format!("{cause} ({} in all, such as {example}).\n{}", ids.len(), choices.join("\n  ")));
+    }
+    ensure!(reasons.is_empty(), "{outcome}, because {}", reasons.join("\nBesides, "));
+    Ok(())
+}
+
+fn for_privileged(marks: &BTreeSet<&Mark>, has_families: bool) -> Vec<String> {
+    let flags = |flag: &str| listed(marks.iter().map(|mark| flag_with(flag, mark)), " ");
+    let mut choices =
+        vec!["Choose one:".to_owned(), format!("{} leaves out such documents", flags("--withhold"))];
     choices.extend(
         has_families.then(|| format!("{} leaves out their whole families", flags("--withhold-families"))),
     );
     choices.push("--include-privileged exports them".to_owned());
-    choices.push("--not-privileged NAME[=VALUE] says that something is no mark of privilege".to_owned());
-    bail!(
-        "nothing was exported, because documents are marked as privileged ({} in all, such as {example}).\n\
-         Choose one:\n  {}",
-        marked.len(),
-        choices.join("\n  ")
-    )
+    choices.push("--not-privileged NAME=VALUE says that something is no mark of privilege".to_owned());
+    choices
+}
+
+fn for_unknown(marks: &BTreeSet<&Mark>) -> Vec<String> {
+    let names = BTreeSet::from_iter(marks.iter().map(|mark| &mark.name));
+    let of_attribute = |name: &&String| {
+        listed(marks.iter().filter(|mark| mark.name == **name).map(ToString::to_string), ", ")
+    };
+    let flags = Vec::from_iter(names.iter().map(|name| flag_with("--not-privileged", name))).join(" ");
+    let mut lines = vec!["Only you can tell what these mean:".to_owned()];
+    lines.extend(names.iter().map(of_attribute));
+    lines.push("--withhold NAME=VALUE leaves out the documents with a value that is such a mark".to_owned());
+    lines.push(format!("{flags} says that no other value is one"));
+    lines
+}
+
+fn flag_with(flag: &str, argument: &impl fmt::Display) -> String {
+    format!("{flag} '{}'", argument.to_string().replace('\'', r"'\''"))
+}
+
+fn listed(mut items: impl Iterator<Item = String>, separator: &str) -> String {
+    let mut first = Vec::from_iter(items.by_ref().take(LISTED_MARKS));
+    first.extend(items.next().map(|_| "...".to_owned()));
+    first.join(separator)
 }

@@ -1,0 +1,153 @@
+//! Decides which documents a package withholds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tideline_model::{Change, DocId, Document, Filter, Snapshot, TokenRule, Value};
+use tideline_reference::{Analyzed, passes};
+
+use super::contents::Contents;
+use super::history::{Histories, History, changes_by_version};
+
+/// What a package withholds.
+pub struct Policy {
+    /// The attributes that may be disclosed.
+    pub attributes: BTreeSet<String>,
+    /// A document is withheld if it passes this at a receipt's snapshot, or at the end of that version or a later one.
+    /// A `related` in it stands for the relatives of what passes in any such state, so none may be under a `not`.
+    pub filter: Filter,
+    /// Likewise if this holds of the name and the value of one of its attributes.
+    pub is_mark: Box<MarkTest>,
+    /// A document is also withheld if it shares a value of one of these attributes with one that is withheld for those
+    /// reasons, unless it is spared.
+    pub families: BTreeSet<String>,
+    /// This is given each of those states of the documents that are not withheld.
+    pub on_shown: Box<dyn Fn(&Document) + Send + Sync>,
+}
+
+type MarkTest = dyn Fn(&str, &Value) -> bool + Send + Sync;
+
+/// Values of attributes, each with the attribute's name.
+type Keys = BTreeSet<(String, Vec<u8>)>;
+
+/// A policy, with what it needs to know of the whole scope.
+pub(super) struct Screen {
+    pub policy: Policy,
+    pub states: States,
+    withheld_families: Keys,
+    /// The relatives that are not withheld for their families' sake.
+    pub spared: BTreeSet<DocId>,
+}
+
+/// Goes through the states of a document by which it is judged.
+pub(super) struct States {
+    /// The receipts' snapshots, ascending and without repeats.
+    pub snapshots: Vec<Snapshot>,
+    pub rule: TokenRule,
+}
+
+impl Screen {
+    /// Reads the histories once for each `related`, and once more if there are families.
+    pub fn new(mut policy: Policy, states: States, histories: &dyn Histories) -> Result<Self> {
+        while let Some(related) = policy.filter.next_uncollected() {
+            let keys = states.keys(histories, &[related.by.clone()].into(), &|it| meets(&related.to, it))?;
+            related.values = Some(Arc::new(keys.into_iter().map(|(_, key)| (key, 1)).collect()));
+        }
+        let withheld_families = states.keys(histories, &policy.families, &|it| policy.withholds(it))?;
+        Ok(Self { policy, states, withheld_families, spared: BTreeSet::new() })
+    }
+
+    pub fn withholds(&self, history: &History) -> bool {
+        self.states.any(history, |state| self.is_relative(&state.document) || self.policy.withholds(state))
+    }
+
+    pub fn has_withheld_families(&self) -> bool {
+        !self.withheld_families.is_empty()
+    }
+
+    fn is_relative(&self, document: &Document) -> bool {
+        keys_of(document, &self.policy.families).any(|key| self.withheld_families.contains(&key))
+            && !self.spared.contains(&document.id)
+    }
+
+    pub fn note_shown(&self, history: &History, contents: &Contents) {
+        self.states.for_each(history, |state| {
+            contents.note_values(&state.document);
+            (self.policy.on_shown)(&state.document)
+        });
+    }
+}
+
+impl Policy {
+    fn withholds(&self, state: &mut Analyzed) -> bool {
+        state.document.attributes.iter().any(|(name, value)| (self.is_mark)(name, value))
+            || meets(&self.filter, state)
+    }
+}
+
+fn meets(filter: &Filter, state: &mut Analyzed) -> bool {
+    if filter.clauses().any(|clause| matches!(clause, Filter::Match(_))) {
+        state.read();
+    }
+    passes(filter, state)
+}
+
+fn keys_of<'a>(
+    document: &'a Document,
+    names: &'a BTreeSet<String>,
+) -> impl Iterator<Item = (String, Vec<u8>)> {
+    names.iter().filter_map(|name| Some((name.clone(), document.attributes.get(name)?.key())))
+}
+
+impl States {
+    /// The values of these attributes among the documents that pass the test.
+    fn keys(
+        &self,
+        histories: &dyn Histories,
+        names: &BTreeSet<String>,
+        test: &(dyn Fn(&mut Analyzed) -> bool + Sync),
+    ) -> Result<Keys> {
+        let all = Mutex::new(Keys::new());
+        if !names.is_empty() {
+            histories.read(&|histories| {
+                for history in histories.iter().filter(|history| self.any(history, test)) {
+                    self.for_each(history, |state| all.lock().extend(keys_of(&state.document, names)));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(all.into_inner())
+    }
+
+    fn for_each(&self, history: &History, mut visit: impl FnMut(&Analyzed)) {
+        self.any(history, |state| {
+            visit(state);
+            false
+        });
+    }
+
+    fn any(&self, history: &History, mut test: impl FnMut(&mut Analyzed) -> bool) -> bool {
+        changes_by_version(history).filter(|(_, end)| end.is_none_or(|end| self.snapshots[0] < end)).any(
+            |(changes, _)| {
+                let [(written, Change::Upsert(document)), patches @ ..] = changes else { return false };
+                let mut state =
+                    Analyzed { written: *written, ..Analyzed::unread(document.clone(), self.rule) };
+                let mut since = *written;
+                for (number, patch) in patches {
+                    let next_snapshot = self.snapshots.get(self.snapshots.partition_point(|&at| at < since));
+                    if next_snapshot.is_some_and(|at| at < number) && test(&mut state) {
+                        return true;
+                    }
+                    patch
+                        .patch()
+                        .into_iter()
+                        .for_each(|patch| patch.edit.apply(&mut state.document.attributes));
+                    since = *number;
+                }
+                test(&mut state)
+            },
+        )
+    }
+}

@@ -1,0 +1,136 @@
+"""A package shows nothing that its receipts kept back, and no part of a withheld document unasked."""
+
+import json
+
+import pytest
+
+from test_disclose import VECTOR, Firm, all_bytes, assert_verdict, document
+from test_export_safety import collection_of
+from test_forgeries import export
+
+KINDS = {"matter": "keyword", "custodian": "keyword", "family": "keyword", "privileged": "boolean"}
+NOT_COUNSEL = {"not": {"eq": {"custodian": "counsel"}}}
+
+
+@pytest.fixture
+def small(cluster):
+    """Two families, of which the second begins with a message from counsel, and one loose document."""
+    records = [
+        {"text": "price list", "custodian": "sales", "family": "a"},
+        {"text": "listword", "custodian": "sales", "family": "a"},
+        {"text": "price opinionword", "custodian": "counsel", "family": "c"},
+        {"text": "annexword", "custodian": "sales", "family": "c"},
+        {"text": "lunchword", "custodian": "sales"},
+    ]
+    cases = collection_of(cluster, KINDS, *(it | {"matter": "acme"} for it in records), cluster_by="matter")
+    return Firm(cluster, cases.name)
+
+
+def words_in(package):
+    return [
+        word for word in ["list", "opinion", "annex", "lunch"] if f"{word}word".encode() in all_bytes(package)
+    ]
+
+
+def mark(firm, id):
+    firm.write(patch=[{"id": id, "set": {"privileged": True}}])
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        ["--match=price", "--where=custodian!=counsel", "--families=family"],
+        ["--match=price", "--filter", json.dumps({"or": [NOT_COUNSEL]})],
+        ["--match=price AND NOT opinion*"],
+        ["--match=listw* OR (price AND NOT opinion*)", "--families=family"],
+    ],
+)
+def test_a_package_withholds_what_any_negation_kept_back(small, flags):
+    receipts = export(small, "hits.csv", *flags)
+    package = small.disclose(receipts)
+    assert words_in(package) == ["list", "lunch"]
+    assert_verdict(package, 4, "with 2 withheld", ["--export", "hits.csv"])
+    assert_verdict(small.disclose(receipts, "--include-excluded"), 0)
+
+
+def test_what_one_alternative_excludes_and_another_finds_is_disclosed(small):
+    receipts = export(small, "hits.csv", "--match=opinionword OR (price AND NOT opinionword)")
+    assert_verdict(small.disclose(receipts), 0)
+
+
+def test_the_relatives_of_a_marked_document_are_withheld_unless_they_were_produced(small):
+    mark(small, "c")
+    assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
+    assert words_in(small.disclose(export(small, "hits.csv", "--match=annexword"))) == [
+        "list",
+        "annex",
+        "lunch",
+    ]
+
+
+def test_whole_families_are_still_withheld_after_a_purge(small):
+    receipts = export(
+        small, "hits.csv", "--match=price", "--families=family", "--withhold-families=custodian=counsel"
+    )
+    small.cluster.run("purge", small.name, "e", "--yes")
+    package = small.disclose(receipts)
+    assert words_in(package) == ["list"]
+    assert_verdict(package, 4, "with 3 withheld", ["--export", "hits.csv"])
+
+
+def test_no_package_is_made_if_the_document_that_kept_its_family_out_is_purged(small):
+    mark(small, "c")
+    receipts = export(
+        small,
+        "hits.csv",
+        "--match=annexword OR list",
+        "--families=family",
+        "--withhold-families=privileged=true",
+    )
+    small.cluster.run("purge", small.name, "c", "--yes")
+    assert "purged" in small.cluster.refuse(*small.disclosing(receipts, "--accept")[1])
+
+
+def test_an_unrelated_purge_does_not_stop_the_package_of_a_fused_search(cluster):
+    firm = Firm(cluster).fill()
+    firm.mark_advice()
+    firm.write(upsert=[{"id": "private", "text": "a diagnosis", "attributes": {"matter": "acme"}}])
+    receipts = firm.receipts([("search", {"text": "price", "vector": VECTOR})])
+    cluster.run("purge", firm.name, "private", "--yes")
+    assert_verdict(firm.disclose(receipts), 4, "with 11 withheld")
+
+
+OPINION = document("opinion", "acme", word="opinionword", custodian="counsel", privileged=True)
+
+
+@pytest.mark.parametrize(
+    "route, request_, what",
+    [
+        ("search", {"vector": OPINION["vector"]}, 'the vector of the withheld "opinion"'),
+        ("search", {"filter": {"similar": {"vector": OPINION["vector"], "gte": 0.5}}}, "the vector of the"),
+        ("search", {"sort": {"by": "custodian", "descending": True}}, "withheld hits are sorted"),
+        ("search", {"facets": {"custodian": {"top": 9}}}, 'only withheld documents have: ["counsel"]'),
+        ("explain", {"match": "opi*"}, "words or values that only withheld documents have"),
+    ],
+)
+def test_accept_alone_hands_over_no_part_of_a_withheld_document(cluster, route, request_, what):
+    firm = Firm(cluster).fill()
+    firm.write(upsert=[OPINION])
+    output, words = firm.disclosing(firm.receipts([(route, request_)]), "--accept")
+    assert what in cluster.refuse(*words) and not output.exists()
+    assert what in cluster.run(*words, "--accept-contents")
+
+
+def test_accept_is_enough_for_the_vectors_and_values_of_disclosed_documents(cluster):
+    firm = Firm(cluster).fill()
+    firm.mark_advice()
+    request = {"vector": document("A001", "acme")["vector"], "facets": {"custodian": {"top": 9}}}
+    cluster.run(*firm.disclosing(firm.receipts([("search", request)]), "--accept")[1])
+
+
+def test_the_receipt_that_confirms_a_retired_key_is_among_what_a_package_reveals(own_cluster):
+    firm = Firm(own_cluster).fill()
+    receipts = firm.receipts([("search", {"text": "price"})])
+    own_cluster.run("signers", "--rotate")
+    said = own_cluster.refuse(*firm.disclosing(receipts)[1])
+    assert "in the scope up to now, and the name of your key" in said

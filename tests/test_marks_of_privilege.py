@@ -1,0 +1,146 @@
+"""`export`, `disclose` and the console hand over no document whose marks the user has not decided on."""
+
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from playwright.sync_api import expect
+
+from browsing import downloaded
+from support import Proxy
+from test_console import visit  # noqa: F401
+from test_disclose import Firm, all_bytes
+from test_export_safety import collection_of, column, refusal
+from test_review import exported
+
+#: Each is a name, a kind, a value, and the condition that finds it. No list of words would have them all.
+IN_OTHER_WORDS = [
+    ("tags", "keywords", ["legal"], "tags=legal"),
+    ("Anwaltsgeheimnis", "boolean", True, "Anwaltsgeheimnis=true"),
+    ("produce", "boolean", False, "produce=false"),
+    ("no_prod", "boolean", True, "no_prod=true"),
+    ("release", "keyword", "No", "release=No"),
+    ("tier", "integer", 3, "tier=3"),
+    ("notes", "text", "Counsel's advice, keep back", "notes~*"),
+    ("logged", "date", "2001-12-07", "logged~*"),
+]
+
+
+def in_a_matter(cluster, name, kind, value):
+    """Only b has the value."""
+    records = [{"matter": "acme", "text": "lunch"}, {"matter": "acme", "text": "counselword", name: value}]
+    return collection_of(cluster, {"matter": "keyword", name: kind}, *records, cluster_by="matter")
+
+
+@pytest.mark.parametrize("name, kind, value, condition", IN_OTHER_WORDS)
+def test_an_export_stops_at_a_value_that_only_the_user_understands(cluster, name, kind, value, condition):
+    cases = in_a_matter(cluster, name, kind, value)
+    said = refusal(cluster, cases)
+    assert "(1 in all, such as b)" in said and condition in said and f"--not-privileged '{name}'" in said
+    assert "such as b" in refusal(cluster, cases, f"--attributes={name}")
+    assert "such as b" in refusal(cluster, cases, "--all-attributes", f"--omit={name}")
+    assert exported(cluster, cases, "--withhold", condition) == "a"
+    assert exported(cluster, cases, "--not-privileged", name) == "ab"
+
+    before = [f"--snapshot={cases.describe()['snapshot']}", "--where=_id!=b"]
+    cases.write([{"id": "a", "matter": "acme", name: value}])
+    assert f"a has come under {condition}" in refusal(cluster, cases, *before)
+
+
+@pytest.mark.parametrize("name, kind, value, condition", IN_OTHER_WORDS)
+def test_disclose_stops_at_a_value_that_only_the_user_understands(cluster, name, kind, value, condition):
+    firm = Firm(cluster, in_a_matter(cluster, name, kind, value).name)
+    receipts = firm.receipts([("search", {"text": "lunch"})])
+    output, words = firm.disclosing(receipts, "--accept", "--accept-contents")
+    assert condition in cluster.refuse(*words) and not output.exists()
+    cluster.run(*words, "--withhold", condition)
+    assert b"counselword" not in all_bytes(output)
+    output, words = firm.disclosing(receipts, "--accept", "--not-privileged", name)
+    cluster.run(*words)
+    assert b"counselword" in all_bytes(output)
+
+
+@pytest.mark.parametrize("name, kind, value, _", IN_OTHER_WORDS)
+def test_the_console_stops_at_a_value_that_only_the_user_understands(visit, cluster, name, kind, value, _):  # noqa: F811
+    page = visit(cluster, in_a_matter(cluster, name, kind, value))
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text(f"b is marked with a value of {name}")
+    page.click("#export")
+    page.get_by_label(f"No such value of {name}").check()
+    assert "counselword" in Path(downloaded(page, "#export-csv", ".csv")).read_text()
+    page.click("#export")
+    page.locator("#export-warnings").get_by_role("button", name="Withhold").click()
+    expect(page.locator("#export-dialog h2").first).to_have_text("Export 1 document")
+    assert "counselword" not in Path(downloaded(page, "#export-dat", ".dat")).read_text()
+
+
+def test_the_console_stops_at_a_tag_that_is_new_since_the_user_judged_the_others(visit, cluster):  # noqa: F811
+    cases = column(cluster, "tags", "keywords", ["hot"])
+    page = visit(cluster, cases)
+    page.click("#export")
+    page.get_by_label("No such value of tags").check()
+    cases.write(patch=[{"id": "a", "add": {"tags": ["legal"]}}])
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("a is now marked with a value of tags")
+
+
+@pytest.mark.parametrize("name", ["PrivYN", "privassertion", "PRIVIND", "PrivAC", "PrivAtty"])
+def test_any_name_with_priv_is_about_privilege(cluster, name):
+    cases = column(cluster, name, "boolean", False, True)
+    assert "marked as privileged (1 in all, such as b)" in refusal(cluster, cases, "--all-attributes")
+
+
+def test_asking_for_one_mark_waives_no_other(cluster):
+    kinds = {
+        "family": "keyword",
+        "tags": "keywords",
+        "privilege_reviewed": "boolean",
+        "privileged": "boolean",
+    }
+    cases = collection_of(
+        cluster,
+        kinds,
+        {"family": "f", "text": "bid", "privilege_reviewed": True},
+        {"family": "f", "privilege_reviewed": True, "privileged": True},
+        {"tags": ["redact", "work product"]},
+    )
+    reviewed = "--where=privilege_reviewed=true"
+    assert "--withhold 'privileged=true' leaves" in refusal(cluster, cases, reviewed)
+    assert "such as b" in refusal(cluster, cases, reviewed, "--match=bid", "--families=family")
+    assert "--withhold 'tags=work product' leaves" in refusal(cluster, cases, "--where=tags=redact")
+    assert exported(cluster, cases, reviewed, "--withhold=privileged=true") == "a"
+
+    before = [reviewed, "--match=bid", f"--snapshot={cases.describe()['snapshot']}"]
+    cases.write(patch=[{"id": "a", "set": {"privileged": True}}])
+    assert "a has come under a mark of privilege" in refusal(cluster, cases, *before)
+
+
+def test_saying_what_tags_are_waives_no_tag_that_mentions_privilege(cluster):
+    cases = column(cluster, "tags", "keywords", ["hot"], ["privileged"])
+    assert "such as b" in refusal(cluster, cases, "--not-privileged=tags")
+    assert exported(cluster, cases, "--not-privileged=tags~*") == "ab"
+
+
+def test_withholding_one_value_of_a_boolean_says_what_the_other_means(cluster):
+    cases = column(cluster, "counsel", "boolean", False, True)
+    assert exported(cluster, cases, "--withhold=counsel=true") == "a"
+    assert exported(cluster, cases, "--where=counsel!=true") == "a"
+
+
+def test_a_sample_is_not_exported_if_one_of_it_is_hidden_between_two_pages(cluster):
+    cases = column(cluster, "privileged", "boolean", *[False] * 8)
+    third = cases.search(sort={"sample": "seed"}, k=3).hits[-1].id
+    reviewer = Firm(cluster, cases.name).reviewer()
+
+    http = SimpleNamespace(request=partial(cluster.http.request, headers=reviewer.headers))
+
+    def hide(_, request, answer):
+        if request.get("sort") and "after" not in request:
+            cases.write(patch=[{"id": third, "set": {"privileged": True}}])
+        return answer
+
+    with Proxy(SimpleNamespace(http=http, urls=cluster.urls), hide) as proxy:
+        flags = ["--sample=seed", "--limit=4", "--page-size=2", "--url", proxy.url]
+        assert "hidden from this key meanwhile" in refusal(cluster, cases, *flags)
