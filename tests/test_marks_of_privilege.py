@@ -12,6 +12,7 @@ from support import Proxy
 from test_console import visit  # noqa: F401
 from test_disclose import Firm, all_bytes
 from test_export_safety import collection_of, column, refusal
+from test_import_again import new_key
 from test_review import exported
 
 #: Each is a name, a kind, a value, and the condition that finds it. No list of words would have them all.
@@ -144,3 +145,20 @@ def test_a_sample_is_not_exported_if_one_of_it_is_hidden_between_two_pages(clust
     with Proxy(SimpleNamespace(http=http, urls=cluster.urls), hide) as proxy:
         flags = ["--sample=seed", "--limit=4", "--page-size=2", "--url", proxy.url]
         assert "hidden from this key meanwhile" in refusal(cluster, cases, *flags)
+
+
+def test_families_are_not_withheld_by_a_key_that_cannot_see_the_marked_members(visit, cluster):  # noqa: F811
+    kinds = {"family": "keyword", "privileged": "boolean"}
+    cases = collection_of(
+        cluster, kinds, {"family": "f", "privileged": True}, {"family": "f"}, {"family": "g"}
+    )
+    flags = ["--families=family", "--withhold-families=privileged=true"]
+    assert exported(cluster, cases, *flags, new_key(cluster, filter={"exists": "family"})) == "c"
+    key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
+    assert "can hide a document from this key" in refusal(cluster, cases, *flags, key)
+    page = visit(cluster, cases, key.split("=", 1)[1])
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&withhold_families=privileged")
+    expect(page.locator("#chips")).to_contain_text("privileged")
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-csv")
+    expect(page.locator("#search-error")).to_contain_text("can hide a document from you")

@@ -40,7 +40,7 @@ export const call = async (path, body, signal) => fromJson(await send(body ? "PO
 
 // A result is read at one snapshot, and must go on working while colleagues hide some of its documents from the user.
 export function post(collection, route, body, signal) {
-  const skipping = (request) => ({ ...request, skip_hidden: true });
+  const skipping = (request) => ({ skip_hidden: true, ...request });
   const bodies = { search: skipping, patch: skipping, searches: (batch) => ({ ...batch, searches: batch.searches.map(skipping) }) };
   return call(`${collectionPath(collection)}/${route}`, (body.snapshot !== undefined && bodies[route]?.(body)) || body, signal);
 }

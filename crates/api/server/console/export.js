@@ -1,19 +1,16 @@
 // The export dialog, and the files that it saves. An export reads one snapshot, and saves nothing unless every match
 // has arrived.
 
-import { call, collectionPath, pageAfter, post, toJson } from "./api.js";
+import { call, collectionPath, fromJson, pageAfter, post, toJson } from "./api.js";
 import { button, byId, download, element, number, plural } from "./dom.js";
 import { caption, display, layoutOf, valueOf } from "./layout.js";
 import { countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
+import { fetchAll, hiddenSince } from "./reread.js";
 
 const PAGE = 1000;
-const LARGEST_PAGE = 100_000;
 const PAGE_OF_MARKS = 5000;
 const LISTED_VALUES = 10;
-// The file is built in the tab's memory.
-const MAX_HITS = 200_000;
-const HIDDEN_SINCE = "Nothing was exported, because some of these documents have been hidden from you since. Search again.";
 const FORMATS = { dat: loadFile, csv: (hits, content) => csv(rowsOf(hits, content)), jsonl: hitLines };
 
 // `run` runs the export as the page's current action. `onWithhold` adds a field to the query.
@@ -148,8 +145,13 @@ async function refuseMarked(result, hits, warned, signal) {
 }
 
 // A relative that is no hit may have been marked since the search too.
-async function refuseMarkedFamilies({ collection, request: { scope }, withholdings = [] }, hits, signal) {
+async function refuseMarkedFamilies({ collection, request: { scope }, withholdings = [], layout }, hits, signal) {
   for (const { filter, familiesOf } of withholdings.filter(({ familiesOf }) => familiesOf)) {
+    // A receipt's request has the filter that the key forces.
+    const { receipt } = await post(collection, "search", { scope, k: 1 }, signal);
+    const forced = toJson(fromJson(receipt.request).filter ?? null);
+    const hiding = Object.keys(layout.kinds).find((name) => !isMetadata(name, layout.scope) && forced.includes(toJson(name)));
+    if (hiding) throw new Error(`Nothing was exported, because ${hiding} can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.`);
     for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
       const exported = { in: { _id: hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id) } };
       const [hit] = (await post(collection, "search", { filter: { and: [exported, filter.not] }, scope, k: 1 }, signal)).hits;
@@ -176,7 +178,7 @@ async function refuseHidden({ collection, request: { scope, snapshot } }, hits, 
   for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
     const ids = hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id);
     const { count } = await post(collection, "search", { filter: { in: { _id: ids } }, scope, snapshot, k: 1, count: true }, signal);
-    if (count < ids.length) throw new Error(HIDDEN_SINCE);
+    if (count < ids.length) throw hiddenSince();
   }
 }
 
@@ -205,36 +207,6 @@ async function exportAll(result, format, content, warned, signal) {
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy }));
   download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
-}
-
-const hasFamilies = ({ relatedBy, withholdings = [] }) => relatedBy || withholdings.some(({ familiesOf }) => familiesOf);
-
-// Any colleague's mark ends the later pages of families, so they are read again as a single page.
-function fetchAll(result, content, pageSize, onProgress, signal) {
-  const inPagesOf = (size) => fetchPages(result, content, size, onProgress, signal);
-  return inPagesOf(pageSize).catch((error) => (error.code === "forbidden" && hasFamilies(result) ? inPagesOf(LARGEST_PAGE) : Promise.reject(error)));
-}
-
-async function fetchPages({ collection, request, total, sample }, content, pageSize, onProgress, signal) {
-  const k = Math.min(pageSize, request.fusion?.rrf?.window ?? pageSize);
-  const paged = { ...request, k, count: true, profile: false, watch: false, include: [], ...content };
-  const hits = [];
-  const receipts = [];
-  // For a sample, `total` is less than the count. For a receipt whose search had no count, and for groups, it is undefined.
-  let wanted = total ?? Infinity;
-  do {
-    if ((total ?? hits.length) > MAX_HITS) throw new Error(`a browser exports at most ${number(MAX_HITS)} documents; use “tideline export” for more`);
-    const page = await pageAfter(collection, { ...paged, k: Math.min(k, wanted - hits.length || 1) }, hits.at(-1), signal);
-    // For each hidden document of a sample, one from outside it moves up.
-    if (sample && page.hits.some(({ id }) => !sample.has(id))) throw new Error(HIDDEN_SINCE);
-    if (total === undefined) wanted = page.count;
-    hits.push(...page.hits);
-    receipts.push(page.receipt);
-    onProgress?.(hits.length / Math.max(wanted, 1));
-    if (page.hits.length < k) break;
-  } while (hits.length < wanted);
-  if (hits.length !== wanted && !request.collapse) throw new Error(receipts.some((it) => it.hidden) ? HIDDEN_SINCE : `${hits.length} of ${wanted} documents arrived`);
-  return { hits, receipts };
 }
 
 export const saveReceipt = (name, receipt) => download(`${name}.receipt.json`, "application/json", [toJson(receipt, 2)]);

@@ -8,6 +8,7 @@ import { columnsOf } from "./table.js";
 
 export const PAGE = 50;
 export const PAGE_OF_IDS = 50_000;
+const DEFAULT_WINDOW = 1000;
 // Without a vector, a document is searched for by its first words.
 const LIKE_CHARACTERS = 4000;
 // Each takes two searches, and a batch has at most a thousand.
@@ -51,6 +52,8 @@ export async function plan(query, layout, signal) {
   }
   if (by && request.filter) request.filter = { related: { by, to: request.filter } };
   const withholdings = withholdingsOf(query, layout);
+  const beforeWithholding = withholdings.some(({ familiesOf }) => familiesOf) ? await counted(collection, request, signal) : undefined;
+  request.snapshot ??= beforeWithholding?.request.snapshot;
   request.filter = allOf([request.filter, ...withholdings.map(({ filter }) => filter)].filter(Boolean));
   const sampleSize = query.has("seed") ? Number(readInteger(query.get("size") ?? "")) : undefined;
   const collapse = query.has("collapse") ? { by: query.get("collapse") } : undefined;
@@ -58,7 +61,14 @@ export async function plan(query, layout, signal) {
   const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true };
   const content = { include: request.vector ? ["excerpt", "passage"] : ["excerpt"], attributes: neededBy(columnsOf(layout), layout) };
   const { sample, snapshot } = sampleSize === undefined ? request : await draw(collection, { ...request, sort }, sampleSize, signal);
-  return { collection, ...reading, sample, relatedBy: by, withholdings, request: { ...request, snapshot, sort, collapse, ...page, ...content } };
+  return { collection, ...reading, sample, relatedBy: by, withholdings, beforeWithholding, request: { ...request, snapshot, sort, collapse, ...page, ...content } };
+}
+
+async function counted(collection, search, signal) {
+  // Rank fusion would count only its window.
+  const request = { ...search, fusion: search.text !== undefined && search.vector ? { sum: { text: 1, vector: 1 } } : undefined, k: 1, count: true };
+  const { count, snapshot } = await post(collection, "search", request, signal);
+  return { request: { ...request, snapshot }, count };
 }
 
 // A sample is drawn once, as a set of ids. A second draw would give others if some had been hidden from the user meanwhile.
@@ -87,6 +97,9 @@ function atLeast(typed, vectors) {
 
 // Whether the search chooses a set of documents, which can be sorted, sampled and tagged. A vector alone ranks them all.
 export const hasSetOfHits = ({ text, vector, filter }) => !vector || (text === undefined && requiresCloseness(filter));
+
+// The window of rank fusion, if the search has that.
+export const windowOf = ({ text, vector, fusion }) => (text !== undefined && vector && !fusion?.sum ? (fusion?.rrf?.window ?? DEFAULT_WINDOW) : undefined);
 
 const requiresCloseness = (filter) => Boolean(filter?.similar ?? filter?.and?.some(requiresCloseness));
 

@@ -7,7 +7,7 @@ import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
 import { conditionsOf, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
-import { doubtsAboutValues, hasSetOfHits, plan } from "./query.js";
+import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
 import { hasFieldsToCode, loadRights, mayCode } from "./rights.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
@@ -22,7 +22,6 @@ const PLACEHOLDERS = {
   meaning: "A sentence that describes what you are looking for",
   hybrid: "A sentence, with the names and terms that matter",
 };
-const DEFAULT_WINDOW = 1000;
 const SCOPE_KINDS = ["keyword", "integer", "boolean"];
 
 export const attempt = oneAtATime(byId("search"), byId("search-error"));
@@ -223,10 +222,7 @@ function show(planned, { snapshot, count, receipt, profile, hits: page }, basis)
 const among = (sample, hits) => (sample ? hits.filter(({ id }) => sample.has(id)) : hits);
 
 // The window of rank fusion, if a ranking may have filled it.
-function filledWindow({ text, vector, fusion }, count) {
-  const window = fusion?.rrf?.window ?? DEFAULT_WINDOW;
-  return text !== undefined && vector && !fusion?.sum && count >= window ? window : undefined;
-}
+const filledWindow = (request, count) => (count >= windowOf(request) ? windowOf(request) : undefined);
 
 function adviceForNoHits({ text, filter }) {
   if (text === undefined && !filter) return "There are no documents here yet. “tideline import” loads mail and load files.";

@@ -34,8 +34,8 @@ export async function credentials() {
   if (renewal?.refresh_token && Date.now() > renewal.due) {
     // If the provider is down, the token that we have may still be good. The node decides that.
     renewing ??= renew(renewal).finally(() => (renewing = null));
-    await renewing;
   }
+  await renewing;
   const [key, group] = [sessionStorage.getItem(KEY), chosenGroup()];
   // A header takes bytes, one for each character.
   const groupBytes = String.fromCharCode(...new TextEncoder().encode(group));

@@ -3,7 +3,8 @@
 import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
 import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
-import { unranked } from "./query.js";
+import { PAGE_OF_IDS, unranked } from "./query.js";
+import { fetchAll, hasFamilies } from "./reread.js";
 import { codingOf, mayCode } from "./rights.js";
 
 const OFFERED_TAGS = 12;
@@ -196,7 +197,17 @@ export function askToTagAll(result, onTagged) {
   });
 }
 
-async function patchAll({ collection, request, sample }, change, idempotency_key) {
-  const { filter = { and: [] }, scope, snapshot } = sample ? { ...request, filter: { in: { _id: [...sample] } } } : await unranked(collection, request);
-  return (await post(collection, "patch", { filter, scope, snapshot, ...change, idempotency_key })).count;
+async function patchAll(result, change, key) {
+  const { collection, request, sample, hits, total } = result;
+  const patch = async (more) => (await post(collection, "patch", { scope: request.scope, snapshot: request.snapshot, ...change, idempotency_key: key, ...more })).count;
+  const byIds = (ids) => patch({ filter: { in: { _id: ids } }, idempotency_key: `${key}-ids` });
+  if (sample) return byIds([...sample]);
+  if (hasFamilies(result) && hits.length === total) return byIds(hits.map(({ id }) => id));
+  const { filter = { and: [] } } = await unranked(collection, request);
+  if (!hasFamilies(result)) return patch({ filter });
+  // Without the documents that have been hidden since, the filter may find other families.
+  return patch({ filter, skip_hidden: false }).catch(async (error) => {
+    if (error.code !== "forbidden") throw error;
+    return byIds((await fetchAll(result, { attributes: [] }, PAGE_OF_IDS)).hits.map(({ id }) => id));
+  });
 }

@@ -36,6 +36,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/console/privilege.js", SCRIPT, include_str!("../../console/privilege.js")),
     ("/console/query.js", SCRIPT, include_str!("../../console/query.js")),
     ("/console/reading.js", SCRIPT, include_str!("../../console/reading.js")),
+    ("/console/reread.js", SCRIPT, include_str!("../../console/reread.js")),
     ("/console/rights.js", SCRIPT, include_str!("../../console/rights.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
     ("/console/sign-in.js", SCRIPT, include_str!("../../console/sign-in.js")),

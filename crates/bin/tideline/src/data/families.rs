@@ -67,6 +67,10 @@ impl Families {
         Ok(all)
     }
 
+    pub fn withholds_whole(&self) -> bool {
+        !self.withhold_families.is_empty()
+    }
+
     pub fn is_used(&self) -> bool {
         self.by.is_some() || !self.withhold.is_empty()
     }

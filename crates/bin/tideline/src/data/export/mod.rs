@@ -22,7 +22,6 @@ use self::content::{Chosen, Content};
 use self::later_marks::Exported;
 use self::privilege::PrivilegeArguments;
 use super::Remote;
-use super::condition::Operator;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
@@ -95,17 +94,19 @@ pub async fn run(
     let shown = Vec::from_iter(attributes.iter().filter(|_| content.all_attributes).map(|it| it.0.clone()));
     let marks_in = |schema: &Schema| {
         let mut marks = options.privilege.marks(schema)?;
-        marks.waive_asked_for(&conditions)?;
-        marks.explain_withheld(&withholding);
-        marks.explain_withheld(conditions.iter().filter(|it| it.operator == Operator::Unequal));
+        marks.waive_decided(&conditions, &withholding)?;
         shown.iter().for_each(|name| marks.explain(name));
         anyhow::Ok(marks)
     };
     let marks = marks_in(&remote.schema)?;
     let withheld = query.families.withheld(&remote.schema)?;
     let has_families = query.families.by.is_some();
+    let withholds_families = query.families.withholds_whole();
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
+    if withholds_families {
+        relatives::require_sight_of_all(&remote, &request).await?;
+    }
     let excluding = if options.all_relatives { &[][..] } else { &conditions };
     let relatives = match before_families.clone() {
         Some(found) => relatives::check(&remote, &mut request, found, excluding).await?,

@@ -90,9 +90,17 @@ impl Marks {
         self.waive_asked_for(&[condition])
     }
 
+    /// Waives what an export's `--where` and `--withhold` conditions have already decided.
+    pub fn waive_decided(&mut self, conditions: &[Condition], withheld: &[Condition]) -> Result<()> {
+        self.explain_withheld(
+            conditions.iter().filter(|it| it.operator == Operator::Unequal).chain(withheld),
+        );
+        self.waive_asked_for(conditions)
+    }
+
     /// Waives the very values that the conditions ask for. Whoever lists the documents with a mark wants them, as for a
     /// privilege log, but has said nothing about their other marks.
-    pub fn waive_asked_for(&mut self, conditions: &[Condition]) -> Result<()> {
+    fn waive_asked_for(&mut self, conditions: &[Condition]) -> Result<()> {
         for condition in conditions.iter().filter(|condition| condition.operator == Operator::Equal) {
             if let Some(field) = self.0.get_mut(&condition.name) {
                 field.harmless.insert(shown(&condition.attribute()?));

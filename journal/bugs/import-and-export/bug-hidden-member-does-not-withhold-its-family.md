@@ -1,0 +1,13 @@
+# A reviewer's key exported the families that it was told to withhold
+
+**How it showed.** With a key that can't see privileged documents, `--withhold-families privileged=true` withheld nothing, and exported their attachments.
+
+**Found by** a model that was mending the console's exports.
+
+**Cause.** A key's filter applies before `related`, so that a search tells nothing of hidden documents.
+
+**Fix.** That has to stay. So `export` and the console refuse to withhold families if the key's filter names an attribute that isn't metadata. A filter on a matter or a custodian shows families whole, and is accepted.
+
+**Test.** `test_families_are_not_withheld_by_a_key_that_cannot_see_the_marked_members`.
+
+**Cost.** Such a production needs a key that sees all documents.
