@@ -29,8 +29,8 @@ The table at the top of `crates/engine/index/src/lib.rs` is the reference. The r
 - **The scrub and the import read with direct IO.** The first version read through the page cache, which
   proves nothing about the disk, and would have pulled every f32 vector through the cache.
 
-A file that is cut short, or a read error, under a live map kills the process with SIGBUS. That costs
-time and no answer, and the next open or read reports `corrupt_data`. A folder without a manifest but
+A file that is cut short, or a read error, under a live map killed the process with SIGBUS, until
+[that was caught](bugs/memory-and-time/bug-fault-under-a-live-map.md). A folder without a manifest but
 with segments is corrupt, not empty; so an empty manifest is written before the first segment.
 
 Checksums catch accidents. A file forged with valid checksums could make the reader panic, until

@@ -19,15 +19,15 @@ def spoil(path, wanted):
             file.write(bytes(len(wanted)))
 
 
-def cut(path):
-    """This is like sectors that can't be read: reading them fails, and touching their map is fatal."""
+def cut(path, pause_s):
+    """This is like sectors that can't be read: reading them fails, and touching their map raises SIGBUS."""
     with open(path, "r+b") as file:
         file.truncate(0)
     # A node believes for up to a second that a page is still cached.
-    time.sleep(1.1)
+    time.sleep(pause_s)
 
 
-@pytest.mark.parametrize("section", ["vectors", "records", "postings", "unreadable"])
+@pytest.mark.parametrize("section", ["vectors", "records", "postings", "unreadable", "in use"])
 def test_a_bad_block_is_named_and_repaired_and_no_search_fails(own_cluster, section):
     records, _ = corpus(2500)
     records[7]["custodian"] = MARK.decode()
@@ -45,7 +45,8 @@ def test_a_bad_block_is_named_and_repaired_and_no_search_fails(own_cluster, sect
         "vectors": ({"vector": vectors[7]}, lambda path: spoil(path, vectors[7].tobytes()[100:108])),
         "records": ({"vector": vectors[7], "include": ["attributes"]}, lambda path: spoil(path, MARK)),
         "postings": ({"filter": {"match": '"price fixing"'}}, lambda path: spoil(path, path.read_bytes())),
-        "unreadable": ({"vector": vectors[7]}, cut),
+        "unreadable": ({"vector": vectors[7]}, lambda path: cut(path, 1.1)),
+        "in use": ({"vector": vectors[7]}, lambda path: (answers(), cut(path, 0))),
     }[section]
 
     def is_saved(node):
@@ -69,11 +70,8 @@ def test_a_bad_block_is_named_and_repaired_and_no_search_fails(own_cluster, sect
             damaged[path] = path.read_bytes()
     assert damaged and answers() == expected
 
-    named = (
-        'section "vectors": bytes'
-        if section == "unreadable"
-        else f'section "{section}": checksum mismatch in bytes'
-    )
+    unreadable = {"unreadable": 'section "vectors": bytes', "in use": 'section "vectors": '}
+    named = unreadable.get(section, f'section "{section}": checksum mismatch in bytes')
     eventually("the log to name the block", lambda: named in Path(node["log"]).read_text())
     eventually(
         "the repair", lambda: not any(it.exists() and it.read_bytes() == damaged[it] for it in damaged)

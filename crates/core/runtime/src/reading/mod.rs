@@ -9,6 +9,7 @@
 //! None of them checks the bytes. `journal/reads-off-the-scan-threads.md` has the alternatives and their costs.
 
 mod bypass;
+mod map_faults;
 mod readers;
 mod real_file;
 mod residency;

@@ -14,6 +14,7 @@ use tideline_scheduler::{Phase, RequestContext, hand_over_core};
 
 use super::DiskReads;
 use super::bypass::OPEN_BYTES;
+use super::map_faults::FaultGuard;
 use super::residency::Residency;
 use crate::pages::{populate, read_ahead};
 
@@ -27,6 +28,8 @@ const LONG_READ_BYTES: usize = 64 << 10;
 static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
 
 pub struct RealFile {
+    /// It comes first, so that it is dropped before the map.
+    faults: FaultGuard,
     /// The whole file, without read-ahead.
     map: Bytes,
     residency: Residency,
@@ -43,6 +46,7 @@ impl RealFile {
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         Self {
+            faults: FaultGuard::new(&map),
             residency: Residency::new(map.len()),
             map,
             descriptor: may_keep.then_some(file),
@@ -66,7 +70,7 @@ impl RealFile {
 
     #[inline]
     pub(super) fn is_cached(&self, range: Range<usize>) -> bool {
-        self.residency.holds(&self.map, range)
+        !self.faults.has_failed() && self.residency.holds(&self.map, range)
     }
 
     pub(super) fn read_into(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
@@ -82,8 +86,12 @@ impl RealFile {
         if range.len() >= LONG_READ_BYTES {
             return self.finish_read(offset, out);
         }
-        out.copy_from_slice(&self.map[range]);
-        Ok(())
+        self.copy_mapped(&self.map[range], out)
+    }
+
+    fn copy_mapped(&self, mapped: &[u8], out: &mut [u8]) -> io::Result<()> {
+        out.copy_from_slice(mapped);
+        if self.faults.has_failed() { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 
     /// Sends the device a request for the range, and does not wait for it.
@@ -103,7 +111,7 @@ impl RealFile {
         let range = offset..offset + out.len();
         match &self.descriptor {
             Some(file) => file.read_exact_at(out, offset as u64)?,
-            None => out.copy_from_slice(populate(&self.map[range.clone()])?),
+            None => self.copy_mapped(populate(&self.map[range.clone()])?, out)?,
         }
         self.note_read(range);
         Ok(())

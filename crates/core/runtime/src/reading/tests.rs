@@ -117,3 +117,22 @@ async fn a_simulated_file_misses_now_and_then_and_shows_later_damage() {
     assert_eq!(**reads[0].as_ref().unwrap(), [1, 0]);
     assert!(reads[1].is_err());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_page_that_fails_after_it_was_found_cached_ends_no_process() {
+    for is_lent in [false, true] {
+        for (root, file, content) in SIZES[1..].iter().copied().map(cold_file) {
+            let (range, (_other_root, other, other_content)) = (900_000..900_100, cold_file(SIZES[1]));
+            assert_eq!(file.read(range.clone()).unwrap(), content[900_000..900_100]);
+            let lent = &file.whole()[900_000..900_100];
+            fs::File::options().write(true).open(root.path().join("file")).unwrap().set_len(1 << 19).unwrap();
+            if is_lent {
+                assert_eq!(std::hint::black_box(lent), [0; 100]);
+            }
+            assert!(file.read(range.clone()).is_err() && file.cached(range.clone()).is_none());
+            assert!(file.read(0..100).ok().is_none_or(|start| start == content[..100]));
+            assert_eq!(other.read(range).unwrap(), other_content[900_000..900_100]);
+        }
+    }
+}
