@@ -59,6 +59,8 @@ pub(crate) enum Request {
     PastPurges(Vec<ShardRef>),
     /// Asks which of these shards the node serves. The reply is a `Vec<ShardRef>`. This needs cluster version 6.
     Serving(Vec<ShardRef>),
+    /// Has the node hold back new parts of the shard for so long. The reply is `()`. This needs cluster version 6.
+    PauseWrites(ShardRef, std::time::Duration),
     /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.
     AllPurges(PurgeRange),
     /// Work for the node's HTTP server, which also makes the reply. This needs cluster version 5.
@@ -174,6 +176,7 @@ impl Request {
             | Request::Note(..)
             | Request::Homes(..)
             | Request::Serving(_)
+            | Request::PauseWrites(..)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }
             | Request::Divide { .. }

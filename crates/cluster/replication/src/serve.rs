@@ -47,6 +47,10 @@ impl Replication {
             Request::Serving(shards) => {
                 encode(&Vec::from_iter(shards.into_iter().filter(|&it| self.serves(it))))
             }
+            Request::PauseWrites(shard, pause) => {
+                self.replica(shard).inspect(|replica| replica.pause_writes(pause));
+                encode(&())
+            }
             Request::Note(writes, news) => {
                 news.iter().for_each(|news| self.log.take_news(news));
                 self.with_position(&self.store_notes(writes).await)
@@ -108,6 +112,7 @@ impl Replication {
         self.await_readable(&parts).await?;
         let deadline = Instant::now() + LAG_PATIENCE;
         for replica in parts.iter().filter_map(|part| self.replica(part.shard)) {
+            replica.await_end_of_pause(deadline).await?;
             replica.await_lag_within(self.settings.max_lag, deadline).await?;
         }
         let decode_part =

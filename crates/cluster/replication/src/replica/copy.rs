@@ -9,6 +9,7 @@ use tideline_index::{CheckpointImport, FileListing, ShardStore as Index};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::{Charge, Purpose};
 use tideline_state::ShardRef;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::driver::{FAILURES_BEFORE_DISCARDING, Files, ReplicaDriver};
@@ -40,6 +41,7 @@ impl ReplicaDriver {
         let limits = &node.work_limits;
         let limit = if goal.shard.role.is_child() { &limits.copies_of_children } else { &limits.copies };
         let _permit = limit.acquire().await.expect("the semaphore is never closed");
+        let began = Instant::now();
         // How much memory the peer's files will need is not known until they are here, so this only checks
         // that the node has some to spare.
         drop(
@@ -84,6 +86,7 @@ impl ReplicaDriver {
             state.is_damaged = false;
         });
         self.holds_copy = true;
+        self.rounds.note_copy(began);
         self.open(goal, Files::JustChecked)
             .await?
             .ok_or_else(|| held_up(Error::corrupt("the copy is damaged")))

@@ -13,11 +13,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::{Instant, sleep};
 
+use super::pacing::CopyRounds;
 use super::{Goal, Replica, ReplicaPhase, delete_folder};
 use crate::Replication;
 use crate::lowered_limit::OpeningRoom;
@@ -56,6 +58,7 @@ pub(super) struct ReplicaDriver {
     pub emptied_through: Snapshot,
     /// Whether the files have been open before, so that they are opened again only for a reason to doubt them.
     has_opened: bool,
+    pub rounds: CopyRounds,
 }
 
 /// A search of the kept files. They never change, so it is repeated only if some of them could not be read.
@@ -91,6 +94,7 @@ pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) -> ShardR
         last_search: None,
         emptied_through: Snapshot(0),
         has_opened: false,
+        rounds: CopyRounds::default(),
     };
     let maintenance = [
         tokio::spawn(node.clone().keep_checkpointing(replica.clone())),
@@ -131,7 +135,7 @@ impl ReplicaDriver {
         loop {
             let goal = goals.borrow_and_update().clone();
             let outcome = match &goal {
-                Some(goal) => self.reach(goal).await,
+                Some(goal) => self.reach_in_time(goal).await,
                 None => self.retire().await,
             };
             match outcome {
@@ -144,6 +148,25 @@ impl ReplicaDriver {
                 }
                 Err(error) => self.pause_after(error).await,
             }
+        }
+    }
+
+    /// Like [`Self::reach`], but slows the shard's writes meanwhile if they have outrun the earlier attempts.
+    async fn reach_in_time(&mut self, goal: &Goal) -> Result<()> {
+        let (node, replica) = (self.node.clone(), self.replica.clone());
+        if replica.index().is_some_and(|index| index.applied() < goal.shard.trimmed.number) {
+            self.rounds.note_outdated();
+        } else if self.rounds.has_begun()
+            && replica.phase() == ReplicaPhase::Serving
+            && !replica.lags_by(node.settings.max_lag)
+        {
+            self.rounds = CopyRounds::default();
+        }
+        let pacing = self.rounds.span().map(|span| Box::pin(node.pace_writes(replica, span)));
+        tokio::select! {
+            biased;
+            reached = self.reach(goal) => reached,
+            Some(never) = OptionFuture::from(pacing) => match never {},
         }
     }
 

@@ -2,13 +2,14 @@
 //!
 //! `driver` runs the replica's main task, which uses `replay` to apply writes and `copy` to fetch a peer's
 //! files, or else `rebuild` to read its quarantined ones. `maintenance` writes checkpoints, merges segments and scrubs files.
-//! `emptying` is the last resort of one that has no room to erase a purge.
+//! `emptying` is the last resort of one that has no room to erase a purge, and `pacing` of one that the writes outrun.
 
 mod apply_batch;
 mod copy;
 mod driver;
 mod emptying;
 mod maintenance;
+mod pacing;
 mod rebuild;
 mod refill;
 mod replay;
@@ -51,6 +52,8 @@ pub(crate) struct Replica {
     /// The newest write that a reader has asked for.
     wanted: watch::Sender<Snapshot>,
     was_read: AtomicBool,
+    /// New parts wait until then, so that a rejoining replica can catch up.
+    paused_until: Mutex<Option<Instant>>,
     /// Signalled when the index may be worth merging, or may have purged documents to erase.
     pub grown: Notify,
     /// The replica's heap memory, as charged to the node's account.
@@ -149,6 +152,7 @@ impl Replica {
             state,
             wanted,
             was_read: false.into(),
+            paused_until: Mutex::default(),
             grown,
             memory,
             removals,

@@ -130,6 +130,27 @@ async fn a_replica_catches_up_while_the_writes_go_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_catches_up_although_each_copy_outlasts_the_writes_that_are_kept() {
+    let mut settings = Settings { copy_bytes_per_second: 8_000, chunk_bytes: 1024, ..Settings::small() };
+    settings.keep_for_copies.writes = 40;
+    let mut cluster = with_checkpoints(settings, 3).await;
+    cluster.kill(1);
+    cluster.write_steadily(40, |_| false).await;
+    cluster.start(1, MemoryDisk::default());
+    let (began, mut ready_for) = (tokio::time::Instant::now(), 0);
+    while ready_for < 100 {
+        assert!(began.elapsed() < Duration::from_secs(300), "it never caught up");
+        if let Err(error) = cluster.try_write(sample(cluster.history.len()), None).await {
+            assert_eq!(error.code, ErrorCode::Overloaded);
+        }
+        sleep(Duration::from_millis(50)).await;
+        ready_for = if cluster.node(1).replication.is_ready() { ready_for + 1 } else { 0 };
+    }
+    cluster.write_steadily(100, |_| false).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_scrub_finds_damage_and_a_peer_repairs_it() {
     let cluster = with_checkpoints(Settings::small(), 3).await;
     cluster.hold(1, [2, 3], Copy);
