@@ -7,6 +7,7 @@ import tarfile
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from support import ROOT, SCHEMA, Cluster, corpus, eventually
 
@@ -194,3 +195,43 @@ def test_the_second_purge_of_an_id_counts_in_a_folder_whose_parts_say_nothing_of
     cluster.run("salvage", "data", "-o", "salvaged")
     assert json.loads(Path("salvaged/8.jsonl").read_text())["text"] == "harmless"
     assert json.loads(Path("salvaged/8.doubts.jsonl").read_text()) == {"id": "a", "doubt": "purged"}
+
+
+def short_vectors(cluster, metric):
+    """Scaling a vector of four dimensions a second time changes about one in a hundred."""
+    cases = cluster.client().create_collection("cases", shards=2, dimensions=4, metric=metric)
+    vectors = np.random.default_rng(1).normal(size=(1500, 4))
+    if metric == "dot":
+        vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    cases.write([{"id": f"v{n}", "text": "bid", "vector": it} for n, it in enumerate(vectors[:500])])
+    passages = [{"start": 0, "end": 3, "vector": it} for it in vectors[500:]]
+    cases.write([{"id": "long", "text": "bid", "passages": passages}])
+
+
+def vectors_of(cluster, name):
+    cluster.run("export", name, "--with-vectors", "-o", f"{name}.jsonl")
+    lines = map(json.loads, Path(f"{name}.jsonl").read_text().splitlines())
+    return {it["id"]: it.get("vector") or it["passages"] for it in lines}
+
+
+@pytest.mark.parametrize("metric", ["cosine", "dot"])
+def test_salvaged_vectors_come_back_bit_for_bit(tmp_path, metric):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        short_vectors(cluster, metric)
+        cluster.stop(0)
+        documents, flags = salvage(cluster, 0)
+        cluster.start(0)
+        cluster.wait_until_ready()
+        cluster.run("collection", "create", "salvaged", "--metric", metric, *flags)
+        cluster.run("import", "salvaged", documents)
+        assert vectors_of(cluster, "salvaged") == vectors_of(cluster, "cases")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_exported_vectors_come_back_bit_for_bit_under_cosine(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        short_vectors(cluster, "cosine")
+        exported = vectors_of(cluster, "cases")
+        cluster.run("collection", "create", "copy", "--dimensions", "4")
+        cluster.run("import", "copy", "cases.jsonl")
+        assert vectors_of(cluster, "copy") == exported

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, from_value};
 use tideline_api::{Attribute, PassageBody, Vector, nearest};
-use tideline_model::{AttributeKind, DocId, Document, Passage, Schema};
+use tideline_model::{AttributeKind, DocId, Document, Metric, Passage, Schema};
 
 use super::Record;
 use super::cells::addresses::{self, AS_WRITTEN};
@@ -38,6 +38,7 @@ pub(super) struct Untyped {
     pub text: String,
     pub vector: Option<Vec<f32>>,
     pub passages: Vec<Passage>,
+    unscaled: Vec<Vec<f32>>,
     pub attributes: Vec<Given>,
     /// The cell that names the zone of the record's times.
     pub zone: Option<String>,
@@ -90,6 +91,7 @@ impl Fields {
         });
         let vector = vector.transpose().with_context(|| self.vector.clone())?.map(Vec::from);
         let passages = take_passages(&mut record)?;
+        let unscaled = crate::unscaled::take(&mut record)?;
         let nested = nested
             .into_iter()
             .flatten()
@@ -101,6 +103,7 @@ impl Fields {
             text,
             vector,
             passages,
+            unscaled,
             attributes: self.attributes(fields, is_exact),
             zone,
             is_exact,
@@ -148,9 +151,12 @@ impl Fields {
         schema: &Schema,
         spelling_of: impl Fn(&str) -> &'a Spelling,
     ) -> Result<Document> {
-        let Untyped { id, text, vector, passages, attributes, zone, .. } = untyped;
+        let Untyped { id, text, vector, passages, unscaled, attributes, zone, .. } = untyped;
         let mut document =
             Document { id: DocId::from(id.as_str()), text, vector, passages, ..Document::default() };
+        if schema.metric == Metric::Cosine {
+            crate::unscaled::put_in(&mut document, unscaled);
+        }
         for Given { name, raw, time } in attributes {
             let &kind = schema.attributes.get(&name).ok_or_else(|| self.unknown(&name, schema))?;
             let (spelling, beside) =
