@@ -1,5 +1,7 @@
 """What a model is sent of a text, and which text gets its answers."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -36,3 +38,23 @@ def test_every_message_of_a_chat_is_embedded(node, endpoint):  # noqa: F811
     endpoint.requests.clear()
     node.client().collection("mail").upload([{"id": "chat", "text": text}])
     assert [request["input"] for request in endpoint.requests] == [["\n".join(messages)]]
+
+
+def test_an_upload_that_is_run_again_embeds_the_later_record_of_a_repeated_id(node, endpoint):  # noqa: F811
+    records = [{"id": "a", "text": "draft"}, {"id": "a", "text": SENTENCE * 10}]
+    mail, calls = node.client(retry_for_s=0).collection("mail"), itertools.count()
+    endpoint.refusal = lambda texts: "seller" in texts[0] and next(calls) > 0 and (503, {}, "restarting")
+    with pytest.raises(tideline.ModelUnavailable):
+        mail.upload(iter(records), batch_size=1)
+    endpoint.refusal = lambda texts: None
+    assert mail.upload(iter(records), batch_size=1).unchanged == 1
+    assert mail.document("a").passages[-1].end == len((SENTENCE * 10).strip())
+
+
+def test_a_refused_text_of_a_repeated_id_is_named_and_stops_nothing(node, endpoint):  # noqa: F811
+    endpoint.refusal = lambda texts: "xyzzy" in texts and (400, {}, "no")
+    records = [{"id": "a", "text": "draft"}, {"id": "a", "text": "xyzzy"}, {"id": "b", "text": "later"}]
+    mail = node.client().collection("mail")
+    with pytest.raises(tideline.NotAllUploaded) as refusal:
+        mail.upload(iter(records), batch_size=1)
+    assert refusal.value.ids == ["a"] and mail.document("b").vector is not None

@@ -1,5 +1,8 @@
 """The Python client sends what its caller gave, once, or refuses it."""
 
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
 import httpx
 import numpy as np
 import pandas as pd
@@ -64,3 +67,33 @@ def test_a_view_for_a_user_keeps_its_group(cluster, monkeypatch):
 def test_a_name_that_fits_no_header_is_refused_before_any_write(cluster):
     with pytest.raises(ValueError, match="control character"):
         cluster.client().as_user("ann\nbob")
+
+
+def test_a_key_may_have_its_files_line_feed_and_a_bad_one_is_not_printed(cluster):
+    assert cluster.client(key=cluster.key + "\n").whoami() == cluster.client().whoami()
+    with pytest.raises(ValueError, match="^the key has a character that no key has$"):
+        cluster.client(key=f"{cluster.key}\n{cluster.key}")
+
+
+def test_a_gateways_error_is_no_refusal(cluster, empty, monkeypatch):
+    page = {"error": {"code": "GatewayTimeout", "message": "the backend is slow"}}
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda *_: httpx.Response(504, json=page))
+    with pytest.raises(tideline.OutcomeUnknown, match="not from a node"):
+        cluster.client(retry_for_s=0).collection(empty.name).write([{"id": "a"}])
+
+
+def test_large_bodies_share_no_connection_of_http2(cluster, empty, monkeypatch):
+    send, in_use, all_are_sending = httpx.AsyncHTTPTransport.handle_async_request, [], asyncio.Event()
+
+    async def watched(pool, request):
+        in_use.append(pool)
+        if len(in_use) == 4:
+            all_are_sending.set()
+        await all_are_sending.wait()
+        return await send(pool, request)
+
+    monkeypatch.setattr(httpx.AsyncHTTPTransport, "handle_async_request", watched)
+    with cluster.client(http2=True) as client, ThreadPoolExecutor(4) as threads:
+        write = client.collection(empty.name).write
+        list(threads.map(lambda id: write([{"id": id, "text": "long " * 100_000}]), "abcd"))
+    assert len(set(in_use[:4])) == 4

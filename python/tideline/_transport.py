@@ -151,6 +151,8 @@ class Transport:
             if status == 200:
                 return answer
             error = answer["error"]
+            if not isinstance(error["retryable"], bool):
+                raise TypeError("a gateway's errors may have a code and a message too")
             raise BY_CODE.get(error["code"], Error)(
                 error["message"], error.get("shards", ()), error.get("ids", ())
             )
@@ -159,6 +161,9 @@ class Transport:
 
 
 def _headers(key: str | None, user: str | None) -> dict[str, str]:
+    key = key and key.strip()
+    if key and not (key.isascii() and key.isprintable()):
+        raise ValueError("the key has a character that no key has")
     headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
     return headers | ({"Tideline-User": _one_line(user)} if user else {})
 

@@ -22,18 +22,17 @@ log = logging.getLogger("tideline")
 
 
 class Upload:
-    """`change(route, body)` sends a change. `embed(bodies)` adds a vector for each text's beginning."""
+    """`change(route, body)` sends a change."""
 
     def __init__(
         self,
         io: Io,
         change: Callable[[str, Body], Awaitable[Any]],
-        embed: Callable[[list[Body]], Awaitable[None]],
         options: Mapping[str, Any],
         snapshot: int,
     ) -> None:
         self._io = io
-        self._change, self._embed, self._options = change, embed, options
+        self._change, self._options = change, options
         # Batches may be sent by several threads. They have no id in common, and each step below is atomic.
         self._snapshots = {snapshot}
         #: What became of the last record of each id, and at which snapshot.
@@ -64,6 +63,7 @@ class Upload:
         return self._finish()
 
     async def _send(self, batch: list[Body]) -> None:
+        repeated = [body for body in batch if body["id"] in self._outcomes or body["id"] in self._different]
         for body in batch:
             self._different.pop(body["id"], None)
             self._overruled.pop(body["id"], None)
@@ -82,6 +82,8 @@ class Upload:
             self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
+        if self._options["embed"]:
+            await self._embed_rewritten(repeated, rewritten)
 
     def _finish(self) -> Uploaded:
         named = self._different.keys() | self._unembedded.keys()
@@ -117,10 +119,7 @@ class Upload:
 
         rewritten: set[str] = set()
         own = sorted((body for body in batch if outcome(body)[0] == "inserted"), key=outcome)
-        bare = [it["id"] for it in own if self._options["embed"] and not it.keys() & {"vector", "passages"}]
         for (_, inserted_at), bodies in [(key, list(group)) for key, group in groupby(own, outcome)]:
-            if self._options["embed"]:
-                await self._embed(bodies)
             while bodies:
                 try:
                     answer = await self._change(
@@ -134,15 +133,19 @@ class Upload:
                     rewritten.update(ids := [body["id"] for body in bodies])
                     self._note(ids, "inserted", answer["snapshot"])
                     break
-        if embedded := [{"id": id} for id in bare if id in rewritten]:
-            # Only a load cuts a text into passages.
-            await self._embed_again(embedded)
         return rewritten
 
-    async def _embed_again(self, bodies: list[Body]) -> None:
+    async def _embed_rewritten(self, repeated: list[Body], rewritten: set[str]) -> None:
+        """A plain write embeds nothing, so a load gives those documents their vectors.
+
+        That covers the ones that are unchanged, since an earlier upload may have ended between the two.
+        """
+        unchanged = {it["id"] for it in repeated if self._outcomes.get(it["id"], ("", 0))[0] == "unchanged"}
+        bare = (it["id"] for it in repeated if not it.keys() & {"vector", "passages"})
+        bodies = [{"id": id} for id in bare if id in rewritten or id in unchanged]
         while bodies:
-            answer = await self._change("load", {"documents": bodies, "replace": True, "reembed": True})
-            self._note(answer["replaced"], "inserted", answer["snapshot"])
+            answer = await self._change("load", {"documents": bodies, "replace": True})
+            self._snapshots.add(answer["snapshot"])
             self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
             bodies = [{"id": id} for id in answer["pending"]]
 

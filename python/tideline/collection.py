@@ -114,10 +114,7 @@ class AsyncCollection:
         Each patch has an `id` and the fields of an `Edit`. With `if_unchanged_since`, it raises `Conflict`
         if a write after that snapshot has changed one of the ids. So 0 means that they never existed.
         """
-        if isinstance(delete, str):
-            raise TypeError("`delete` takes a list of ids, not one id")
-        if columns(delete):
-            raise TypeError("`delete` takes a list of ids, such as a table's column, and not the table")
+        _require_list("`delete` takes a list of ids", delete)
         documents = [document_body(record) for record in upsert]
         changes = {"upsert": documents, "patch": [dict(each) for each in patch], "delete": list(delete)}
         body = changes | given(if_unchanged_since=if_unchanged_since)
@@ -169,7 +166,7 @@ class AsyncCollection:
         options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
         options["reembed"] = reembed
         change = partial(self._change, key=None)
-        upload = Upload(self._transport.io, change, self._add_vectors, options, described["snapshot"])
+        upload = Upload(self._transport.io, change, options, described["snapshot"])
         # An empty cell says that there is no text, but a missing field says nothing.
         blank = {"text": ""} if "text" in names else {}
         parts = batches(last_records(documents, vectors), batch_size)
@@ -179,8 +176,7 @@ class AsyncCollection:
         self, texts: Sequence[str], role: Literal["query", "document"] = "query"
     ) -> NDArray[np.float32]:
         """A row for each text, from the collection's model."""
-        if isinstance(texts, str):
-            raise TypeError("`embed` takes a list of texts, not one")
+        _require_list("`embed` takes a list of texts", texts)
         rows: list[str] = []
         for start in range(0, len(texts), TEXTS_PER_CALL):
             body = {"texts": list(texts[start : start + TEXTS_PER_CALL]), "as": role}
@@ -285,8 +281,7 @@ class AsyncCollection:
         **options: Unpack[ReportOptions],
     ) -> TermReport:
         """The hits of each term. `split` is an attribute, or for a date `{"by": "sent", "per": "month"}`."""
-        if isinstance(terms, str):
-            raise TypeError("`terms` takes a list of expressions, not one")
+        _require_list("`terms` takes a list of expressions", terms)
         by = {"by": split} if isinstance(split, str) else split
         body = given(terms=list(terms), filter=filter, families=families, split=by, **options)
         return TermReport.from_json(await self._transport.read("POST", self._path("terms"), body))
@@ -332,18 +327,16 @@ class AsyncCollection:
             **{name: [await self._without_sentences(it) for it in filter[name]] for name in lists},
         }
 
-    async def _add_vectors(self, batch: list[dict[str, Any]]) -> None:
-        bare = (it for it in batch if "vector" not in it and not it.get("passages"))
-        missing = [it for it in bare if it.get("text", "").strip()]
-        for document, vector in zip(
-            missing, await self.embed([it["text"] for it in missing], "document"), strict=True
-        ):
-            document["vector"] = packed(vector)
-
     async def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
         """Every change gets an idempotency key, so that it is safe to send again."""
         keyed = body | {"idempotency_key": uuid.uuid4().hex if key is None else key}
         return await self._transport.change("POST", self._path(route), keyed, repeatable=True)
+
+
+def _require_list(rule: str, value: object) -> None:
+    """To iterate over a string would give its letters, and over a table the names of its columns."""
+    if isinstance(value, str) or columns(value):
+        raise TypeError(f"{rule}, not one alone or a whole table")
 
 
 def _search_body(body: dict[str, Any]) -> dict[str, Any]:

@@ -1,5 +1,6 @@
 //! One call to a model's endpoint, and what its answer means.
 
+use std::borrow::Cow;
 use std::error::Error as _;
 use std::time::{Duration, SystemTime};
 
@@ -20,6 +21,10 @@ const MAX_REPLY_BYTES: usize = 16 << 20;
 const MAX_QUOTED_CHARACTERS: usize = 300;
 /// An endpoint that asks for a longer pause is tried again after this time.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
+/// A load that waits calls again sooner than this after a pause. One that begins later is no part of the same wait.
+const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// A shorter value in a URL's query, such as a version, is no secret, and would be found in any message.
+const SHORTEST_SECRET: usize = 6;
 
 /// Where one embedding model is served, and how to call it.
 pub struct ModelEndpoint {
@@ -53,7 +58,7 @@ pub enum Fault {
 /// The time for which an endpoint has asked to be left alone, with `Retry-After`.
 #[derive(Clone)]
 pub struct Pause {
-    /// The start of the first pause since the endpoint last gave vectors.
+    /// The start of the first of the pauses that have followed each other, with no vectors in between.
     pub since: Instant,
     pub until: Instant,
     pub reason: String,
@@ -148,22 +153,26 @@ impl Endpoint {
         tracing::warn!(model = self.settings.model, "{reason}; leaving it alone for {length:?}");
         let now = Instant::now();
         let mut pause = self.pause.lock();
-        let (since, until) = pause.as_ref().map_or((now, now), |earlier| (earlier.since, earlier.until));
+        let earlier = pause.as_ref().filter(|earlier| now < earlier.until + LONGEST_GAP);
+        let (since, until) = earlier.map_or((now, now), |earlier| (earlier.since, earlier.until));
         pause.insert(Pause { since, until: until.max(now + length), reason }).clone()
     }
 
     /// The endpoint's own message, to follow its status. Any key that can search may see it, so the endpoint's
-    /// key and address are taken out.
+    /// key and address are taken out. A page that is not JSON is a proxy's, which may spell those in any way.
     fn quote(&self, body: &[u8]) -> String {
-        let reply = serde_json::from_slice::<Value>(body).unwrap_or_default();
+        let Ok(reply) = serde_json::from_slice::<Value>(body) else { return String::new() };
         let places = ["/error/message", "/error", "/message", "/detail", "/0/error/message"];
         let message = places.iter().find_map(|place| reply.pointer(place)?.as_str());
-        let mut message = message.map_or_else(|| String::from_utf8_lossy(body).into_owned(), str::to_owned);
-        let secrets = [Some(self.url.as_str()), Some(self.url.authority()), self.url.query()];
-        for secret in secrets.into_iter().chain([self.settings.key.as_deref()]).flatten() {
-            if !secret.is_empty() {
-                message = message.replace(secret, "...");
-            }
+        let mut message = message.map_or_else(|| reply.to_string(), str::to_owned);
+        let Self { url, settings, .. } = self;
+        let whole = [Some(url.as_str()), Some(url.authority()), url.query(), settings.key.as_deref()];
+        let parts = whole.into_iter().chain([url.host_str(), url.password()]).flatten().map(Cow::from);
+        let spelled = url.query().into_iter().flat_map(|query| query.split(['&', '='])).map(Cow::from);
+        let values = url.query_pairs().map(|(_, value)| value).chain(spelled);
+        for secret in parts.filter(|it| !it.is_empty()).chain(values.filter(|it| it.len() >= SHORTEST_SECRET))
+        {
+            message = message.replace(&*secret, "...");
         }
         let shown = message.trim().chars().take(MAX_QUOTED_CHARACTERS);
         let shown = String::from_iter(shown.map(|it| if it.is_control() { ' ' } else { it }));
@@ -201,5 +210,43 @@ impl Reply {
         self.data.sort_by_key(|embedding| embedding.index);
         let is_whole = self.data.iter().map(|embedding| embedding.index).eq(0..texts);
         is_whole.then(|| self.data.into_iter().map(|embedding| embedding.embedding).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn endpoint() -> Endpoint {
+        let settings = ModelEndpoint {
+            model: "small".into(),
+            url: "http://models.example:8080/v1/embeddings?v=1&key=SECRET%2B123".into(),
+            key: None,
+            timeout: Duration::ZERO,
+            max_tokens: 1,
+            max_characters: 1,
+            query_prefix: String::new(),
+            document_prefix: String::new(),
+        };
+        Endpoint::new(settings, reqwest::Client::new()).unwrap()
+    }
+
+    #[test]
+    fn a_quote_has_no_part_of_the_address() {
+        let quote = |body: &str| endpoint().quote(body.as_bytes());
+        assert_eq!(quote("<address>Server at MODELS.example Port 8080</address>"), "");
+        let message = r#"{"error": "models.example has no 1 key SECRET+123 or SECRET%2B123"}"#;
+        assert_eq!(quote(message), ": ... has no 1 key ... or ...");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_that_ended_long_ago_does_not_count_towards_the_next() {
+        let endpoint = endpoint();
+        let pause = || endpoint.begin_pause(Duration::from_secs(1), String::new()).since;
+        let first = pause();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(pause(), first);
+        tokio::time::sleep(Duration::from_secs(480)).await;
+        assert_eq!(pause(), Instant::now());
     }
 }

@@ -12,6 +12,7 @@ use text_splitter::{ChunkConfig, ChunkSizer, TextSplitter};
 const OVERLAP_DIVISOR: usize = 6;
 /// What one token is worth, in the units in which a character is weighed.
 const TOKEN: usize = 6;
+const SHORT_WORD_LETTERS: usize = 5;
 
 /// How much of a text a model reads.
 #[derive(Clone, Copy)]
@@ -60,8 +61,11 @@ impl Window {
     /// only whole sentences, and so none after a long one.
     fn overlap_start(self, text: &str, previous: usize, chunk: &Range<usize>) -> usize {
         let starts = Vec::from_iter(text[previous..chunk.start].char_indices().map(|(at, _)| previous + at));
-        let is_too_early =
-            |&start: &usize| self.size(&text[start..chunk.start]) > self.tokens / OVERLAP_DIVISOR;
+        // Two halves of a word weigh more together than apart.
+        let is_too_early = |&start: &usize| {
+            self.size(&text[start..chunk.start]) > self.tokens / OVERLAP_DIVISOR
+                || self.size(&text[start..chunk.end]) > self.tokens
+        };
         let start = starts.get(starts.partition_point(is_too_early)).map_or(chunk.start, |&it| it);
         let overlap = &text[start..chunk.start];
         let first_blank = overlap.trim_end().find(char::is_whitespace).filter(|_| start > previous);
@@ -78,15 +82,20 @@ impl ChunkSizer for Window {
 }
 
 /// Each word and each sign begins a token. Capitals, digits and other alphabets are rare in a vocabulary, so they
-/// take more of one than small Latin letters do.
+/// take more of one than small Latin letters do. So do the later letters of a long word, which in most languages is
+/// not in the vocabulary.
 fn estimated_tokens(text: &str) -> usize {
-    let mut previous = ' ';
-    let weight = |character: char| match (std::mem::replace(&mut previous, character), character) {
-        (_, blank) if blank.is_whitespace() => 0,
-        ('a'..='z' | 'A'..='Z', 'a'..='z') => TOKEN / 6,
-        ('A'..='Z', 'A'..='Z') => TOKEN / 3,
-        ('0'..='9', '0'..='9') => TOKEN / 2,
-        _ => TOKEN,
+    let (mut previous, mut letters) = (' ', 0);
+    let weight = |character: char| {
+        letters = if character.is_ascii_alphabetic() { letters + 1 } else { 0 };
+        match (std::mem::replace(&mut previous, character), character) {
+            (_, blank) if blank.is_whitespace() => 0,
+            ('a'..='z' | 'A'..='Z', 'a'..='z') if letters > SHORT_WORD_LETTERS => TOKEN / 2,
+            ('a'..='z' | 'A'..='Z', 'a'..='z') => TOKEN / 6,
+            ('A'..='Z', 'A'..='Z') => TOKEN / 3,
+            ('0'..='9', '0'..='9') => TOKEN / 2,
+            _ => TOKEN,
+        }
     };
     text.chars().map(weight).sum::<usize>().div_ceil(TOKEN)
 }
@@ -94,6 +103,20 @@ fn estimated_tokens(text: &str) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The counts are those of all-MiniLM-L6-v2's tokenizer.
+    #[test]
+    fn the_overlap_makes_up_for_the_estimate_in_languages_with_long_words() {
+        for (sentence, tokens) in [
+            (
+                "Hallitus keskusteli sopimuksen ehdoista ja seuraavan vuosineljänneksen toimitusaikataulusta.",
+                35,
+            ),
+            ("Wakurugenzi walijadili masharti ya mkataba na ratiba ya usafirishaji kwa robo ijayo.", 32),
+        ] {
+            assert!(tokens - tokens / OVERLAP_DIVISOR <= estimated_tokens(sentence), "{sentence}");
+        }
+    }
 
     #[test]
     fn pieces_fit_and_leave_out_only_blanks() {
