@@ -38,4 +38,4 @@ A store that has received all of an upload may make it visible later, and a rena
 
 With many puts at once, one of them may have no room to send for 30 s. The HTTP library has the kernel end such a connection, and `object_store` has no option for that.
 So uploads now have a client of our own. A dead link is then noticed by TCP's retransmissions or by the upload's own limit, which is later than before.
-The limit of a minute and 4 KiB a second is for each upload, so a link of 9 KB/s that several shared still didn't end a backup in a test.
+The limit of a minute and 4 KiB a second is for each upload, so once one has run out of time, [they go one at a time](bugs/archives-and-purges/bug-uploads-starve-each-other.md).

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
 use tideline_api::{Seal, SealFiles};
-use tideline_client::{Client, Failure};
+use tideline_client::{Failover, Failure};
 use tideline_model::{Digest, Error, ErrorCode, Snapshot};
 
 use crate::block::ChainHead;
@@ -23,7 +23,7 @@ use crate::encryption::Recipients;
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{FileKind, kind_of};
-use crate::plan::{Progress, plan, with_retries};
+use crate::plan::{Progress, plan, repeat};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
 use crate::sequel::{has_history_of, inherited_recipients, require_sequel};
@@ -36,6 +36,8 @@ const MAX_SEALS: usize = 64;
 /// Runs are replaced only for the purges up to this many seals. Each replacement may bring the erasure of a still newer
 /// purge, so under a stream of purges there would be no end. The first seal has all that came before the backup.
 const SEALS_THAT_ERASE: usize = 3;
+/// Under a stream of purges, a backup that faster ones keep overtaking would otherwise begin anew for ever.
+const MOST_BEGINNINGS: usize = 8;
 /// The draft is saved no more often than this, and for no more than a twentieth of the time.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
@@ -94,28 +96,29 @@ struct Backup<'a> {
 /// archive at once, one fails. It begins anew instead if there has been a purge meanwhile, since it may
 /// have stored content that the other one has erased.
 pub async fn backup(
-    client: &Client,
+    nodes: &Failover,
     collection: &str,
     archive: &Archive,
     options: BackupOptions,
 ) -> Result<BackupSummary> {
     // This comes before the claim, so that a misspelt name leaves no folder in the archive. It comes before the seal,
     // and each page is compared with it, so that the seal and the pages are of one history.
-    let mut planned = plan(client, collection, archive).await?;
-    loop {
-        let outcome = try_backup(client, collection, archive, &planned, options.clone()).await;
+    let mut planned = plan(nodes, collection, archive).await?;
+    for _ in 1..MOST_BEGINNINGS {
+        let outcome = try_backup(nodes, collection, archive, &planned, options.clone()).await;
         if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
             return outcome;
         }
-        match plan(client, collection, archive).await {
+        match plan(nodes, collection, archive).await {
             Ok(now) if now.last_purge != planned.last_purge => planned = now,
             _ => return outcome,
         }
     }
+    try_backup(nodes, collection, archive, &planned, options).await
 }
 
 async fn try_backup(
-    client: &Client,
+    nodes: &Failover,
     collection: &str,
     archive: &Archive,
     plan: &Plan,
@@ -127,7 +130,7 @@ async fn try_backup(
         "back up to a new place, or delete this manifest to have the backup replace all its files",
     )?;
     let current = old.as_ref().and_then(Reader::manifest);
-    let seal = with_retries(|| client.seal(collection)).await?;
+    let seal = repeat(nodes, |node| async move { node.seal(collection).await }).await?;
     if options.recipients.is_empty() {
         options.recipients =
             inherited_recipients(archive, old.as_ref(), &seal, options.is_one_of_all).await?;
@@ -147,7 +150,7 @@ async fn try_backup(
         run_bytes: plan.run_bytes,
         draft: None,
     };
-    let copier = &Copier::new(client, writer, plan, draft_key);
+    let copier = &Copier::new(nodes, writer, plan, draft_key);
     if let Some(old) = &old {
         require_sequel(old, &seal, copier).await?;
     }
@@ -210,9 +213,9 @@ impl Backup<'_> {
 
     /// Writes every file that the new manifest needs, and returns that manifest, signed.
     async fn write_files(&mut self, mut seal: Seal) -> Result<Manifest> {
-        let client = self.copier.client;
+        let nodes = self.copier.nodes;
         // The keys come first, so that a drop which lets the writes be copied can't take them away.
-        let (mut keys, mut keys_through) = (keys::fetch(client, &seal).await?, seal.last_write);
+        let (mut keys, mut keys_through) = (keys::fetch(nodes, &seal).await?, seal.last_write);
         for round in 0..MAX_SEALS {
             self.draft.extend_to(seal.last_write, self.copier.plan.shards);
             let mut is_overtaken = self.fill_gaps(seal.last_write).await?;
@@ -223,7 +226,7 @@ impl Backup<'_> {
             is_overtaken |= round + 1 < SEALS_THAT_ERASE && self.has_purge_after(&seal).await;
             if !is_overtaken {
                 if seal.last_write != keys_through {
-                    (keys, keys_through) = (keys::fetch(client, &seal).await?, seal.last_write);
+                    (keys, keys_through) = (keys::fetch(nodes, &seal).await?, seal.last_write);
                     self.copied_since_keys = Snapshot(0);
                 }
                 if let Some(manifest) = self.signed_manifest(seal.clone(), keys.clone()).await? {
@@ -237,8 +240,8 @@ impl Backup<'_> {
 
     /// A collection that has been dropped or doesn't answer has none, since the backup is worth finishing all the same.
     async fn has_purge_after(&self, seal: &Seal) -> bool {
-        let Copier { client, writer, plan: first, .. } = self.copier;
-        let now = plan(client, writer.collection, writer.archive).await;
+        let Copier { nodes, writer, plan: first, .. } = self.copier;
+        let now = plan(nodes, writer.collection, writer.archive).await;
         now.is_ok_and(|now| now.history == first.history && now.last_purge > seal.last_write)
     }
 
@@ -299,8 +302,8 @@ impl Backup<'_> {
             checked => checked.context(Unsound)?,
         }
         self.require_own_keys(&manifest).await?;
-        let request = SealFiles { seal: manifest.seal.clone(), files: manifest.files_digest().to_string() };
-        match with_retries(|| self.copier.client.seal_files(&request)).await {
+        let request = &SealFiles { seal: manifest.seal.clone(), files: manifest.files_digest().to_string() };
+        match repeat(self.copier.nodes, |node| async move { node.seal_files(request).await }).await {
             Err(failure) if failure.code() == Some(ErrorCode::Conflict) => return Ok(None),
             signed => manifest.seal = signed?,
         }
@@ -345,7 +348,8 @@ impl Backup<'_> {
     }
 
     async fn seal_after(&self, seal: &Seal) -> Result<Seal> {
-        let newer = with_retries(|| self.copier.client.seal(&seal.collection)).await?;
+        let newer =
+            repeat(self.copier.nodes, |node| async move { node.seal(&seal.collection).await }).await?;
         let replaced =
             Error::new(ErrorCode::Conflict, format!("{} was replaced during the backup", seal.collection));
         ensure!(

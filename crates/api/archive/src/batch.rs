@@ -141,12 +141,8 @@ impl Batch {
 }
 
 impl Message<BatchRequest> {
-    pub(crate) async fn send(
-        &self,
-        client: &Client,
-        collection: &str,
-    ) -> tideline_client::Result<BatchReply> {
-        let reply = client.exchange(collection, ["restore", "blocks"], self.encode()).await?;
+    pub(crate) async fn send(&self, node: Client, collection: &str) -> tideline_client::Result<BatchReply> {
+        let reply = node.exchange(collection, ["restore", "blocks"], self.encode()).await?;
         serde_json::from_slice(&reply).map_err(|error| tideline_client::Failure::NoAnswer(error.to_string()))
     }
 

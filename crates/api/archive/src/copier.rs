@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tideline_client::{Client, Failure};
+use tideline_client::{Failover, Failure};
 use tideline_model::Snapshot;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
@@ -21,7 +21,7 @@ const ATTEMPTS_BY_NODES: usize = 6;
 const LEASE_SLACK: Duration = Duration::from_secs(2);
 
 pub struct Copier<'a> {
-    pub client: &'a Client,
+    pub nodes: &'a Failover,
     pub writer: RunWriter<'a>,
     pub plan: &'a Plan,
     pub draft_key: DraftKey,
@@ -33,17 +33,9 @@ pub struct Copier<'a> {
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(client: &'a Client, writer: RunWriter<'a>, plan: &'a Plan, draft_key: DraftKey) -> Self {
+    pub fn new(nodes: &'a Failover, writer: RunWriter<'a>, plan: &'a Plan, draft_key: DraftKey) -> Self {
         let (own_streams, strays_end_at) = (Semaphore::new(plan.pages), Mutex::new(Instant::now()));
-        Self {
-            client,
-            writer,
-            plan,
-            draft_key,
-            failure_of_nodes: OnceLock::new(),
-            own_streams,
-            strays_end_at,
-        }
+        Self { nodes, writer, plan, draft_key, failure_of_nodes: OnceLock::new(), own_streams, strays_end_at }
     }
 
     pub fn first_page(&self, stretch: Stretch, sealed: Snapshot) -> PageRequest {
@@ -51,7 +43,7 @@ impl<'a> Copier<'a> {
     }
 
     pub async fn page(&self, request: PageRequest) -> Result<Message<PageEnd>> {
-        let reply = ask_with_retries(self.client, self.writer.collection, "page", &request).await?;
+        let reply = ask_with_retries(self.nodes, self.writer.collection, "page", &request).await?;
         Message::decode(&reply.into(), |_| 2)
     }
 
@@ -81,7 +73,11 @@ impl<'a> Copier<'a> {
             serde_json::from_slice(&reply).map_err(|error| Failure::NoAnswer(error.to_string()))
         };
         loop {
-            let reply = ask(self.client, self.writer.collection, "run", &request).await.and_then(decode);
+            let reply = self
+                .nodes
+                .ask_one(|node| ask(node, self.writer.collection, "run", &request))
+                .await
+                .and_then(decode);
             match reply.inspect_err(|_| self.note_strays())? {
                 RunReply::Copied(copied) => return Ok(*copied),
                 RunReply::Unfinished(job) => request.job = Some(job),

@@ -9,21 +9,22 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use tideline_api::{ArchivedKey, IdempotencyKeys, Seal};
-use tideline_client::Client;
+use tideline_client::Failover;
 use tideline_model::{Digest, Snapshot, Write};
 
 use crate::block::ChainHead;
 use crate::merge::CheckedWrite;
-use crate::plan::with_retries;
+use crate::plan::repeat;
 
 /// Returns the file of the sealed collection's keys, or `None` if it has none.
-pub async fn fetch(client: &Client, seal: &Seal) -> Result<Option<Vec<u8>>> {
+pub async fn fetch(nodes: &Failover, seal: &Seal) -> Result<Option<Vec<u8>>> {
     let collection = &seal.collection;
     let mut file = zstd::Encoder::new(Vec::new(), 1)?;
     file.include_checksum(true)?;
     let mut after = None;
     loop {
-        let page = with_retries(|| client.idempotency_keys(collection, after.as_deref())).await?;
+        let last = after.as_deref();
+        let page = repeat(nodes, |node| async move { node.idempotency_keys(collection, last).await }).await?;
         // The first salt is the position at which the collection was made or restored.
         let is_later = page.salts.first().is_some_and(|&made| made > seal.through.0);
         ensure!(!is_later, "{collection} was replaced during the backup");
@@ -87,7 +88,7 @@ impl KeyCheck {
     }
 
     /// Sends the keys that count to the collection that is being restored. All writes must have been noted.
-    pub async fn send(&self, client: &Client, seal: &Seal) -> Result<KeyCounts> {
+    pub async fn send(&self, nodes: &Failover, seal: &Seal) -> Result<KeyCounts> {
         let mut counts = KeyCounts::default();
         for page in self.pages()? {
             let mut page = page?;
@@ -104,7 +105,12 @@ impl KeyCheck {
                 holds != Some(false)
             });
             if !page.keys.is_empty() {
-                with_retries(|| client.restore_idempotency_keys(&seal.collection, &page)).await?;
+                let page = &page;
+                repeat(
+                    nodes,
+                    |node| async move { node.restore_idempotency_keys(&seal.collection, page).await },
+                )
+                .await?;
             }
         }
         Ok(counts)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
-use tideline_client::{Client, Failure};
+use tideline_client::{Client, Failover, Failure};
 use tideline_model::{Error, ErrorCode};
 
 use crate::store::Archive;
@@ -31,27 +31,35 @@ where
     tideline_client::retry(|_| send(), |failures, _| failures < ATTEMPTS).await
 }
 
+/// Like [`with_retries`], and each try goes on from node to node.
+pub async fn repeat<T, F>(nodes: &Failover, send: impl Fn(Client) -> F) -> tideline_client::Result<T>
+where
+    F: Future<Output = tideline_client::Result<T>>,
+{
+    with_retries(|| nodes.ask_each(&send)).await
+}
+
 /// Sends one of a backup's requests once.
 pub async fn ask(
-    client: &Client,
+    node: Client,
     collection: &str,
     step: &str,
     request: &impl Serialize,
 ) -> tideline_client::Result<Vec<u8>> {
-    client.exchange(collection, ["backup", step], serde_json::to_vec(request).expect("plain data")).await
+    node.exchange(collection, ["backup", step], serde_json::to_vec(request).expect("plain data")).await
 }
 
 /// Sends one of a backup's requests until it is answered. During an upgrade, any of them may reach a node that lacks
 /// the route.
 pub async fn ask_with_retries(
-    client: &Client,
+    nodes: &Failover,
     collection: &str,
     step: &str,
     request: &impl Serialize,
 ) -> tideline_client::Result<Vec<u8>> {
-    match with_retries(|| ask(client, collection, step, request)).await {
+    match repeat(nodes, |node| ask(node, collection, step, request)).await {
         Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
-            with_retries(|| client.collection(collection)).await?;
+            repeat(nodes, |node| async move { node.collection(collection).await }).await?;
             let message = "the node at --url is of an earlier release: name an upgraded one, or use that release's command";
             Err(Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message)))
         }
@@ -59,7 +67,7 @@ pub async fn ask_with_retries(
     }
 }
 
-pub async fn plan(client: &Client, collection: &str, archive: &Archive) -> Result<Plan> {
+pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
     let request = PlanRequest { location: archive.address()? };
-    Ok(serde_json::from_slice(&ask_with_retries(client, collection, "plan", &request).await?)?)
+    Ok(serde_json::from_slice(&ask_with_retries(nodes, collection, "plan", &request).await?)?)
 }

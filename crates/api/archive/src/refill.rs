@@ -7,12 +7,12 @@ use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_client::Client;
+use tideline_client::Failover;
 use tideline_model::Snapshot;
 
 use crate::batch::Batch;
 use crate::partition::Partition;
-use crate::plan::{Progress, plan, with_retries};
+use crate::plan::{Progress, plan, repeat};
 use crate::reader::Reader;
 use crate::restore::RestoreOptions;
 use crate::store::Archive;
@@ -22,7 +22,7 @@ use crate::wire::LostShard;
 const MOST_PASSES: usize = 8;
 
 struct Refill<'a> {
-    client: &'a Client,
+    nodes: &'a Failover,
     reader: Reader,
     partition: Partition,
     batch_weight: u64,
@@ -33,16 +33,17 @@ struct Refill<'a> {
 
 /// Returns `false` if the shard is not lost. Only the trust and the progress of `options` matter.
 pub async fn restore_lost_shard(
-    client: &Client,
+    nodes: &Failover,
     collection: &str,
     index: u32,
     archive: &Archive,
     options: RestoreOptions,
 ) -> Result<bool> {
-    let (reader, plan) = (archive.reader(collection).await?, plan(client, collection, archive).await?);
+    let (reader, plan) = (archive.reader(collection).await?, plan(nodes, collection, archive).await?);
     ensure!(index < plan.shards, "{collection} has only the shards 0 to {}", plan.shards - 1);
-    options.trust.require(client, reader.seal()).await?;
-    let (end, live) = (reader.seal().last_write, with_retries(|| client.seal(collection)).await?);
+    options.trust.require(nodes, reader.seal()).await?;
+    let (end, live) =
+        (reader.seal().last_write, repeat(nodes, |node| async move { node.seal(collection).await }).await?);
     let is_past =
         end <= live.last_write && !live.lost.iter().any(|&(first, last)| (first..=last).contains(&end));
     ensure!(
@@ -52,7 +53,7 @@ pub async fn restore_lost_shard(
     );
     let partition = Partition { modulus: plan.shards, residue: index };
     let mut refill = Refill {
-        client,
+        nodes,
         reader,
         partition,
         batch_weight: plan.run_bytes,
@@ -107,7 +108,7 @@ impl Refill<'_> {
         let (seal, has) = (self.reader.seal(), self.has.unwrap_or_default());
         let shard = LostShard { index: self.partition.residue, has, archive_ends_with: seal.last_write };
         let message = batch.message(&self.reader, false, Some(shard)).await?;
-        let reply = with_retries(|| message.send(self.client, &seal.collection)).await?;
+        let reply = repeat(self.nodes, |node| message.send(node, &seal.collection)).await?;
         self.has = reply.lost_shard_has.map(|[_, now]| now);
         Ok(reply.lost_shard_has.is_some_and(|[before, _]| before == has))
     }

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tideline_api::BeginRestore;
-use tideline_client::{Client, CollectionBody, Failure};
+use tideline_client::{CollectionBody, Failover, Failure};
 use tideline_model::ErrorCode;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batch;
 use crate::keys::{KeyCheck, KeyCounts};
-use crate::plan::{ATTEMPTS, Progress, plan, with_retries};
+use crate::plan::{ATTEMPTS, Progress, plan, repeat};
 use crate::reader::{BadKeys, Reader};
 use crate::store::Archive;
 use crate::trust::Trust;
@@ -51,7 +51,7 @@ pub struct RestoreSummary {
 
 /// The batches that are under way, oldest first.
 struct Pipeline {
-    client: Client,
+    nodes: Failover,
     reader: Reader,
     plan: Plan,
     in_flight: VecDeque<(Arc<Batch>, AbortOnDropHandle<Result<()>>)>,
@@ -66,14 +66,14 @@ struct Pipeline {
 /// Restores the collection under its old name and with its old write numbers, on any number of
 /// shards. If it is interrupted, the collection stays closed, and calling this again resumes.
 pub async fn restore(
-    client: &Client,
+    nodes: &Failover,
     collection: &str,
     archive: &Archive,
     mut options: RestoreOptions,
 ) -> Result<RestoreSummary> {
     let mut reader = archive.reader(collection).await?;
     loop {
-        match restore_from(client, &reader, &mut options).await {
+        match restore_from(nodes, &reader, &mut options).await {
             Err(error) => reader = reader.successor(error).await?,
             restored => return restored,
         }
@@ -81,27 +81,27 @@ pub async fn restore(
 }
 
 async fn restore_from(
-    client: &Client,
+    nodes: &Failover,
     reader: &Reader,
     options: &mut RestoreOptions,
 ) -> Result<RestoreSummary> {
     let collection = &reader.seal().collection;
     reader.require_identity().await?;
     let key_check = if options.without_idempotency_keys { None } else { key_check(reader).await? };
-    options.trust.require(client, reader.seal()).await?;
+    options.trust.require(nodes, reader.seal()).await?;
     // A backup that ends meanwhile has a new signature, which the list of this user's backups didn't have yet.
     options.trust.keys.push(reader.seal().signer.clone());
     reader.require_files().await?;
-    let begun = begin(client, reader, options).await?;
-    let plan = plan(client, collection, &reader.archive).await?;
-    let mut pipeline = Pipeline::new(client.clone(), reader.clone(), plan, options.progress.clone());
+    let begun = begin(nodes, reader, options).await?;
+    let plan = plan(nodes, collection, &reader.archive).await?;
+    let mut pipeline = Pipeline::new(nodes.clone(), reader.clone(), plan, options.progress.clone());
     let partly =
         || format!("{collection} is only partly restored, and stays closed until a restore finishes");
     let keys = match begun.restoring {
         true => pipeline.send_all(&begun, key_check).await.with_context(partly)?,
         false => KeyCounts::default(),
     };
-    let restored = with_retries(|| client.collection(collection)).await?;
+    let restored = repeat(nodes, |node| async move { node.collection(collection).await }).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
     let by_nodes = (pipeline.plan.nodes > 0).then(|| pipeline.failure_of_nodes.map_or(Ok(()), Err));
     Ok(RestoreSummary { collection: restored, keys, are_keys_signed: reader.signs_files(), by_nodes })
@@ -113,17 +113,17 @@ async fn key_check(reader: &Reader) -> Result<Option<KeyCheck>> {
     check.context(BadKeys).context("only --without-idempotency-keys restores this archive")
 }
 
-async fn begin(client: &Client, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
+async fn begin(nodes: &Failover, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
     let mut seal = reader.seal().clone();
     if let Some(file) = reader.scope_chains().await? {
         seal.scope_chains = Some(String::from_utf8(file)?);
     }
-    let begin = BeginRestore { seal, shards: options.shards, replicas: options.replicas };
-    let failure = match with_retries(|| client.begin_restore(&begin)).await {
+    let begin = &BeginRestore { seal, shards: options.shards, replicas: options.replicas };
+    let failure = match repeat(nodes, |node| async move { node.begin_restore(begin).await }).await {
         Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && reader.signs_files() => failure,
         outcome => return Ok(outcome?),
     };
-    match client.cluster().await {
+    match nodes.ask_each(|node| async move { node.cluster().await }).await {
         Ok(cluster) if cluster.version < 5 => Err(failure)
             .context("a node of 0.6.0 or earlier can't restore so new an archive: finish the upgrade first"),
         _ => Err(failure.into()),
@@ -131,9 +131,9 @@ async fn begin(client: &Client, reader: &Reader, options: &RestoreOptions) -> Re
 }
 
 impl Pipeline {
-    fn new(client: Client, reader: Reader, plan: Plan, progress: Progress) -> Self {
+    fn new(nodes: Failover, reader: Reader, plan: Plan, progress: Progress) -> Self {
         let (changes, in_flight, window) = ((0, reader.changes()), VecDeque::new(), MOST_IN_FLIGHT as f64);
-        Self { client, reader, plan, in_flight, window, failure_of_nodes: None, progress, changes }
+        Self { nodes, reader, plan, in_flight, window, failure_of_nodes: None, progress, changes }
     }
 
     async fn send_all(
@@ -157,7 +157,7 @@ impl Pipeline {
         }
         // The last batch opens the collection. By now every erasure is explained, and the keys must be in place too.
         let keys = match key_check {
-            Some(check) => check.send(&self.client, self.reader.seal()).await?,
+            Some(check) => check.send(&self.nodes, self.reader.seal()).await?,
             None => KeyCounts::default(),
         };
         self.start(batch).await?;
@@ -179,13 +179,11 @@ impl Pipeline {
         while self.in_flight.len() >= self.window as usize {
             self.finish_oldest().await?;
         }
-        let (client, reader, batch) = (self.client.clone(), self.reader.clone(), Arc::new(batch));
+        let (nodes, reader, batch) = (self.nodes.clone(), self.reader.clone(), Arc::new(batch));
         let (sent, is_read_by_nodes) = (batch.clone(), self.is_read_by_nodes());
         let send = async move {
-            sent.message(&reader, is_read_by_nodes, None)
-                .await?
-                .send(&client, &reader.seal().collection)
-                .await?;
+            let message = sent.message(&reader, is_read_by_nodes, None).await?;
+            nodes.ask_one(|node| message.send(node, &reader.seal().collection)).await?;
             Ok(())
         };
         self.in_flight.push_back((batch, AbortOnDropHandle::new(tokio::spawn(send))));
@@ -218,7 +216,7 @@ impl Pipeline {
             let is_too_much =
                 |failure: &Failure| batch.writes.len() > 1 && failure.code() == Some(ErrorCode::MemoryFull);
             let should_retry = |failures, failure: &Failure| failures < ATTEMPTS && !is_too_much(failure);
-            let send = |_| message.send(&self.client, &self.reader.seal().collection);
+            let send = |_| self.nodes.ask_each(|node| message.send(node, &self.reader.seal().collection));
             match tideline_client::retry(send, should_retry).await {
                 Err(failure) if is_too_much(&failure) => {
                     batches.extend(batch.halves().map(Arc::new).into_iter().rev())

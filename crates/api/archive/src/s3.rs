@@ -3,12 +3,15 @@
 
 use std::collections::HashMap;
 use std::error::Error;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::BoxFuture;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
@@ -17,7 +20,12 @@ use object_store::client::{
 };
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, RetryError};
+use object_store::{
+    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutPayload,
+    RetryConfig, RetryError,
+};
+use tokio::sync::RwLock;
+use tokio::time::Instant;
 
 /// For how long a request is sent again. The other commands wait as long for a busy node.
 const RETRY_FOR: Duration = Duration::from_secs(120);
@@ -62,6 +70,82 @@ pub fn time_to_store(bytes: u64) -> Duration {
 pub fn status(error: &object_store::Error) -> Option<u16> {
     let mut causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
     Some(causes.find_map(|cause| cause.downcast_ref::<RetryError>())?.status()?.as_u16())
+}
+
+/// Reads a file, or a range of it. The time for the library's retries runs from the first try, and one slow download can
+/// use it all up. So a download that breaks off after it has got somewhere goes on from there.
+pub async fn download(
+    store: &dyn ObjectStore,
+    file: &Path,
+    range: Option<Range<u64>>,
+) -> object_store::Result<Bytes> {
+    let (mut options, mut bytes) = (GetOptions::new().with_range(range), Vec::new());
+    loop {
+        let answer = store.get_opts(file, options).await?;
+        let (range, version, had) = (answer.range.clone(), answer.meta.e_tag.clone(), bytes.len());
+        let mut chunks = answer.into_stream();
+        let error = loop {
+            match chunks.next().await {
+                Some(Ok(chunk)) => bytes.extend_from_slice(&chunk),
+                Some(Err(error)) => break error,
+                None => return Ok(bytes.into()),
+            }
+        };
+        let rest = range.start + (bytes.len() - had) as u64..range.end;
+        if rest.is_empty() {
+            return Ok(bytes.into());
+        }
+        if rest.start == range.start {
+            return Err(error);
+        }
+        options = GetOptions::new().with_range(Some(rest)).with_if_match(version);
+    }
+}
+
+/// The uploads of one process to one archive.
+#[derive(Default)]
+pub struct Uploads {
+    /// Whoever holds it for writing has the link alone.
+    link: RwLock<()>,
+    /// Whether an upload has run out of time. All later ones then go one at a time.
+    is_link_slow: AtomicBool,
+}
+
+impl Uploads {
+    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
+    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
+    /// damaged or came too slowly, to which Amazon answers 400.
+    pub async fn put(
+        &self,
+        store: &dyn ObjectStore,
+        file: &Path,
+        bytes: PutPayload,
+    ) -> object_store::Result<()> {
+        match self.one_round(store, file, bytes.clone()).await {
+            Err(error) if !matches!(status(&error), Some(401..=404)) => {
+                self.one_round(store, file, bytes).await
+            }
+            put => put,
+        }
+    }
+
+    async fn one_round(
+        &self,
+        store: &dyn ObjectStore,
+        file: &Path,
+        bytes: PutPayload,
+    ) -> object_store::Result<()> {
+        let _turn = match self.is_link_slow.load(Relaxed) {
+            true => (Some(self.link.write().await), None),
+            false => (None, Some(self.link.read().await)),
+        };
+        let late_at = Instant::now() + time_to_store(bytes.content_length() as u64);
+        let put = store.put(file, bytes).await;
+        // A store that answers with a refusal is busy, and may stay so for each upload in turn.
+        let is_cut_off = put.as_ref().is_err_and(|error| matches!(status(error), None | Some(400)));
+        self.is_link_slow.fetch_or(is_cut_off && Instant::now() >= late_at, Relaxed);
+        put.map(drop)
+    }
 }
 
 /// The library's builder, with our defaults beneath the environment's settings.
@@ -176,8 +260,8 @@ impl HttpService for Link {
 
 #[cfg(test)]
 mod tests {
-    use object_store::ObjectStoreExt;
-    use tokio::time::Instant;
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
 
     use super::*;
 
@@ -227,5 +311,74 @@ mod tests {
         let upload = |bytes| link.exchange(HttpRequest::new(vec![0; bytes].into()));
         upload(8 << 20).await.unwrap();
         assert_eq!(upload(8 << 10).await.unwrap_err().kind(), HttpErrorKind::Request);
+    }
+
+    /// A link that carries 9 KB a second, in equal shares for the requests that hold a clone.
+    #[derive(Clone, Debug, Default)]
+    struct Shared(Arc<Arc<()>>);
+
+    impl HttpService for Shared {
+        fn call<'a: 'b, 'b>(
+            &'a self,
+            request: HttpRequest,
+        ) -> BoxFuture<'b, Result<HttpResponse, HttpError>> {
+            let (share, mut left) = (Arc::clone(&*self.0), request.body().content_length());
+            Box::pin(async move {
+                while left > 0 {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    left = left.saturating_sub(9000 / (Arc::strong_count(&share) - 1));
+                }
+                let mut answer = HttpResponse::new(String::new().into());
+                answer.headers_mut().insert("etag", "1".try_into().unwrap());
+                Ok(answer)
+            })
+        }
+    }
+
+    impl HttpConnector for Shared {
+        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+            Ok(HttpClient::new(Link::new(HttpClient::new(self.clone()), HttpClient::new(self.clone()))))
+        }
+    }
+
+    /// A store whose library has no time left for retries of its own.
+    fn without_retries(builder: AmazonS3Builder, endpoint: &str) -> impl ObjectStore + use<> {
+        let builder = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let builder = builder.with_endpoint(endpoint).with_allow_http(true).with_bucket_name("evidence");
+        builder.with_access_key_id("dummy").with_secret_access_key("dummy").build().unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_that_are_too_slow_side_by_side_go_one_at_a_time() {
+        let store = without_retries(builder().with_http_connector(Shared::default()), "http://127.0.0.1:1");
+        let (uploads, file) = (Uploads::default(), Path::from("run"));
+        let puts = (0..8).map(|_| uploads.put(&store, &file, vec![0; 1 << 20].into()));
+        futures::future::try_join_all(puts).await.unwrap();
+    }
+
+    /// Serves the digits, and hangs up after every third.
+    fn serve_in_threes(listener: &TcpListener) {
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let lines =
+                BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+            let range = lines.filter_map(|line| Some(line.strip_prefix("range: bytes=")?.to_owned())).last();
+            let (first, last) = range.as_deref().unwrap_or("0-9").split_once('-').unwrap();
+            let body = &"0123456789"[first.parse().unwrap()..=last.parse().unwrap()];
+            let (status, length) = (if range.is_some() { 206 } else { 200 }, body.len());
+            let head =
+                format!("content-length: {length}\r\ncontent-range: bytes {first}-{last}/10\r\netag: 1");
+            write!(stream, "HTTP/1.1 {status} OK\r\nconnection: close\r\n{head}\r\n\r\n{body:.3}").unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_download_that_breaks_off_goes_on_from_there() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // This installs the provider of cryptography.
+        open("evidence").unwrap();
+        let store = without_retries(builder(), &format!("http://{}", listener.local_addr().unwrap()));
+        std::thread::spawn(move || serve_in_threes(&listener));
+        assert_eq!(download(&store, &"run".into(), None).await.unwrap(), "0123456789");
+        assert_eq!(download(&store, &"run".into(), Some(1..9)).await.unwrap(), "12345678");
     }
 }

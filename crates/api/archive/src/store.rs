@@ -10,14 +10,14 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tokio::sync::OnceCell;
 
 use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
 use crate::manifest::MANIFEST;
 use crate::names::{FileKind, kind_of};
-use crate::s3::{self, Prefix};
+use crate::s3::{self, Prefix, Uploads};
 
 const FORBIDDEN: u16 = 403;
 const NOT_IMPLEMENTED: u16 = 501;
@@ -39,6 +39,7 @@ pub struct Archive {
     store: Arc<OnceCell<Arc<dyn ObjectStore>>>,
     /// The archive's folder, unless it is in an object store.
     folder: Option<PathBuf>,
+    uploads: Arc<Uploads>,
     pub(crate) location: String,
     pub(crate) identities: Identities,
 }
@@ -73,8 +74,8 @@ impl Archive {
                 (Prefix { store: Arc::new(files), escaped: None }, Some(location.into()))
             }
         };
-        let (store, identities) = Default::default();
-        Ok(Self { prefix, store, folder, location: location.to_owned(), identities })
+        let (store, uploads, identities) = Default::default();
+        Ok(Self { prefix, store, folder, uploads, location: location.to_owned(), identities })
     }
 
     /// Gives the secret keys for an archive that is encrypted.
@@ -222,22 +223,22 @@ impl Archive {
         let bytes: PutPayload = bytes.into();
         let put = match self.folder_of(collection).map(|folder| folder.join(name)) {
             Some(file) => put_in_folder(file, bytes).await,
-            None => self.upload(&path(collection, name), bytes).await,
+            None => self
+                .uploads
+                .put(self.store().await?, &path(collection, name), bytes)
+                .await
+                .map_err(Into::into),
         };
         put.with_context(|| format!("can't write {collection}/{name}"))
     }
 
-    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
-    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
-    /// damaged or came too slowly, to which Amazon answers 400.
-    async fn upload(&self, file: &Path, bytes: PutPayload) -> Result<()> {
+    /// A file in a folder is read in one piece.
+    async fn read(&self, file: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         let store = self.store().await?;
-        match store.put(file, bytes.clone()).await {
-            Err(error) if !matches!(s3::status(&error), Some(401..=404)) => {
-                Ok(store.put(file, bytes).await.map(drop)?)
-            }
-            put => Ok(put.map(drop)?),
-        }
+        Ok(match self.is_object_store() {
+            true => s3::download(store, file, range).await?,
+            false => store.get_opts(file, GetOptions::new().with_range(range)).await?.bytes().await?,
+        })
     }
 
     fn folder_of(&self, collection: &str) -> Option<PathBuf> {
@@ -252,28 +253,30 @@ impl Archive {
         range: Range<u64>,
         is_encrypted: bool,
     ) -> Result<Bytes> {
-        let (store, file) = (self.store().await?, path(collection, name));
+        let file = path(collection, name);
         let length = range.end - range.start;
         let bytes = if range.is_empty() {
             Bytes::new()
         } else if is_encrypted {
             let [start, stretch] =
-                [0..MAX_HEADER_BYTES, stretch_for(&range)].map(|it| store.get_range(&file, it));
+                [0..MAX_HEADER_BYTES, stretch_for(&range)].map(|it| self.read(&file, Some(it)));
             let ((start, stretch), identities) = (tokio::try_join!(start, stretch)?, self.identities.clone());
             tokio::task::spawn_blocking(move || identities.decrypt_range(&start, &stretch, range))
                 .await??
                 .into()
         } else {
-            store.get_range(&file, range).await?
+            self.read(&file, Some(range)).await?
         };
         ensure!(bytes.len() as u64 == length, "it ends too early");
         Ok(bytes)
     }
 
     pub(crate) async fn get(&self, collection: &str, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.store().await?.get(&path(collection, name)).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?.bytes().await?.into())),
+        match self.read(&path(collection, name), None).await {
+            Err(error) if matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. })) => {
+                Ok(None)
+            }
+            found => Ok(Some(found?.into())),
         }
     }
 }

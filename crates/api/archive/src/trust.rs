@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use tideline_api::{Seal, SignerList};
-use tideline_client::Client;
+use tideline_client::Failover;
 
-use crate::plan::with_retries;
+use crate::plan::repeat;
 
 /// What is trusted, besides the keys that the cluster itself signs with.
 #[derive(Clone, Debug, Default)]
@@ -22,12 +22,12 @@ pub struct Trust {
 }
 
 impl Trust {
-    pub(crate) async fn require(&self, client: &Client, seal: &Seal) -> Result<()> {
+    pub(crate) async fn require(&self, nodes: &Failover, seal: &Seal) -> Result<()> {
         let Seal { signer, signature, sealed_at, .. } = seal;
         if self.keys.contains(signer) || self.own_backups.contains(signature) {
             return Ok(());
         }
-        let own = with_retries(|| client.signers()).await?;
+        let own = repeat(nodes, |node| async move { node.signers().await }).await?;
         let entries =
             Vec::from_iter(self.list.iter().chain([&own]).filter_map(|list| list.check_seal(seal).ok()));
         // A key may have been retired because it was stolen, so that outweighs an older list.

@@ -1,17 +1,23 @@
-//! Retries and failover, for requests that are safe to repeat: reads, and writes with an
-//! idempotency key.
+//! Retries and failover. Reads and writes with an idempotency key are repeated on one node after another. Any other
+//! change goes to a node that answers, and is never repeated once it may have taken effect.
 
-use std::net::TcpStream;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
 use tideline_model::{Error, ErrorCode};
+use tokio::time::{sleep, timeout};
 
 use crate::{Client, Failure, Result};
 
-const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+/// A node is sent a change that can't be repeated only if it has just answered within this time.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// While a request is open, its node is asked so often whether it lives.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// A node that answers none of those for so long has stopped, however long the request itself may take.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const RETRY_FOR: Duration = Duration::from_secs(120);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -40,7 +46,7 @@ where
             return Err(failure);
         }
         tracing::debug!(%failure, "trying again");
-        tokio::time::sleep(pause).await;
+        sleep(pause).await;
         pause = LONGEST_PAUSE.min(2 * pause);
         reason = Some(failure);
     }
@@ -53,33 +59,60 @@ impl Failure {
         earlier.filter(|_| matches!(self, Failure::NotSent(_))).unwrap_or(self)
     }
 
+    fn into_doubt(self) -> Failure {
+        let message = format!("it may have taken effect; the last try said: {self}");
+        Failure::Refused(Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
     fn leaves_doubt(&self) -> bool {
         matches!(self, Failure::NoAnswer(_)) || self.code() == Some(ErrorCode::OutcomeUnknown)
     }
 }
 
 impl Client {
-    /// Whether the node accepts a TCP connection. This blocks the thread, for a few seconds at
-    /// most.
-    pub fn is_listening(&self) -> bool {
-        let mut addresses = self.node.socket_addrs(|| None).into_iter().flatten();
-        addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_WITHIN).is_ok())
+    /// Whether the node says anything in time. One that is paused accepts connections, and doesn't.
+    async fn answers_within(&self, time: Duration) -> bool {
+        let ask = async {
+            while let Err(Failure::NotSent(_) | Failure::NoAnswer(_)) = self.live().await {
+                sleep(LONGEST_PAUSE).await;
+            }
+        };
+        timeout(time, ask).await.is_ok()
+    }
+
+    /// Fails with [`Failure::NotSent`] unless the node answers at once.
+    async fn probe(&self) -> Result<()> {
+        match self.clone().with_timeout(PROBE_TIMEOUT).live().await {
+            Ok(()) | Err(Failure::Refused(_)) => Ok(()),
+            Err(Failure::NotSent(cause) | Failure::NoAnswer(cause)) => Err(Failure::NotSent(cause)),
+        }
+    }
+
+    /// Ends only when the node has stopped answering.
+    async fn silence(&self) -> Failure {
+        loop {
+            sleep(PROBE_EVERY).await;
+            if !self.answers_within(LONGEST_SILENCE).await {
+                let node = self.node.origin().ascii_serialization();
+                return Failure::NoAnswer(format!("{node} has said nothing for {LONGEST_SILENCE:?}"));
+            }
+        }
     }
 }
 
 /// A client of several nodes. It keeps using one node until that fails, and then moves on to the
-/// next.
-#[derive(Debug)]
+/// next. Its clones move on together.
+#[derive(Clone, Debug)]
 pub struct Failover {
-    nodes: Vec<Client>,
-    current: AtomicUsize,
-    has_connected: AtomicBool,
+    nodes: Arc<[Client]>,
+    current: Arc<AtomicUsize>,
+    has_connected: Arc<AtomicBool>,
 }
 
 impl Failover {
     pub fn new(nodes: Vec<Client>) -> Self {
         assert!(!nodes.is_empty(), "there is a node to ask");
-        Self { nodes, current: 0.into(), has_connected: false.into() }
+        Self { nodes: nodes.into(), current: Arc::default(), has_connected: Arc::default() }
     }
 
     /// Repeats `send` for up to two minutes while its failure is retryable. It gives up at once if
@@ -108,30 +141,81 @@ impl Failover {
         let is_in_doubt = AtomicBool::new(false);
         let note = |failure: &Failure| _ = is_in_doubt.fetch_or(failure.leaves_doubt(), Relaxed);
         let outcome = self.with_retries(|node| send(node).inspect_err(note)).await;
-        outcome.map_err(|last| match is_in_doubt.load(Relaxed) {
-            true => {
-                let message = format!("it may have taken effect; the last try said: {last}");
-                Failure::Refused(Error::new(ErrorCode::OutcomeUnknown, message))
-            }
-            false => last,
-        })
+        outcome.map_err(|last| if is_in_doubt.load(Relaxed) { last.into_doubt() } else { last })
     }
 
-    async fn ask_each<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
+    /// Sends a change that must not take effect twice. It goes on to the next node only while the change can't have
+    /// had any effect. If that is unknown, the failure is `outcome_unknown`.
+    pub async fn once<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let mut reason = None;
-        for _ in &self.nodes {
-            let node = self.current.load(Relaxed);
-            let outcome = send(self.nodes[node].clone()).await;
-            self.has_connected.fetch_or(!matches!(outcome, Err(Failure::NotSent(_))), Relaxed);
-            match outcome {
-                Err(failure) if failure.is_retryable() => reason = Some(failure.after(reason)),
+        let send = |node: Client| async {
+            if self.nodes.len() > 1 {
+                node.probe().await?;
+            }
+            send(node).await
+        };
+        let outcome = self.ask_while(send, |failure| failure.is_retryable() && !failure.leaves_doubt()).await;
+        outcome.map_err(
+            |failure| if matches!(failure, Failure::NoAnswer(_)) { failure.into_doubt() } else { failure },
+        )
+    }
+
+    /// The first node that answers, for requests that are about the very node which gets them.
+    pub async fn first_live(&self) -> Result<Client> {
+        self.once(|node| async { Ok(node) }).await
+    }
+
+    /// Tries a request that is safe to repeat on one node after another, but on each only once.
+    pub async fn ask_each<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.ask_while(send, Failure::is_retryable).await
+    }
+
+    async fn ask_while<T, F>(
+        &self,
+        send: impl Fn(Client) -> F,
+        may_go_on: impl Fn(&Failure) -> bool,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (first, mut reason) = (self.current.load(Relaxed), None);
+        for place in (first..self.nodes.len()).chain(0..first) {
+            match self.ask_at(place, &send).await {
+                Err(failure) if may_go_on(&failure) => reason = Some(failure.after(reason)),
                 outcome => return outcome,
             }
-            self.current.store((node + 1) % self.nodes.len(), Relaxed);
         }
         Err(reason.expect("there is a node"))
+    }
+
+    /// Tries a request on one node. If that fails in a way that another may not, later requests go to the next.
+    pub async fn ask_one<T, F>(&self, send: impl FnOnce(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.ask_at(self.current.load(Relaxed), send).await
+    }
+
+    async fn ask_at<T, F>(&self, place: usize, send: impl FnOnce(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let node = &self.nodes[place];
+        let outcome = tokio::select! {
+            biased;
+            outcome = send(node.clone()) => outcome,
+            failure = node.silence(), if self.nodes.len() > 1 => Err(failure),
+        };
+        self.has_connected.fetch_or(!matches!(outcome, Err(Failure::NotSent(_))), Relaxed);
+        if outcome.as_ref().is_err_and(Failure::is_retryable) {
+            // Another request may have moved on already.
+            _ = self.current.compare_exchange(place, (place + 1) % self.nodes.len(), Relaxed, Relaxed);
+        }
+        outcome
     }
 }

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tideline_cli::Login;
-use tideline_client::{Client, Failover};
+use tideline_client::Failover;
 
 pub const DEFAULT_PORT: u16 = 7700;
 /// A node allows a search 30 seconds by default, so a node that is silent for longer than this has
 /// failed.
 const NODE_TIMEOUT: Duration = Duration::from_secs(40);
+const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
@@ -22,16 +23,17 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
-    /// A client of the first node that accepts a connection, or else of the last. Use it for a
-    /// request that must not be repeated.
-    pub fn client(&self) -> Result<Client> {
-        let mut nodes = self.url.split(',').map(|url| self.login.client(url)).collect::<Result<Vec<_>>>()?;
-        let last = nodes.pop().expect("a split has a part");
-        Ok(nodes.into_iter().find(Client::is_listening).unwrap_or(last))
+    pub fn failover(&self) -> Result<Failover> {
+        self.with_timeout(NODE_TIMEOUT)
     }
 
-    pub fn failover(&self) -> Result<Failover> {
-        let client = |url| Ok(self.login.client(url)?.with_timeout(NODE_TIMEOUT));
+    /// For requests that may take a node longer than a search, such as a purge or a page of a backup.
+    pub fn patient_failover(&self) -> Result<Failover> {
+        self.with_timeout(LONG_TIMEOUT)
+    }
+
+    fn with_timeout(&self, timeout: Duration) -> Result<Failover> {
+        let client = |url| Ok(self.login.client(url)?.with_timeout(timeout));
         Ok(Failover::new(self.url.split(',').map(client).collect::<Result<_>>()?))
     }
 }

@@ -22,9 +22,11 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { collection, id, json, connection }: Arguments) -> Result<()> {
-    let (client, mut before) = (connection.client()?, None);
+    let (nodes, collection, id, mut before) = (connection.patient_failover()?, &collection, &id, None);
     loop {
-        let page = client.document_history(&collection, &id, before).await?;
+        let page = nodes
+            .with_retries(|node| async move { node.document_history(collection, id, before).await })
+            .await?;
         for change in &page.changes {
             writeln!(
                 std::io::stdout(),

@@ -36,14 +36,18 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Set { name, grant, connection } => {
-            connection.client()?.set_grant(&name, &grant.into_settings()?).await?;
+            let (name, settings) = (&name, &grant.into_settings()?);
+            connection.failover()?.once(|node| async move { node.set_grant(name, settings).await }).await?;
             println!("{name} has this grant now");
         }
         Command::List(connection) => {
-            connection.client()?.grants().await?.iter().for_each(|grant| println!("{}", json!(grant)))
+            let grants =
+                connection.failover()?.with_retries(|node| async move { node.grants().await }).await?;
+            grants.iter().for_each(|grant| println!("{}", json!(grant)))
         }
         Command::Revoke { name, connection } => {
-            connection.client()?.revoke_grant(&name).await?;
+            let name = &name;
+            connection.failover()?.once(|node| async move { node.revoke_grant(name).await }).await?;
             println!("{name} has no grant now");
         }
     }

@@ -38,14 +38,17 @@ pub struct Create {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create(Create { name, grant, connection }) => {
-            let settings = grant.into_settings()?;
-            println!("{}", connection.client()?.create_key(&name, &settings).await?.expose());
+            let (name, settings, nodes) = (&name, &grant.into_settings()?, connection.failover()?);
+            let secret = nodes.once(|node| async move { node.create_key(name, settings).await }).await?;
+            println!("{}", secret.expose());
         }
         Command::List(connection) => {
-            connection.client()?.keys().await?.iter().for_each(|key| println!("{}", json!(key)))
+            let keys = connection.failover()?.with_retries(|node| async move { node.keys().await }).await?;
+            keys.iter().for_each(|key| println!("{}", json!(key)))
         }
         Command::Revoke { name, connection } => {
-            connection.client()?.revoke_key(&name).await?;
+            let name = &name;
+            connection.failover()?.once(|node| async move { node.revoke_key(name).await }).await?;
             println!("{name} is revoked");
         }
         Command::Root { file } => println!("{}", write_new_secret(&file)?.hash()),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tideline_api::Receipt;
 use tideline_archive::{RestoreOptions, backup, restore, verify, with_retries};
-use tideline_client::Failure;
+use tideline_client::{Failover, Failure};
 use tideline_corpus::SeededRng;
 use tideline_model::Snapshot;
 use tokio::sync::watch::Receiver;
@@ -35,10 +35,7 @@ impl Load {
 
     pub(crate) async fn back_up(&self, node: usize, collection: &str) {
         let work = async {
-            Ok(backup(self.caller.client(node), collection, &self.archive, Default::default())
-                .await?
-                .seal
-                .last_write)
+            Ok(backup(&self.only(node), collection, &self.archive, Default::default()).await?.seal.last_write)
         };
         self.record(collection, ArchiveStep::Backup, work).await;
     }
@@ -63,11 +60,15 @@ impl Load {
             let asked = (free < DEFAULT_REPLICAS).then_some(free);
             let options =
                 RestoreOptions { shards: Some(RESTORED_SHARDS), replicas: asked, ..Default::default() };
-            let restored = restore(client, collection, &self.archive, options).await?.collection;
+            let restored = restore(&self.only(node), collection, &self.archive, options).await?.collection;
             ensure!(restored.replicas == free.min(DEFAULT_REPLICAS), "it has {} replicas", restored.replicas);
             Ok(restored.snapshot)
         };
         self.record(collection, ArchiveStep::Restore, work).await;
+    }
+
+    fn only(&self, node: usize) -> Failover {
+        Failover::new(vec![self.caller.client(node).clone()])
     }
 
     async fn record(

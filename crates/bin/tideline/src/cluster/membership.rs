@@ -48,15 +48,16 @@ pub struct ForceRecovery {
 }
 
 pub async fn found(Found { connection }: Found) -> Result<()> {
-    connection.client()?.found_cluster().await?;
+    connection.patient_failover()?.first_live().await?.found_cluster().await?;
     println!("The cluster is founded. Never run this command for it again, whatever happens to its nodes");
     println!("Next: tideline status --url {}", connection.url);
     Ok(())
 }
 
 pub async fn drain(Drain { node, cancel, connection }: Drain) -> Result<()> {
-    let client = connection.client()?;
-    client.set_draining(&node, !cancel).await?;
+    let (nodes, name) = (connection.failover()?, &node);
+    let cluster = || nodes.with_retries(|node| async move { node.cluster().await });
+    nodes.once(|node| async move { node.set_draining(name, !cancel).await }).await?;
     if cancel {
         println!("{node} may be given replicas again");
         return Ok(());
@@ -64,13 +65,13 @@ pub async fn drain(Drain { node, cancel, connection }: Drain) -> Result<()> {
     let mut shown = None;
     while shown != Some(0) {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let status = client.cluster().await?.nodes.into_iter().find(|status| status.name == node);
+        let status = cluster().await?.nodes.into_iter().find(|status| status.name == node);
         let left = status.filter(|status| status.draining).context("the drain was called off")?.replicas;
         if shown.replace(left) != Some(left) {
             println!("{node} holds {left} replicas");
         }
     }
-    while is_vote_moving(&client.cluster().await?, &node) {
+    while is_vote_moving(&cluster().await?, &node) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     println!("Next: tideline cluster remove {node} --url {}", connection.url);
@@ -87,13 +88,14 @@ fn is_vote_moving(cluster: &ClusterBody, node: &str) -> bool {
 }
 
 pub async fn remove(Remove { node, connection }: Remove) -> Result<()> {
-    connection.client()?.remove_node(&node).await?;
+    let name = &node;
+    connection.patient_failover()?.once(|node| async move { node.remove_node(name).await }).await?;
     println!("{node} is removed; stop its process");
     Ok(())
 }
 
 pub async fn force_recovery(ForceRecovery { accept_data_loss, connection }: ForceRecovery) -> Result<()> {
-    let client = connection.client()?;
+    let client = connection.patient_failover()?.first_live().await?;
     let status = client.cluster().await?;
     let reason =
         status.waiting_for.with_context(|| format!("{} is ready, and needs no force", status.node))?;

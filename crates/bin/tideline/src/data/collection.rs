@@ -126,7 +126,8 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Drop { name, yes, connection } => {
             ensure!(yes, "this deletes every snapshot of {name} for good; add --yes if you mean it");
-            connection.client()?.drop_collection(&name).await?;
+            let name = &name;
+            connection.failover()?.once(|node| async move { node.drop_collection(name).await }).await?;
             println!("{name} is dropped");
             Ok(())
         }

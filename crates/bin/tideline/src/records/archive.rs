@@ -85,12 +85,13 @@ pub struct CheckArchive {
 
 /// Backs up each collection in turn. If one fails, the others are still backed up.
 pub async fn backup(Backup { mut collections, archive, recipients, mend, connection }: Backup) -> Result<()> {
-    let (client, recipients) = (connection.client()?, Recipients::parse(&recipients)?);
+    let (nodes, recipients) = (connection.patient_failover()?, Recipients::parse(&recipients)?);
     let archive = Archive::create(&archive)?;
     let mut failed = Vec::new();
     let is_one_of_all = collections.is_empty();
     if is_one_of_all {
-        collections = client.collections().await?.into_iter().map(|collection| collection.name).collect();
+        let all = nodes.with_retries(|node| async move { node.collections().await }).await?;
+        collections = all.into_iter().map(|collection| collection.name).collect();
     }
     for name in collections {
         let options = BackupOptions {
@@ -100,7 +101,7 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
             own_keys: backups_made::state_folder().map(|folder| folder.join("unfinished-backups")),
             progress: progress::shown_as(&name),
         };
-        match tideline_archive::backup(&client, &name, &archive, options).await {
+        match tideline_archive::backup(&nodes, &name, &archive, options).await {
             Ok(summary) => print_backed_up(&name, summary),
             Err(error) => {
                 eprintln!("{name}: {error:#}");
@@ -215,7 +216,7 @@ pub async fn restore(arguments: Restore) -> Result<()> {
     };
     let list = arguments.signers.map(read_list).transpose()?;
     let trust = Trust { keys: arguments.signer, list, own_backups: backups_made::signatures() };
-    let client = arguments.connection.client()?;
+    let nodes = arguments.connection.patient_failover()?;
     let (archive, collections, mut refused) =
         open(&arguments.archive, &arguments.identities, arguments.collections).await?;
     for name in collections {
@@ -224,10 +225,10 @@ pub async fn restore(arguments: Restore) -> Result<()> {
         let outcome = match arguments.lost_shard {
             Some(shard) => {
                 let restored =
-                    tideline_archive::restore_lost_shard(&client, &name, shard, &archive, options).await;
+                    tideline_archive::restore_lost_shard(&nodes, &name, shard, &archive, options).await;
                 restored.map(|was_lost| print_lost_shard(&name, shard, was_lost))
             }
-            None => tideline_archive::restore(&client, &name, &archive, options)
+            None => tideline_archive::restore(&nodes, &name, &archive, options)
                 .await
                 .map(|it| print_restored(&name, it)),
         };

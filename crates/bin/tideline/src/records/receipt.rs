@@ -66,11 +66,11 @@ impl Failures {
 }
 
 pub async fn signers(Signers { rotate, connection }: Signers) -> Result<()> {
-    let client = connection.client()?;
+    let nodes = connection.patient_failover()?;
     if rotate {
-        client.rotate_signers().await?;
+        nodes.once(|node| async move { node.rotate_signers().await }).await?;
     }
-    let list = client.signers().await?;
+    let list = nodes.with_retries(|node| async move { node.signers().await }).await?;
     if !list.awaited.is_empty() {
         let nodes = list.awaited.join(", ");
         eprintln!("The list lacks the next keys of {nodes}. Take it again once those nodes are up.");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tideline_api::{Attribute, PurgePreview, SnapshotRange};
-use tideline_archive::with_retries;
+use tideline_client::{Client, CollectionBody, Failover};
 use tideline_model::{AttributeKind, DocId};
 
 use crate::connection::ConnectionArguments;
@@ -49,20 +49,21 @@ pub struct Hold {
 }
 
 pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -> Result<()> {
-    let client = connection.client()?;
-    let ids = ids.into_iter().map(DocId::from).collect::<Vec<_>>();
-    let preview = || client.preview_purge(&collection, &ids);
+    let (nodes, collection) = (connection.patient_failover()?, &collection);
+    let ids = &ids.into_iter().map(DocId::from).collect::<Vec<_>>();
+    let preview = || nodes.with_retries(|node| async move { node.preview_purge(collection, ids).await });
     if !yes {
         print_losses(&preview().await?, ids.len(), "would be");
         bail!("nothing was purged. A purge can't be undone: add --yes to go ahead");
     }
-    println!("purged by write {}", client.purge(&collection, &ids).await?);
+    // A second purge would also erase what has been written under these ids since the first.
+    let number = nodes.once(|node| async move { node.purge(collection, ids).await }).await?;
+    println!("purged by write {number}");
     // Ask after the purge, so that the list covers every version that was written up to it.
-    let losses =
-        with_retries(preview).await.context("the purge is done, but its snapshots could not be listed")?;
+    let losses = preview().await.context("the purge is done, but its snapshots could not be listed")?;
     print_losses(&losses, ids.len(), "are now");
     let mut shown = Vec::new();
-    while let erasing = client.collection(&collection).await?.erasing
+    while let erasing = describe(&nodes, collection).await.context("the purge is done")?.erasing
         && !erasing.is_empty()
     {
         if erasing != shown {
@@ -76,6 +77,10 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
     }
     println!("Next: tideline backup {collection} --archive ..., for each archive that holds them");
     Ok(())
+}
+
+async fn describe(nodes: &Failover, collection: &str) -> Result<CollectionBody> {
+    Ok(nodes.with_retries(|node| async move { node.collection(collection).await }).await?)
 }
 
 fn print_losses(preview: &PurgePreview, ids: usize, tense: &str) {
@@ -94,17 +99,18 @@ fn print_losses(preview: &PurgePreview, ids: usize, tense: &str) {
 }
 
 pub async fn hold(Hold { collection, label, scope, release, connection }: Hold) -> Result<()> {
-    let client = connection.client()?;
+    let (nodes, collection, label) = (connection.failover()?, &collection, &label);
     if let Some(text) = scope {
-        let found = client.collection(&collection).await?;
+        let found = describe(&nodes, collection).await?;
         let is_keyword =
             found.cluster_by.is_some_and(|name| found.attributes[&name] == AttributeKind::Keyword);
-        let scope = if is_keyword { Attribute::Keyword(text) } else { crate::grant::scope(text) };
-        client.hold_scope(&collection, &label, scope).await?;
+        let scope = &if is_keyword { Attribute::Keyword(text) } else { crate::grant::scope(text) };
+        let place = |node: Client| async move { node.hold_scope(collection, label, scope.clone()).await };
+        nodes.once(place).await?;
     } else {
-        client.set_hold(&collection, &label, !release).await?;
+        nodes.once(|node| async move { node.set_hold(collection, label, !release).await }).await?;
     }
-    let found = client.collection(&collection).await?;
+    let found = describe(&nodes, collection).await?;
     let spelled = |label: &String| match found.hold_scopes.get(label) {
         Some(scope) => format!("{label} (scope {})", serde_json::json!(scope)),
         None => label.clone(),
