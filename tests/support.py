@@ -131,6 +131,9 @@ class Cluster:
     def client(self, urls=None, **options):
         return tideline.Client(urls or self.urls, **{"key": self.key, "ca": self.ca} | options)
 
+    def new_key(self, name, **grant):
+        return self.http.put(f"{self.urls[0]}/v1/keys/{name}", json=grant).json()["secret"]
+
     def spawn(self, *words, **options):
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         return subprocess.Popen([PROGRAM, *map(str, words)], env=os.environ | self.env, **pipes | options)

@@ -45,3 +45,9 @@ def test_a_receipt_replaces_only_receipts(cluster, cases, words):
     first = Path("receipt.json").read_text()
     cluster.run(*command, "receipt.json")
     assert first != Path("receipt.json").read_text()
+
+
+def test_a_new_root_key_leaves_the_file_beside_it_alone(cluster):
+    Path("root.key.new").write_text("mine")
+    cluster.run("key", "root", "root.key")
+    assert Path("root.key.new").read_text() == "mine"

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -13,11 +13,12 @@ pub(crate) const ANYONE_READS: u32 = 0o644;
 /// Replaces a file atomically, so that a reader sees either the old contents or all of the new.
 pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
-        let draft = path.with_added_extension("new");
-        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
+        let mut draft = tempfile::Builder::new()
+            .permissions(fs::Permissions::from_mode(mode))
+            .tempfile_in(std::path::absolute(path)?.with_file_name(""))?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
         sync_name(path)
     };
     write().with_context(|| format!("can't write {}", path.display()))

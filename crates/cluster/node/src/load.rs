@@ -271,13 +271,17 @@ impl LoadPlan {
         Ok(Loaded { snapshot: self.snapshot, verdicts: verdicts.collect::<Result<_>>()?, overruled })
     }
 
-    /// Corrects the verdicts by what a write has really done. That may be the write of an earlier try.
+    /// Corrects the verdicts by what a write has really done. That may be the write of an earlier try, and then no
+    /// record may make the load read as refused.
     fn settle(&mut self, arrivals: Vec<Option<Arrival>>) {
-        for ((_, verdict), arrival) in self.verdicts.iter_mut().zip(arrivals) {
+        for (place, ((_, verdict), arrival)) in self.verdicts.iter_mut().zip(arrivals).enumerate() {
             *verdict = match (arrival, &verdict) {
                 (Some(Arrival::Inserted), _) => Ok(Verdict::Inserted),
                 (Some(Arrival::Replaced), _) => Ok(Verdict::Replaced),
-                (None, Ok(Verdict::Inserted | Verdict::Replaced)) => Ok(Verdict::Pending),
+                (None, Ok(Verdict::Inserted | Verdict::Replaced) | Err(_)) => {
+                    self.overruled.remove(&place);
+                    Ok(Verdict::Pending)
+                }
                 (None, _) => continue,
             }
         }
@@ -353,15 +357,28 @@ impl<'a> Loader<'a> {
         plan.into_answer().map(Some)
     }
 
+    /// The answer of an earlier try that has written something, or else `error`. Its other records are pending.
+    pub async fn first_answer_or(&self, error: Error) -> Result<Loaded> {
+        let number = self.node.first_answer_or(error, self.target, self.request).await?;
+        let mut plan = self.blank_plan(number);
+        self.note_write(&mut plan, number).await?;
+        plan.into_answer()
+    }
+
+    fn blank_plan(&self, snapshot: Snapshot) -> LoadPlan {
+        let pending = |record: &Record| (record.document.id.clone(), Ok(Verdict::Pending));
+        let (documents, overruled, memory) = Default::default();
+        let verdicts = self.load.records.iter().map(pending).collect();
+        LoadPlan { snapshot, verdicts, documents, overruled, memory }
+    }
+
     async fn plan_in(&self, cluster_state: &ClusterState) -> Result<LoadPlan> {
         let Collection { name, schema, id, .. } = &*self.collection;
         let presumed = self.target.filter_made_for.into_iter().chain([*id]);
         let snapshot = require_same(cluster_state, name, presumed)?.last_write;
         let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
         let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
-        let verdicts = ids.iter().map(|id| (id.clone(), Ok(Verdict::Pending))).collect();
-        let (documents, overruled, memory) = Default::default();
-        let mut plan = LoadPlan { snapshot, verdicts, documents, overruled, memory };
+        let mut plan = self.blank_plan(snapshot);
         let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?;
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {

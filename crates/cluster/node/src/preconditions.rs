@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tideline_model::{
-    Change, CollectionId, DocId, Document, ErasedScope, Error, ErrorCode, GroupGrant, Pacer, Patch, Presence,
-    Result, Schema, SelfAdmissionQuery, Snapshot, Standing, ValidatedAccessFilter, Write,
+    Change, CollectionId, DocId, Document, ErasedScope, Error, ErrorCode, Filter, GroupGrant, Pacer, Patch,
+    Presence, Result, Schema, SelfAdmissionQuery, Snapshot, Standing, ValidatedAccessFilter, Write,
 };
 use tideline_replication::Checked;
 use tideline_state::{ClusterState, Collection, IdHashes};
@@ -359,6 +359,7 @@ pub(crate) async fn shows_purged(
     let Some(access_filter) = access_filter else { return Ok(true) };
     let mut remains = Document { id: id.clone(), ..Document::default() };
     let mut unknown = access_filter.attributes();
+    unknown.remove(Filter::ID);
     if let (ErasedScope::Known(value), Some(name)) = (scope, &schema.cluster_by) {
         unknown.remove(name);
         remains.attributes.extend(value.map(|value| (name.clone(), value)));

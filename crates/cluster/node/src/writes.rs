@@ -121,22 +121,31 @@ impl Node {
         target: WriteTarget<'_>,
         patch: PatchByFilter,
     ) -> Result<(Snapshot, u64)> {
-        let name = target.key();
-        let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, patch.request));
-        let number = match self.resolve(target, patch).await {
-            Ok((write, choice, _memory)) => {
-                let count = write.changes.len() as u64;
-                let demands = Demands { choice: Some(choice), ..Demands::default() };
-                let number = self.commit_write(target, write, key, demands).await?;
-                if key.is_none() {
-                    return Ok((number, count));
-                }
-                number
-            }
-            Err(error) => self.first_answer_or(error, target, key).await?,
+        let (name, request) = (target.key(), patch.request);
+        let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, request));
+        let (write, choice, _memory) = match self.resolve(target, patch).await {
+            Ok(resolved) => resolved,
+            Err(error) => return self.first_patch_or(error, target, request).await,
         };
-        // With an idempotency key, the number may be that of an earlier try, which may have chosen other
-        // documents. So the shards are asked for the count.
+        let count = write.changes.len() as u64;
+        let demands = Demands { choice: Some(choice), ..Demands::default() };
+        let number = self.commit_write(target, write, key, demands).await?;
+        if key.is_none() { Ok((number, count)) } else { self.with_count(target, number).await }
+    }
+
+    /// The answer to an earlier try of the patch by filter whose digest is `request`, or else `error`.
+    pub async fn first_patch_or(
+        &self,
+        error: Error,
+        target: WriteTarget<'_>,
+        request: Digest,
+    ) -> Result<(Snapshot, u64)> {
+        self.with_count(target, self.first_answer_or(error, target, request).await?).await
+    }
+
+    /// With an idempotency key, the number may be that of an earlier try, which may have chosen other documents. So
+    /// the shards are asked for the count.
+    async fn with_count(&self, target: WriteTarget<'_>, number: Snapshot) -> Result<(Snapshot, u64)> {
         let count = self.searcher.write_size(target.collection, number).await.map_err(|error| {
             let message = format!("the patch is write {number}, but it could not be counted: {error}");
             Error::new(ErrorCode::OutcomeUnknown, message)
@@ -228,16 +237,17 @@ impl Node {
     }
 
     /// Returns the number of an earlier try with the same key if there was one, and otherwise `error`.
-    /// Choosing the documents can fail on a retry although the first try succeeded and took effect.
-    async fn first_answer_or(
+    /// Preparing a write can fail on a retry although the first try succeeded and took effect.
+    pub(crate) async fn first_answer_or(
         &self,
         error: Error,
         target: WriteTarget<'_>,
-        key: Option<IdempotencyKey<'_>>,
+        request: Digest,
     ) -> Result<Snapshot> {
         use ErrorCode::*;
-        let error = as_write_error(error);
-        let Some(key) = key.filter(|_| !matches!(error.code, InvalidRequest | Overloaded | NoQuorum)) else {
+        let (error, name) = (as_write_error(error), target.key());
+        let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, request));
+        let Some(key) = key.filter(|_| !matches!(error.code, Overloaded | NoQuorum)) else {
             return Err(error);
         };
         self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))

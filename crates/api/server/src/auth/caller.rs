@@ -229,6 +229,13 @@ impl Caller {
         Ok(Self::Person(Person { grants, ..person.clone() }))
     }
 
+    /// The caller under each grant that may show what the others don't.
+    pub fn under_each_grant(&self) -> Vec<Self> {
+        let Some(person) = self.with_choice() else { return vec![self.clone()] };
+        let under = |place| Self::Person(Person { grants: person.grants.only(place), ..person.clone() });
+        (0..person.grants.all().len()).map(under).collect()
+    }
+
     /// Fails unless the caller's role allows the write, and chooses a person's grant for it.
     pub async fn for_write(&self, app: &App, collection: &str, write: &Write) -> Result<Self> {
         let changes = || write.changes.iter();

@@ -19,8 +19,14 @@ use crate::reply::{HandlerResult, json};
 /// archive themselves.
 #[utoipa::path(post, path = "/v1/collections/{name}/backup/plan", params(("name" = String, Path)),
     request_body = Object, responses((status = 200, body = Object)))]
-pub async fn plan_backup(State(app): Shared, Path(name): Path<String>, body: Body) -> HandlerResult {
+pub async fn plan_backup(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
     let (PlanRequest { location }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
     Ok(json(&app.archiving.plan(&name, &location).await?))
 }
 

@@ -144,12 +144,17 @@ pub async fn remove(State(app): Shared, Path(name): Path<String>) -> HandlerResu
     Ok(json(&Done {}))
 }
 
+pub fn check_no_secret(field: &str, name: &str) -> Result<()> {
+    if Secret::redact(name) == name {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("{field}: this is a key's secret, and names are stored in the clear")))
+}
+
 /// Checks the name of a collection or a key. It must be usable without escaping in URLs, shells and
 /// metric labels.
 pub fn check_name(name: &str) -> Result<()> {
-    if Secret::redact(name) != name {
-        return Err(Error::invalid("name: this is a key's secret, and names are stored in the clear"));
-    }
+    check_no_secret("name", name)?;
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
     if name.len() <= MAX_NAME_BYTES && name.bytes().all(is_plain) && !name.starts_with('.') {
         return Ok(());

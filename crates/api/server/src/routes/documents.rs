@@ -136,24 +136,39 @@ pub async fn patch(
     };
     let (((caller, skips_hidden, parsed, for_filter), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
-    let (patch, key) = match parsed {
-        Parsed::Ready(ready) => *ready,
-        Parsed::WithSentences(request) => embedded_patch(&app, &caller, &name, *request).await?,
+    let (as_sent, key) = match &parsed {
+        Parsed::Ready(ready) => (ready.0.request, ready.1.clone()),
+        Parsed::WithSentences(request) => (request.digest(), request.idempotency_key.clone()),
     };
-    caller.grant().check_scope(patch.listing.scope.as_ref())?;
-    let second = SecondSnapshot {
-        app: &app,
-        caller: &caller,
-        collection: &name,
-        deadline: KeyWait::default().deadline(None),
+    let prepared = async {
+        let (patch, _) = match parsed {
+            Parsed::Ready(ready) => *ready,
+            Parsed::WithSentences(mut request) => {
+                let deadline = KeyWait::default().deadline(None);
+                embed_sentences(&app, &caller, &name, request.filter.sentences()?, deadline).await?;
+                request.into_parts(caller.forced_filter())?
+            }
+        };
+        caller.grant().check_scope(patch.listing.scope.as_ref())?;
+        let deadline = KeyWait::default().deadline(None);
+        let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
+        let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?;
+        // A model may not give the same vector twice, so a retry is recognised by the request as it was sent.
+        Ok((PatchByFilter { request: as_sent, ..patch }, left_out))
     };
-    let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?;
+    let prepared: Result<_> = prepared.await;
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = async move {
         let _held = (share, for_filter, permit, candidates);
-        node.patch_by_filter(WriteTarget { left_out: left_out.as_ref(), ..destination.target() }, patch).await
+        let target = destination.target();
+        match prepared {
+            Ok((patch, left_out)) => {
+                node.patch_by_filter(WriteTarget { left_out: left_out.as_ref(), ..target }, patch).await
+            }
+            Err(error) => node.first_patch_or(error, target, as_sent).await,
+        }
     };
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
@@ -165,20 +180,6 @@ fn for_patch(caller: &Caller, request: &PatchRequest) -> Result<Caller> {
     let PatchRequest { set, unset, add, remove, scope, .. } = request;
     let names = || [set, add, remove].into_iter().flat_map(|it| it.0.keys()).chain(unset).map(String::as_str);
     caller.for_change(|grant| grant.check_patch(names()))?.for_searches([scope])
-}
-
-/// A model may not give the same vector twice, so a retry is recognised by the request as it was sent.
-async fn embedded_patch(
-    app: &App,
-    caller: &Caller,
-    name: &str,
-    mut request: PatchRequest,
-) -> Result<(PatchByFilter, Option<String>)> {
-    let as_sent = request.digest();
-    embed_sentences(app, caller, name, request.filter.sentences()?, KeyWait::default().deadline(None))
-        .await?;
-    let (patch, key) = request.into_parts(caller.forced_filter())?;
-    Ok((PatchByFilter { request: as_sent, ..patch }, key))
 }
 
 /// Reserves the memory for a patch's filter before it is parsed. The body has been weighed as a write, but a

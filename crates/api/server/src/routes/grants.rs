@@ -7,6 +7,7 @@ use tideline_api::{Done, GrantList, KeyBody, KeySettings, SignIn, check_label};
 use tideline_model::{Error, ErrorCode};
 
 use super::Shared;
+use super::collections::check_no_secret;
 use super::keys::{grant_bytes, read_grant};
 use crate::auth::Caller;
 use crate::extract::Path;
@@ -47,6 +48,7 @@ pub async fn set(
     let (grant, _share) = app.other_bodies.read(body, read_grant).await?;
     caller.confirm(&app).await?;
     check_label("group", Some(&group))?;
+    check_no_secret("group", &group)?;
     if let Caller::Anyone = caller {
         let message = "a first grant would lock everyone else out; start the nodes with a root key";
         return Err(Error::new(ErrorCode::Conflict, message).into());

@@ -43,7 +43,7 @@ pub async fn load(
     let writes = app.writes.clone();
     let task = async move {
         let _held = share;
-        carry_out(&app, destination.target(), load, is_dry_run, permit).await
+        carry_out(&app, &caller, destination.target(), load, is_dry_run, permit).await
     };
     let loaded = joined(writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, loaded.snapshot, json(&response(loaded))))
@@ -72,23 +72,33 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
 
 async fn carry_out(
     app: &App,
+    caller: &Caller,
     target: WriteTarget<'_>,
     load: Load,
     is_dry_run: bool,
     mut permit: Option<Permit>,
 ) -> Result<Loaded> {
     let mut loader = Loader::new(&app.node, target, load).await?;
+    if is_dry_run {
+        return loader.plan().await?.into_answer();
+    }
     let mut vectors = VectorSupply::new(&app.models, &app.node.env);
     loop {
-        let mut plan = loader.plan().await?;
-        if is_dry_run {
-            return plan.into_answer();
-        }
-        if loader.embeds() {
-            // Other writes must not wait for the model.
-            drop(permit.take());
-            timed(Phase::Embed, vectors.complete(&mut plan, loader.schema())).await?;
-        }
+        let prepared = async {
+            let mut plan = loader.plan().await?;
+            if loader.embeds() {
+                // Other writes must not wait for the model.
+                drop(permit.take());
+                timed(Phase::Embed, vectors.complete(&mut plan, loader.schema())).await?;
+            }
+            Ok(plan)
+        };
+        let plan = match prepared.await {
+            Ok(plan) => plan,
+            Err(error) => return loader.first_answer_or(error).await,
+        };
+        // A key that was revoked meanwhile must not write, least of all over what was written after that.
+        caller.confirm(app).await?;
         if let Some(loaded) = loader.commit(plan).await? {
             return Ok(loaded);
         }

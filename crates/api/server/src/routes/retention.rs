@@ -14,6 +14,7 @@ use tideline_search::Lifetimes;
 use tracing::Instrument;
 
 use super::Shared;
+use super::collections::check_no_secret;
 use crate::auth::{Caller, User};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
@@ -51,8 +52,14 @@ pub async fn purge(
 /// Lists the snapshots that a purge of these documents would make unsearchable. It changes nothing.
 #[utoipa::path(post, path = "/v1/collections/{name}/purge/preview", params(("name" = String, Path)),
     request_body = PurgeRequest, responses((status = 200, body = PurgePreview)))]
-pub async fn preview_purge(State(app): Shared, Path(name): Path<String>, body: Body) -> HandlerResult {
+pub async fn preview_purge(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
     let (PurgeRequest { mut ids }, _share) = app.write_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
     ids.sort_unstable();
     ids.dedup();
@@ -76,6 +83,7 @@ pub async fn place_hold(
     let (settings, _share) = app.other_bodies.read(body, read).await?;
     caller.confirm(&app).await?;
     check_label("label", Some(&label))?;
+    check_no_secret("label", &label)?;
     let scope = settings.and_then(|it| it.scope).map(|value| Scope::new(value.into()));
     app.node.place_hold_on(&name, scope, label).await?;
     Ok(json(&Done {}))

@@ -36,8 +36,7 @@ pub async fn list(
     body: Body,
 ) -> HandlerResult {
     let (request, _share): (VersionsRequest, _) = app.other_bodies.read(body, parse).await?;
-    let caller =
-        caller.for_ids(&app, &name, &request.ids[..request.ids.len().min(VersionsRequest::MAX_IDS)]).await?;
+    caller.confirm(&app).await?;
     app.in_one_collection(&caller, &name, || look_up(&app, &caller, &name, &request)).await
 }
 
@@ -53,7 +52,10 @@ async fn look_up(app: &App, caller: &Caller, name: &str, request: &VersionsReque
     if since > snapshot.max(app.node.log.cluster_state().position()) {
         return Err(Error::invalid(format!("since: snapshot {since} doesn't exist yet")).into());
     }
-    let deleted = may_have_deleted(app, caller, name, request).await?;
+    let (callers, mut deleted) = (caller.under_each_grant(), None);
+    for caller in &callers {
+        deleted = deleted.max(may_have_deleted(app, caller, name, request).await?);
+    }
     let bytes = stretches.iter().map(|it| size_of_val(&it[..])).sum();
     let _held = app.node.env.memory.room_for_searches().hold(bytes)?;
     let (mut versions, mut count) = (BTreeMap::new(), 0);
@@ -64,17 +66,19 @@ async fn look_up(app: &App, caller: &Caller, name: &str, request: &VersionsReque
         if !asked.clone().any(|range| has_ended(&range)) {
             continue;
         }
-        // A key could write an id itself to learn of its past, so a hidden version hides those before it. They
-        // don't count towards the limit either, which would give them away.
         let mut ranges = Vec::new();
-        for range in asked {
-            if !may_see(app, caller, name, &id, range.last.unwrap_or(snapshot)).await? {
-                break;
-            }
-            ranges.push(range);
-            if count + ranges.len() > MAX_VERSIONS && has_ended(&range) {
-                let cause = format!("these ids have over {MAX_VERSIONS} versions; ask for fewer");
-                return Err(Error::new(ErrorCode::TooLarge, cause).into());
+        for caller in &callers {
+            // A key could write an id itself to learn of its past, so a hidden version hides those before it. They
+            // don't count towards the limit either, which would give them away.
+            for (place, range) in asked.clone().enumerate() {
+                if !may_see(app, caller, name, &id, range.last.unwrap_or(snapshot)).await? {
+                    break;
+                }
+                if count + place >= MAX_VERSIONS && has_ended(&range) {
+                    let cause = format!("these ids have over {MAX_VERSIONS} versions; ask for fewer");
+                    return Err(Error::new(ErrorCode::TooLarge, cause).into());
+                }
+                ranges.extend((place == ranges.len()).then_some(range));
             }
         }
         if ranges.iter().any(has_ended) {

@@ -42,7 +42,9 @@ impl SelfAdmissionQuery {
 pub struct SelfAdmission<'a> {
     query: &'a SelfAdmissionQuery,
     filter: Option<ValidatedAccessFilter<'a>>,
+    /// The last version, even if it has been deleted, since a load can bring that back with its patches.
     current: Option<Twins>,
+    is_deleted: bool,
 }
 
 /// A document's id and attributes as they are, and as they would be if the person had had no other right.
@@ -54,10 +56,16 @@ struct Twins {
 impl<'a> SelfAdmission<'a> {
     pub fn new(query: &'a SelfAdmissionQuery) -> Result<Self> {
         let filter = query.grant.access_filter_in(&query.schema)?;
-        Ok(Self { query, filter: filter.map(|it| it.validate(&query.schema)).transpose()?, current: None })
+        Ok(Self {
+            query,
+            filter: filter.map(|it| it.validate(&query.schema)).transpose()?,
+            current: None,
+            is_deleted: false,
+        })
     }
 
     pub async fn add(&mut self, author: Option<&Author>, change: Change, pace: &mut Pacer) -> Result<()> {
+        self.is_deleted = matches!(change, Change::Delete(_));
         self.current = match (change, self.current.take()) {
             (Change::Upsert(new), old) => Some(Twins::upserted(new, old)),
             (Change::Patch(patch), Some(mut twins)) => {
@@ -68,6 +76,7 @@ impl<'a> SelfAdmission<'a> {
                 pace.spend(patch.edit.bytes() + twins.real.total_bytes()).await;
                 Some(twins)
             }
+            (Change::Delete(_), old) => old,
             _ => None,
         };
         Ok(())
@@ -76,7 +85,9 @@ impl<'a> SelfAdmission<'a> {
     /// Whether the document is self-admitted. One that the grant hides never is, just like an absent one. Another id's
     /// changes can be added next.
     pub async fn finish(&mut self, pace: &mut Pacer) -> Result<bool> {
-        let Some(Twins { real, unaided }) = self.current.take() else { return Ok(false) };
+        let Some(Twins { real, unaided }) = self.current.take().filter(|_| !self.is_deleted) else {
+            return Ok(false);
+        };
         Ok(self.shows(&real, pace).await? && !self.shows(&unaided, pace).await?)
     }
 
