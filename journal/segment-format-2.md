@@ -93,5 +93,5 @@ opening. So an old file's rows are converted at each open into a temporary file 
 ## Limits
 
 - A look-up of an id that isn't live, as for a conditional write of a new document, reads one page of a filter from each file of history. Those pages are in the page cache at best, and small look-ups run on async threads.
-- A search of an old snapshot loads whole files of history, without a reservation, as it did before.
+- A search of an old snapshot loads whole files of history, as it did before. They are [reserved by now](bugs/memory-and-time/bug-old-snapshots-outgrow-memory.md).
 - A merge still holds its rows, postings and planes in memory.

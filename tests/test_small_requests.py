@@ -2,12 +2,14 @@
 
 import http.client
 import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
+from providers import StandIn
 from support import TIMEOUT_S, Cluster, eventually
 from test_strangers_and_audit import Node
 
@@ -29,6 +31,15 @@ def must(node, request, body=None, key=None):
     status, answer = node.ask(key or node.root, request, body)
     assert status == 200, answer
     return json.loads(answer)
+
+
+def when_there_is_room(node, route, body):
+    def ask():
+        status, answer = node.ask(node.root, f"POST {MAIL}/{route}", body)
+        assert status in (200, 429, 507), answer
+        return status == 200 and json.loads(answer)
+
+    return eventually(f"room for a {route}", ask)
 
 
 def key_with(node, key_filter):
@@ -141,3 +152,85 @@ def test_a_batch_takes_no_more_places_than_its_idle_node_has(tmp_path, monkeypat
             f"{cluster.urls[0]}{MAIL}/searches", json={"searches": [{"text": "price"}] * 40}
         )
         assert answer.status_code == 200 and len(answer.json()["answers"]) == 40, answer.text
+
+
+def test_a_documents_earlier_versions_are_not_all_read_into_memory(tmp_path):
+    with StandIn() as provider:
+        flags = [
+            "--memory-limit",
+            f"{LIMIT_MIB}MiB",
+            "--oidc-issuer",
+            provider.url,
+            "--oidc-audiences",
+            "tideline",
+        ]
+        with Node(tmp_path, *flags) as node:
+            must(
+                node,
+                f"PUT {MAIL}",
+                {"cluster_by": "matter", "attributes": {"matter": "keyword", "to": "keywords"}},
+            )
+            for matter in ("m1", "m2"):
+                must(node, f"PUT /v1/grants/{matter}", {"role": "read", "scopes": [matter]})
+
+            def circular(version):
+                return {
+                    "id": "circular",
+                    "attributes": {"matter": "m1", "to": [f"{version}-{n}" for n in range(30_000)]},
+                }
+
+            for version in range(250):
+                when_there_is_room(node, "write", {"upsert": [circular(version)]})
+            when_there_is_room(node, "write", {"patch": [{"id": "circular", "set": {"to": ["counsel"]}}]})
+            fetched = must(node, f"GET {MAIL}/documents/circular", key=provider.token("m1", "m2"))
+            assert fetched["attributes"]["to"] == ["counsel"]
+            loaded = must(node, f"POST {MAIL}/load", {"documents": [circular(7)], "replace": True})
+            assert loaded["overruled"] == [{"id": "circular", "fields": ["attributes.to"]}]
+            assert_within_limit(node)
+
+
+def test_a_load_does_not_tell_whether_a_hidden_version_was_patched(node):
+    make_mail(node)
+    key = key_with(node, {"not": {"eq": {"family": "privileged"}}})
+    must(
+        node,
+        f"POST {MAIL}/write",
+        {"upsert": [{"id": id, "attributes": {"family": "privileged"}} for id in "ab"]},
+    )
+    must(node, f"POST {MAIL}/write", {"patch": [{"id": "a", "add": {"to": ["counsel"]}}]})
+    must(node, f"POST {MAIL}/write", {"upsert": [{"id": id, "text": "redacted"} for id in "ab"]})
+    load = {
+        "documents": [{"id": id, "attributes": {"n": 1}} for id in "ab"],
+        "replace": True,
+        "dry_run": True,
+    }
+    assert [it["id"] for it in must(node, f"POST {MAIL}/load", load, key)["different"]] == ["a", "b"]
+
+
+def test_a_load_reserves_the_fields_that_its_answer_names(node):
+    must(node, f"PUT {MAIL}", {"shards": 1, "attributes": WIDE})
+    records = [{"id": f"ABC-{n}"} for n in range(8000)]
+    for first in range(0, len(records), 200):
+        some = [it | {"attributes": dict.fromkeys(WIDE, "x")} for it in records[first : first + 200]]
+        when_there_is_room(node, "write", {"upsert": some})
+    status, _ = node.ask(node.key, f"POST {MAIL}/load", {"documents": records, "columns": list(WIDE)})
+    assert_within_limit(node)
+    assert status in (413, 429)
+
+
+def test_searches_of_old_snapshots_reserve_the_files_of_history_that_they_read(tmp_path):
+    with Node(tmp_path, "--memory-limit", "128MiB") as node:
+        must(node, f"PUT {MAIL}", {"shards": 4})
+        ids, snapshots = [os.urandom(125).hex() for _ in range(40_000)], []
+        for _ in range(14):
+            for first in range(0, len(ids), 4000):
+                when_there_is_room(
+                    node, "write", {"upsert": [{"id": id} for id in ids[first : first + 4000]]}
+                )
+            snapshots.append(must(node, f"GET {MAIL}")["snapshot"])
+        answers = [
+            node.ask(node.key, f"POST {MAIL}/search", {"snapshot": it, "count": True}) for it in snapshots
+        ]
+        assert node.peak_mib() - node.file_pages_mib() < 128
+        assert {status for status, _ in answers} <= {200, 429}
+        assert {json.loads(answer)["count"] for status, answer in answers[:-1] if status == 200} == {len(ids)}

@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tideline_model::{
-    Change, Digest, DocId, Document, Error, ErrorCode, KeptVersion, LastVersion, Pacer, Result, Schema,
-    Snapshot, ValidatedAccessFilter, Value, Version, Write,
+    Change, Digest, DocId, Document, Error, ErrorCode, Held, KeptVersion, LastVersion, Pacer, PastQuery,
+    Result, Schema, Snapshot, ValidatedAccessFilter, Value, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -134,6 +134,8 @@ pub struct LoadPlan {
     documents: BTreeMap<usize, Document>,
     overruled: BTreeMap<usize, Vec<String>>,
     memory: Vec<Charge>,
+    /// For the names of fields in the verdicts, which can be far larger than the records.
+    for_fields: Held,
 }
 
 impl Record {
@@ -145,6 +147,14 @@ impl Record {
         let is_empty = |value: &Value| matches!(value, Value::Keywords(words) if words.is_empty());
         let emptied = document.attributes.iter().filter(|(_, value)| is_empty(value));
         Self { emptied: emptied.map(|(name, _)| name.clone()).collect(), document, has_text }
+    }
+}
+
+impl Judgement {
+    /// What the fields that it names take, in the plan and then in the answer's JSON.
+    fn field_bytes(&self) -> usize {
+        let different = if let Verdict::Different(fields) = &self.verdict { &fields[..] } else { &[] };
+        different.iter().chain(&self.overruled).map(|name| size_of::<String>() + 2 * name.capacity()).sum()
     }
 }
 
@@ -369,7 +379,8 @@ impl<'a> Loader<'a> {
         let pending = |record: &Record| (record.document.id.clone(), Ok(Verdict::Pending));
         let (documents, overruled, memory) = Default::default();
         let verdicts = self.load.records.iter().map(pending).collect();
-        LoadPlan { snapshot, verdicts, documents, overruled, memory }
+        let for_fields = self.node.env.memory.room_for_searches().held();
+        LoadPlan { snapshot, verdicts, documents, overruled, memory, for_fields }
     }
 
     async fn plan_in(&self, cluster_state: &ClusterState) -> Result<LoadPlan> {
@@ -379,13 +390,16 @@ impl<'a> Loader<'a> {
         let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
         let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
         let mut plan = self.blank_plan(snapshot);
-        let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?;
+        let past =
+            PastQuery { access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())) };
+        let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
             let mut bytes = 0;
             for (place, last) in page {
                 tokio::task::coop::consume_budget().await;
                 let judged = self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await;
+                plan.for_fields.add(judged.as_ref().map_or(0, Judgement::field_bytes))?;
                 plan.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled }| {
                     plan.overruled.extend((!overruled.is_empty()).then_some((place, overruled)));
                     bytes += document.as_ref().map_or(0, Document::total_bytes);
@@ -467,10 +481,10 @@ impl<'a> Loader<'a> {
     ) -> Result<Comparison> {
         let (load, given) = (&self.load, &record.document.attributes);
         let shows_upserted = allows(access_filter, &version.upserted, pace).await?;
-        let shows_all = shows_upserted && allows_earlier(access_filter, &version, pace).await?;
-        let hidden = if shows_all { 0 } else { version.earlier.len() + usize::from(!shows_upserted) };
+        let shows_all = shows_upserted && !version.past.was_hidden;
         let was_upserted = |name: &String| {
-            version.history().skip(hidden).any(|(upserted, _)| upserted.get(name) == given.get(name))
+            shows_upserted && version.upserted.attributes.get(name) == given.get(name)
+                || shows_all && version.had_earlier(name, given.get(name))
         };
         // Which attributes were patched while it was hidden is a secret too, so any of them may have been.
         let decided =
@@ -522,24 +536,6 @@ impl<'a> Loader<'a> {
 /// Whether a model could give the document a vector, and it has none.
 pub fn lacks_vector(document: &Document) -> bool {
     document.vectors().next().is_none() && !document.text.trim().is_empty()
-}
-
-/// Whether the filter passes each of the earlier versions, both as it was upserted and after its patches.
-async fn allows_earlier(
-    filter: Option<&ValidatedAccessFilter<'_>>,
-    version: &KeptVersion,
-    pace: &mut Pacer,
-) -> Result<bool> {
-    let Some(filter) = filter else { return Ok(true) };
-    for earlier in &version.earlier {
-        for attributes in [earlier.upserted.clone(), earlier.patched.applied_to(&earlier.upserted)] {
-            let document = Document { id: version.upserted.id.clone(), attributes, ..Document::default() };
-            if !filter.allows(&document, pace).await? {
-                return Ok(false);
-            }
-        }
-    }
-    Ok(true)
 }
 
 async fn allows(

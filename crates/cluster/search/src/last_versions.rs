@@ -1,11 +1,13 @@
 //! Fetches the last version of each of many ids, at both ends. A load compares its records with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use tideline_index::View;
-use tideline_model::{DocId, LastVersion, Result, ShardId};
+use tideline_model::{DocId, LastVersion, Pacer, PastQuery, Result, ShardId, Version};
 use tideline_protocol::Task;
 use tideline_state::ClusterState;
+use tideline_transport::encode;
 
 use crate::coordinator::Coordinator;
 use crate::trace::Trace;
@@ -13,6 +15,8 @@ use crate::{Options, Searcher};
 
 /// A shard answers for only as many ids as fit in `Settings::fetch_bytes`, and the others are sent again.
 const IDS_A_SHARD_AND_ROUND: usize = 1024;
+/// The effort of finding and reading a short version, in the units of [`Pacer::spend`].
+const ID_EFFORT: usize = 5000;
 
 /// The last versions at one snapshot. They come in pages, since they may be much larger than their ids.
 pub struct LastVersions<'a> {
@@ -20,6 +24,7 @@ pub struct LastVersions<'a> {
     cluster_state: &'a ClusterState,
     collection: &'a str,
     ids: &'a [DocId],
+    past: Option<PastQuery>,
     /// The places in `ids` for which each shard has yet to answer. The next one is last.
     wanted: BTreeMap<ShardId, Vec<usize>>,
 }
@@ -37,11 +42,16 @@ impl Searcher {
         for (place, id) in ids.iter().enumerate().rev() {
             wanted.entry(placed.shard_of(id)).or_default().push(place);
         }
-        Ok(LastVersions { searcher: self, cluster_state, collection, ids, wanted })
+        Ok(LastVersions { searcher: self, cluster_state, collection, ids, past: None, wanted })
     }
 }
 
 impl LastVersions<'_> {
+    /// Asks for each version's past too.
+    pub fn with_past(self, query: PastQuery) -> Self {
+        Self { past: Some(query), ..self }
+    }
+
     /// Some more versions, in no order, each with the place of its id.
     pub async fn next(&mut self) -> Result<Option<Vec<(usize, LastVersion)>>> {
         if self.wanted.is_empty() {
@@ -51,11 +61,15 @@ impl LastVersions<'_> {
         let parts = Vec::from_iter(self.wanted.iter().map(|(&shard, places)| {
             (shard, places.iter().rev().take(IDS_A_SHARD_AND_ROUND).map(|&it| ids[it].clone()).collect())
         }));
+        let task = match cluster_state.version() >= Version::V6 {
+            true => Task::LastVersionsWith(self.past.clone().map(Box::new)),
+            false => Task::LastVersions,
+        };
         let trace = Trace::default();
         let work = async {
             let coordinator =
                 Coordinator::in_cluster_state(searcher, &trace, cluster_state, collection, None)?;
-            coordinator.gather::<Vec<LastVersion>>(&Task::LastVersions, parts.into_iter()).await
+            coordinator.gather::<Vec<LastVersion>>(&task, parts.into_iter()).await
         };
         let mut found = Vec::new();
         for (shard, page) in searcher.supervise(&trace, Options::default(), work).await? {
@@ -63,20 +77,51 @@ impl LastVersions<'_> {
             found.extend(places.drain(places.len().saturating_sub(page.len())..).rev().zip(page));
         }
         self.wanted.retain(|_, places| !places.is_empty());
+        if let (Task::LastVersions, Some(query)) = (task, &self.past) {
+            sum_up(&mut found, query, &mut Pacer::within(&searcher.env.memory.room_for_searches())).await?;
+        }
         Ok(Some(found))
     }
 }
 
-/// The last versions of the first of `ids`: at least one, and about `bytes` at most.
-pub(crate) fn page(view: &View, ids: &[DocId], bytes: usize) -> Result<Vec<LastVersion>> {
-    let (mut page, mut size) = (Vec::new(), 0);
-    for id in ids {
-        let version = view.last_version(id)?;
+/// Does here what shards do from version 6 on.
+async fn sum_up(found: &mut [(usize, LastVersion)], query: &PastQuery, pace: &mut Pacer) -> Result<()> {
+    for (_, version) in found {
+        let LastVersion::Kept(kept) = version else { continue };
+        let earlier = std::mem::take(&mut kept.earlier);
+        let mut patched = BTreeSet::from_iter(kept.patched.0.keys().cloned());
+        patched.extend(earlier.iter().flat_map(|it| it.patched.0.keys().cloned()));
+        kept.past = query.sum_up(&kept.upserted, patched, earlier.into_iter().map(Ok), pace).await?;
+    }
+    Ok(())
+}
+
+/// The encoded last versions of the first of `ids`: at least one, and about `bytes` at most.
+pub(crate) async fn page(
+    view: View,
+    task: Task,
+    ids: Vec<DocId>,
+    bytes: usize,
+    mut pace: Pacer,
+) -> Result<Bytes> {
+    let (mut page, mut size, mut held) = (Vec::new(), 0, pace.room.held());
+    for id in &ids {
+        let mut version = view.last_version(id)?;
+        match (&mut version, &task) {
+            (LastVersion::Kept(kept), Task::LastVersionsWith(Some(query))) => {
+                kept.past = view.past_of(&kept.upserted, query, &mut pace).await?;
+            }
+            (LastVersion::Kept(kept), Task::LastVersions) => {
+                kept.earlier = view.earlier_versions(id, &mut held, &mut pace).await?;
+            }
+            _ => {}
+        }
         size += version.bytes();
+        pace.spend(ID_EFFORT + version.bytes()).await;
         page.push(version);
         if size >= bytes {
             break;
         }
     }
-    Ok(page)
+    Ok(encode(&page))
 }

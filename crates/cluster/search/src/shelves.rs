@@ -1,8 +1,8 @@
-//! Reads the patches that shards have left in their files, for the searches of old snapshots.
+//! Reads the patches and the versions that shards have left in their files, for the searches of old snapshots.
 
 use tideline_index::View;
-use tideline_model::{Pacer, Result, Room, Snapshot};
-use tideline_runtime::Env;
+use tideline_model::{Error, ErrorCode, Pacer, Result, Room, Snapshot};
+use tideline_runtime::{Env, Purpose};
 use tideline_scheduler::Lane;
 use tokio::sync::Semaphore;
 
@@ -17,12 +17,42 @@ const MAX_READERS: u64 = Lane::SPARE_LONG_THREADS as u64;
 pub(crate) struct Shelves {
     env: Env,
     readers: Semaphore,
+    /// The same for files of history, which should not wait for a long replay.
+    loaders: Semaphore,
 }
 
 impl Shelves {
     pub fn new(env: Env) -> Self {
         let readers = (env.memory.limit_bytes() / LIMIT_BYTES_PER_READER).clamp(1, MAX_READERS);
-        Self { env, readers: Semaphore::new(readers as usize) }
+        Self { env, readers: Semaphore::new(readers as usize), loaders: Semaphore::new(readers as usize) }
+    }
+
+    /// Brings in the files of history that a scan of the view reads. They outlast the search, so they get nothing
+    /// of the pool for searches.
+    pub async fn load_history(&self, view: &View) -> Result<()> {
+        if !view.may_load_history() {
+            return Ok(());
+        }
+        let (memory, listed) = (&self.env.memory, view.clone());
+        for file in self.env.compute(0, move || listed.unloaded_history()).await? {
+            let _loader = self.loaders.acquire().await.expect("the semaphore is never closed");
+            let reserve = || {
+                memory.refresh();
+                memory.reserve(file.memory_to_load(), Purpose::Maintenance)
+            };
+            let loading = reserve().or_else(|_| {
+                view.release_other_history();
+                reserve()
+            });
+            let loading = loading.map_err(|error| {
+                Error::new(
+                    ErrorCode::Overloaded,
+                    format!("an old snapshot's files can't be read in: {error}"),
+                )
+            })?;
+            self.env.compute(0, move || file.load().map(|()| drop(loading))).await?;
+        }
+        Ok(())
     }
 
     /// Lets the view read attributes as of `snapshot` without first having to replay its patches.

@@ -318,7 +318,7 @@ impl LeafTask {
         let with_related =
             query.filter.as_ref().filter(|filter| !filter.all_related().is_empty()).cloned().map(Arc::new);
         let ready = async |part: &ShardRequest| {
-            let view = self.view(part).await?;
+            let view = self.view_to_scan(part).await?;
             let mut share = match query.ranking.text() {
                 Some(text) => self.worker.statistics(&view, text).await?,
                 None => Statistics::default(),
@@ -346,7 +346,9 @@ impl LeafTask {
         let is_usable = self.check_lineage().is_ok();
         let is_ready = |view: &View| match text {
             Some(text) => is_quick(view, text),
-            None => view.is_in_memory() || !view.must_replay_patches(view.snapshot()),
+            None => {
+                view.is_in_memory() || !(view.must_replay_patches(view.snapshot()) || view.may_load_history())
+            }
         };
         for (part, view) in self.ask.shard_requests.iter().zip(views) {
             match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
@@ -466,6 +468,13 @@ impl LeafTask {
     async fn view(&self, part: &ShardRequest) -> Result<View> {
         let view = self.bare_view(part).await?;
         self.worker.shelves.replay(&view, view.snapshot(), &self.room).await?;
+        Ok(view)
+    }
+
+    /// A view for work that goes through all of its segments.
+    async fn view_to_scan(&self, part: &ShardRequest) -> Result<View> {
+        let view = self.view(part).await?;
+        self.worker.shelves.load_history(&view).await?;
         Ok(view)
     }
 

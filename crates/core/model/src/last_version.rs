@@ -1,10 +1,10 @@
 //! What a shard says about the last version of an id, for the writes that depend on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Document, ErasedScope, Value};
+use crate::{Document, ErasedScope, Past, Value};
 
 /// Whether an id has changed since some snapshot, as far as a key with some access filter may be told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,9 +35,11 @@ pub enum LastVersion {
 pub struct KeptVersion {
     pub upserted: Document,
     pub patched: Patches,
-    /// The versions before it since the id's last purge, oldest first. They are left out if neither they nor this
-    /// one have been patched.
+    /// Below version 6, a shard sends this in place of `past`: the versions before this one since the id's last purge,
+    /// oldest first. They are left out if neither they nor this one have been patched.
     pub earlier: Vec<EarlierVersion>,
+    #[serde(default)]
+    pub past: Past,
     pub is_deleted: bool,
 }
 
@@ -65,22 +67,11 @@ impl Patches {
     }
 }
 
-impl KeptVersion {
-    /// For each version, oldest first, the attributes with which it was upserted, and its patches.
-    pub fn history(&self) -> impl Iterator<Item = (&BTreeMap<String, Value>, &Patches)> {
-        let earlier = self.earlier.iter().map(|version| (&version.upserted, &version.patched));
-        earlier.chain([(&self.upserted.attributes, &self.patched)])
-    }
-
-    /// The attributes that owe their value, or their lack of one, to a patch. That stays so through every later upsert
-    /// that has the same value.
-    pub fn decided_by_patches(&self) -> BTreeSet<&String> {
-        let mut decided = BTreeMap::<&String, Option<&Value>>::new();
-        for (upserted, patched) in self.history() {
-            decided.retain(|&name, value| upserted.get(name) == *value);
-            decided.extend(patched.0.iter().map(|(name, value)| (name, value.as_ref())));
-        }
-        decided.into_keys().collect()
+impl EarlierVersion {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let upserted = self.upserted.iter().map(|(name, value)| name.len() + value.bytes());
+        size_of::<Self>() + upserted.sum::<usize>() + self.patched.bytes()
     }
 }
 
@@ -88,9 +79,7 @@ impl LastVersion {
     /// About how large it is in a message.
     pub fn bytes(&self) -> usize {
         let Self::Kept(version) = self else { return 1 };
-        let earlier = version.earlier.iter().flat_map(|it| &it.upserted);
-        let earlier: usize = earlier.map(|(name, value)| name.len() + value.bytes()).sum();
-        let patched: usize = version.history().map(|(_, patched)| patched.bytes()).sum();
-        version.upserted.total_bytes() + earlier + patched
+        let earlier: usize = version.earlier.iter().map(EarlierVersion::bytes).sum();
+        version.upserted.total_bytes() + version.patched.bytes() + version.past.bytes() + earlier
     }
 }

@@ -27,6 +27,7 @@ mod last_version;
 mod like;
 mod nesting;
 mod passage;
+mod past;
 mod patch;
 mod query;
 mod rank;
@@ -69,6 +70,7 @@ pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snap
 pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Patches, Standing};
 pub use like::Like;
 pub use passage::{BestPassage, Passage};
+pub use past::{Past, PastQuery};
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{
     Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking,

@@ -68,6 +68,7 @@ impl View {
             if changed.is_empty() {
                 continue;
             }
+            let _loading = pace.room.hold(segment.memory_to_load() as usize)?;
             let upserts = segment.upserts()?;
             let run = scope.map_or(Ok(0..u32::MAX), |it| segment.run_of(&it.attribute, &it.value.key()))?;
             let existed =
@@ -113,6 +114,7 @@ impl View {
         if versions.is_empty() {
             return Ok(versions);
         }
+        let _loading = pace.room.hold(self.all_segments()[place as usize].memory_to_load() as usize)?;
         self.showing(place, versions, snapshot)?.passing_in_steps(Some(filter), pace).await
     }
 }

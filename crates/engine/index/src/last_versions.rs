@@ -3,17 +3,28 @@
 //! Every replica gives the same answer. The one exception is a purge beyond the view's snapshot, which counts as
 //! soon as it is applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    DocId, Document, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Patches, Result,
-    Snapshot, Standing,
+    DocId, Document, EarlierVersion, ErasedScope, Filter, Held, KeptVersion, LastVersion, Past, PastQuery,
+    Patches, Result, Snapshot, Standing,
 };
 use tideline_postings::{DocSet, Pacer};
 
 use crate::hidden::LOOK_UP_EFFORT;
 use crate::segment::Kind;
 use crate::{View, purge};
+
+/// An earlier version is held as it was read and in a growing message, and each of its strings is rounded up.
+const COPIES_OF_A_VERSION: usize = 3;
+
+/// The versions of an id between its last purge and its last upsert.
+struct Predecessors {
+    /// Their segments' places and their ordinals, oldest first.
+    versions: Vec<(u32, u32)>,
+    /// The attributes that they or the last version have had patched.
+    patched: BTreeSet<String>,
+}
 
 /// Where an id's last version is, and the numbers of the writes that made it and removed it.
 struct Fate {
@@ -61,16 +72,17 @@ impl View {
         Ok(standings)
     }
 
-    /// The last version that was upserted under `id` up to the snapshot, even if it has been removed since.
+    /// The last version that was upserted under `id` up to the snapshot, even if it has been removed since. It says
+    /// nothing of earlier versions.
     pub fn last_version(&self, id: &DocId) -> Result<LastVersion> {
         let Some(fate) = self.fate(id)? else { return Ok(LastVersion::Missing) };
         if self.is_erased(&fate) {
             return self.erased_scope(&fate).map(LastVersion::Purged);
         }
         let (upserted, patched) = self.with_patches(fate.place, fate.ordinal)?;
-        let earlier = self.earlier_versions(id, fate.upserted, !patched.0.is_empty())?;
+        let (earlier, past) = Default::default();
         let is_deleted = fate.deleted.is_some();
-        Ok(LastVersion::Kept(Box::new(KeptVersion { upserted, patched, earlier, is_deleted })))
+        Ok(LastVersion::Kept(Box::new(KeptVersion { upserted, patched, earlier, past, is_deleted })))
     }
 
     /// A version as it was upserted, and what its patches have done.
@@ -87,34 +99,53 @@ impl View {
         Ok((upserted, patched))
     }
 
-    /// The versions of `id` between its last purge and the upsert `last`. None is read unless one of them has been
-    /// patched, or the last has.
-    fn earlier_versions(
+    /// Sums up the versions before `last`, which [`Self::last_version`] has given.
+    pub async fn past_of(&self, last: &Document, query: &PastQuery, pace: &mut Pacer) -> Result<Past> {
+        let Predecessors { versions, patched } = self.predecessors(&last.id)?;
+        query.sum_up(last, patched, versions.into_iter().map(|it| self.earlier_version(it)), pace).await
+    }
+
+    /// The same versions whole, for a cluster below version 6. None is read unless one of them has been patched, or
+    /// the last has.
+    pub async fn earlier_versions(
         &self,
         id: &DocId,
-        last: Snapshot,
-        mut is_patched: bool,
+        held: &mut Held,
+        pace: &mut Pacer,
     ) -> Result<Vec<EarlierVersion>> {
+        let (Predecessors { versions, patched }, mut earlier) = (self.predecessors(id)?, Vec::new());
+        for found in versions.into_iter().filter(|_| !patched.is_empty()) {
+            let version = self.earlier_version(found)?;
+            held.add(COPIES_OF_A_VERSION * version.bytes())?;
+            pace.spend(version.bytes()).await;
+            earlier.push(version);
+        }
+        Ok(earlier)
+    }
+
+    fn earlier_version(&self, (place, ordinal): (u32, u32)) -> Result<EarlierVersion> {
+        let (document, patched) = self.with_patches(place, ordinal)?;
+        Ok(EarlierVersion { upserted: document.attributes, patched })
+    }
+
+    /// The id's last version must not have been purged.
+    fn predecessors(&self, id: &DocId) -> Result<Predecessors> {
         let segments = self.all_segments();
-        let mut changes =
-            Vec::from_iter(purge::supersessions(segments, id.as_str())?.into_iter().filter(|it| it.0 < last));
+        let mut changes = purge::supersessions(segments, id.as_str())?;
+        changes.retain(|change| change.0 <= self.snapshot());
         changes.sort_unstable();
-        let mut versions = Vec::new();
+        let (mut versions, mut patched) = (Vec::new(), BTreeSet::new());
         for (_, place, ordinal) in changes.into_iter().rev() {
             let rows = &segments[place as usize].rows;
             if rows.kind(ordinal) == Kind::Purge {
                 break;
             } else if rows.is_upsert(ordinal) {
                 let log = self.patch_log(place, self.snapshot())?;
-                is_patched |= !log.names_patched(ordinal, self.snapshot()).is_empty();
+                patched.extend(log.names_patched(ordinal, self.snapshot()));
                 versions.push((place, ordinal));
             }
         }
-        let read = |(place, ordinal)| {
-            let (document, patched) = self.with_patches(place, ordinal)?;
-            Ok(EarlierVersion { upserted: document.attributes, patched })
-        };
-        versions.into_iter().rev().filter(|_| is_patched).map(read).collect()
+        Ok(Predecessors { versions: versions.into_iter().skip(1).rev().collect(), patched })
     }
 
     /// It is `None` if the id has had no version up to the snapshot.

@@ -2,6 +2,7 @@
 //! through one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -170,15 +171,10 @@ impl View {
         if purge::missing_at(segments, *snapshot, scope.as_ref())? != withheld {
             return Err(purge::refusal(*snapshot));
         }
-        let scope = scope.as_ref().map(|scope| (&scope.attribute, scope.value.key()));
         let mut views = Vec::new();
         for (place, segment) in (0..).zip(&**segments) {
             let Segment { rows, removals, .. } = &**segment;
-            if *snapshot < rows.first_number || removals.hides_all_at(*snapshot) {
-                continue;
-            }
-            let run =
-                scope.as_ref().map_or(Ok(0..rows.documents()), |(name, key)| segment.run_of(name, key))?;
+            let run = self.run_in(segment)?;
             if run.is_empty() {
                 continue;
             }
@@ -201,6 +197,20 @@ impl View {
             }
         }
         Ok(views)
+    }
+
+    /// If not, the snapshot sees none of the segment's documents.
+    pub(crate) fn is_in_time_of(&self, segment: &Segment) -> bool {
+        self.0.snapshot >= segment.rows.first_number && !segment.removals.hides_all_at(self.0.snapshot)
+    }
+
+    /// The ordinals of the segment among which the view may see some.
+    pub(crate) fn run_in(&self, segment: &Segment) -> Result<Range<u32>> {
+        match &self.0.scope {
+            _ if !self.is_in_time_of(segment) => Ok(0..0),
+            Some(scope) => segment.run_of(&scope.attribute, &scope.value.key()),
+            None => Ok(0..segment.rows.documents()),
+        }
     }
 
     /// A log of the patches of one of [`Self::all_segments`] that is right for `snapshot`, which must not be

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, RankKey, RevisionQuery, Scope, Score,
-    SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
+    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, PastQuery, RankKey, RevisionQuery, Scope,
+    Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -141,8 +141,10 @@ pub enum Task {
     /// It needs version 5.
     Standings(Snapshot, Option<Filter>),
     /// Answered with a `LastVersion` for each of the requested ids. A shard may answer for only the first few, but
-    /// for at least one. It needs version 5.
+    /// for at least one. It needs version 5, and each answer has the earlier versions whole.
     LastVersions,
+    /// Like `LastVersions`, with a summary of the earlier versions if one is asked for. It needs version 6.
+    LastVersionsWith(Option<Box<PastQuery>>),
     /// Answered with an `Option<String>` for each of the requested ids: its value of this keyword attribute. A shard
     /// may answer for only the first few, but for at least one. It needs version 5.
     Groups(String),
@@ -174,6 +176,7 @@ impl Task {
             | Task::SelfAdmitted(_)
             | Task::Groups(_)
             | Task::BestPassages(_)
+            | Task::LastVersionsWith(_)
             | Task::LastVersions => [None, None],
         };
         let after = match self {

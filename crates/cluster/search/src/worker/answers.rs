@@ -18,7 +18,13 @@ const QUICK_IDS: usize = 32;
 impl LeafTask {
     pub(super) async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let worker = &self.worker;
-        let view = if needs_patches(task) { self.view(part).await? } else { self.bare_view(part).await? };
+        let view = match task {
+            Task::Statistics(_) | Task::StatisticsWithin(..) | Task::Salvage(_) => {
+                self.view_to_scan(part).await?
+            }
+            _ if needs_patches(task) => self.view(part).await?,
+            _ => self.bare_view(part).await?,
+        };
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
             Task::StatisticsWithin(text, filter) => {
@@ -37,7 +43,7 @@ impl LeafTask {
                 };
                 worker.env.compute(0, lifetimes).await?
             }
-            Task::Presence(_) | Task::Standings(..) | Task::LastVersions => {
+            Task::Presence(_) | Task::Standings(..) | Task::LastVersions | Task::LastVersionsWith(_) => {
                 self.look_up(view, part, task).await?
             }
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
@@ -111,9 +117,10 @@ impl LeafTask {
                 let look_up = async move { view.standings(&ids, since, filter.as_ref(), &mut pace).await };
                 encode(&in_turns(&worker.env, look_up).await?)
             }
-            Task::LastVersions => {
-                let (ids, bytes) = (part.ids.clone(), worker.settings.fetch_bytes);
-                encode(&worker.env.compute(0, move || last_versions::page(&view, &ids, bytes)).await?)
+            Task::LastVersions | Task::LastVersionsWith(_) => {
+                let (ids, bytes, pace) =
+                    (part.ids.clone(), worker.settings.fetch_bytes, Pacer::within(&self.room));
+                in_turns(&worker.env, last_versions::page(view, task.clone(), ids, bytes, pace)).await?
             }
             _ => unreachable!("no write asks this"),
         })
@@ -121,12 +128,13 @@ impl LeafTask {
 
     pub(super) async fn tally(&self, part: &ShardRequest, query: &Arc<TallyQuery>) -> Result<(Bytes, Held)> {
         let (tallies, held) =
-            tally::tally(&self.worker.env, &self.room, self.view(part).await?, query.clone()).await?;
+            tally::tally(&self.worker.env, &self.room, self.view_to_scan(part).await?, query.clone()).await?;
         Ok((encode(&tallies), held))
     }
 
     pub(super) async fn terms(&self, part: &ShardRequest, asked: &Arc<ShardTerms>) -> Result<(Bytes, Held)> {
-        let answer = report::count_terms(&self.worker.env, self.view(part).await?, asked.clone()).await?;
+        let answer =
+            report::count_terms(&self.worker.env, self.view_to_scan(part).await?, asked.clone()).await?;
         Ok((encode(&answer), Held::default()))
     }
 }

@@ -85,6 +85,15 @@ impl Segment {
         }
     }
 
+    /// About the most that it takes to bring a file of history back into memory. It is 0 if the file is there.
+    pub fn memory_to_load(&self) -> u64 {
+        if self.is_resident() || self.file.is_none() || !self.removals.is_history() {
+            return 0;
+        }
+        let Self { sections, rows, .. } = self;
+        memory_for_upserts(sections, rows) + sections.bytes(POSTINGS) + codes::memory_to_read(sections)
+    }
+
     /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only
     /// if the segment has a `text` attribute.
     fn attribute_length_bytes(&self) -> u64 {

@@ -1,12 +1,13 @@
 //! Compares `View::standings` and `View::last_version` with a walk through every write, while merges, erasures and
 //! restarts move patches to shelves and set idle deletes apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tideline_index::View;
 use tideline_model::{
-    Change, DocId, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Patches, Snapshot,
-    Standing, Write,
+    AccessFilter, Change, DocId, EarlierVersion, ErasedScope, Filter, Held, KeptVersion, LastVersion, Past,
+    PastQuery, Patches, Snapshot, Standing, Write,
 };
 use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::MemoryDisk;
@@ -30,7 +31,13 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
                         .push(EarlierVersion { upserted: kept.upserted.attributes, patched: kept.patched });
                 }
                 let (upserted, patched) = (document.clone(), Patches::default());
-                LastVersion::Kept(Box::new(KeptVersion { upserted, patched, earlier, is_deleted: false }))
+                LastVersion::Kept(Box::new(KeptVersion {
+                    upserted,
+                    patched,
+                    earlier,
+                    past: Past::default(),
+                    is_deleted: false,
+                }))
             }
             (Change::Patch(patch), Some(LastVersion::Kept(mut kept))) if !kept.is_deleted => {
                 let mut attributes = kept.patched.applied_to(&kept.upserted.attributes);
@@ -50,13 +57,6 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
         };
         fates.insert(change.id().clone(), (after, number));
     }
-    for (version, _) in fates.values_mut() {
-        if let LastVersion::Kept(kept) = version
-            && kept.history().all(|(_, patched)| patched.0.is_empty())
-        {
-            kept.earlier.clear();
-        }
-    }
     fates
 }
 
@@ -65,14 +65,56 @@ fn is_privileged(kept: &KeptVersion) -> bool {
         == Some(&tideline_model::Value::Boolean(true))
 }
 
+fn check_last_version(view: &View, id: &DocId, mut expected: LastVersion, query: &PastQuery) {
+    if let LastVersion::Kept(kept) = &mut expected {
+        let (past, pace) = (past_of(kept), &mut Pacer::default());
+        let mut earlier = std::mem::take(&mut kept.earlier);
+        earlier.retain(|_| !past.upserted.is_empty());
+        assert_eq!(
+            run_steps(view.earlier_versions(id, &mut Held::default(), pace), &|| false),
+            Ok(earlier),
+            "{id}"
+        );
+        assert_eq!(run_steps(view.past_of(&kept.upserted, query, pace), &|| false), Ok(past), "{id}");
+    }
+    assert_eq!(view.last_version(id), Ok(expected), "{id}");
+}
+
+/// The past by its definition, for a key that sees nothing privileged.
+fn past_of(kept: &KeptVersion) -> Past {
+    let mut past = Past::default();
+    for (place, version) in kept.earlier.iter().enumerate() {
+        let later =
+            || kept.earlier[place + 1..].iter().map(|it| &it.upserted).chain([&kept.upserted.attributes]);
+        let lasting = version
+            .patched
+            .0
+            .iter()
+            .filter(|(name, value)| later().all(|it| it.get(*name) == value.as_ref()));
+        past.inherited.extend(lasting.map(|(name, _)| name.clone()));
+        past.was_hidden |= [&version.upserted, &version.patched.applied_to(&version.upserted)]
+            .iter()
+            .any(|it| it.get("privileged") == Some(&tideline_model::Value::Boolean(true)));
+    }
+    for name in kept.earlier.iter().map(|it| &it.patched).chain([&kept.patched]).flat_map(|it| it.0.keys()) {
+        let digests = BTreeSet::from_iter(kept.earlier.iter().map(|it| Past::digest(it.upserted.get(name))));
+        past.upserted.insert(name.clone(), digests);
+    }
+    past
+}
+
 /// Returns the standings that it has checked.
 fn check(world: &mut World, view: &View) -> Vec<Standing> {
     let fates = walk(world);
     let ids = Vec::from_iter(fates.keys().cloned().chain(["never written".into()]));
     let fate = |id| fates.get(id).cloned().unwrap_or((LastVersion::Missing, Snapshot(0)));
-    ids.iter().for_each(|id| assert_eq!(view.last_version(id), Ok(fate(id).0), "{id}"));
     let values = [tideline_model::Value::Boolean(true)].into();
     let unprivileged = Filter::Not(Box::new(Filter::In { attribute: "privileged".into(), values }));
+    let access_filter =
+        Some((AccessFilter::new(unprivileged.clone()).unwrap(), Arc::new(world.adversary.schema().clone())));
+    ids.iter().for_each(|id| {
+        check_last_version(view, id, fate(id).0, &PastQuery { access_filter: access_filter.clone() })
+    });
     let mut checked = Vec::new();
     for filter in [None, Some(&unprivileged)].repeat(8) {
         let since = world.any_snapshot();
