@@ -1,7 +1,7 @@
 //! Checks that one node's folders are from the history that a plan's log records.
 //!
 //! Nothing in them may contradict that log or go beyond it, and something in them must be found in it. A folder
-//! that is merely behind fits. The same check serves for a node that was inspected for the plan, for one that was
+//! that is so far behind that nothing can be found is refused. The same check serves for a node that was inspected for the plan, for one that was
 //! absent, and for one that has run since.
 
 use std::collections::BTreeMap;
@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use tideline_consensus::recovery::Tip;
 use tideline_consensus::stopped::StoppedLog;
-use tideline_model::{Lineage, Snapshot};
-use tideline_state::{ChainLink, ClusterId, ClusterState, Command, ShardRef, ShardState};
+use tideline_model::Lineage;
+use tideline_state::{ChainLink, ClusterId, ClusterState, Command, ShardRef};
 
 use crate::inspection::{Inspection, Origin};
 
@@ -131,7 +131,7 @@ impl<'a> Reference<'a> {
     }
 
     /// Another cluster's replicas and parts may contradict nothing, because the log forgets a write once it is trimmed.
-    /// So they need a fact in their favour. A node that the log has left behind has only its signing key.
+    /// So they need a fact in their favour. Without one the node would replace them, and they may be a last copy.
     fn check_proof(&self, node: &Inspection) -> Verdict {
         let (shards, inventory) = (node.inventory.shards(), &node.inventory);
         let is_in_log = |&at: &ShardRef| {
@@ -139,16 +139,7 @@ impl<'a> Reference<'a> {
             inventory.checkpoints.get(&at).is_some_and(|link| self.is_on_chain(at, link) == Some(true))
                 || inventory.parts.get(&at).is_some_and(|parts| pending.any(|it| parts.contains(&it.part)))
         };
-        let has_live_shard = shards.iter().any(|&at| self.end.shard(at).is_some());
-        let is_behind_on = |(at, shard): (ShardRef, &Arc<ShardState>)| {
-            let reported = shard.holder(node.id).and_then(|it| it.durable).unwrap_or_default();
-            let has_missed_all = reported == Snapshot(0) && !shards.contains(&at);
-            reported < shard.trimmed.number
-                || has_missed_all && (has_live_shard || shard.last_write() == Snapshot(0))
-        };
-        let is_straggler = node.signer.is_some_and(|key| self.end.signer(&key).is_some())
-            && self.end.shards_on(node.id).all(is_behind_on);
-        let is_proven = node.origin.first_signer.is_some() || shards.iter().any(is_in_log) || is_straggler;
+        let is_proven = node.origin.first_signer.is_some() || shards.iter().any(is_in_log);
         require(shards.is_empty() || is_proven || node.is_migrated(), || {
             "nothing in the data folder is in the log, so it is of another cluster or an old copy".into()
         })

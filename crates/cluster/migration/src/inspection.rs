@@ -7,7 +7,6 @@ use tideline_consensus::disks::{Identity, Mark, MarksRecord};
 use tideline_consensus::recovery::Tip;
 use tideline_consensus::stopped::StoppedLog;
 use tideline_model::NodeId;
-use tideline_node::ReceiptSigner;
 use tideline_replication::Inventory;
 use tideline_signature::PublicKey;
 use tideline_state::{ClusterId, ClusterState};
@@ -26,8 +25,6 @@ pub struct Inspection {
     pub(crate) origin: Origin,
     pub(crate) identity: Option<Identity>,
     pub(crate) mark: Option<Mark>,
-    /// The public half of the key with which the node signs receipts.
-    pub(crate) signer: Option<PublicKey>,
     pub(crate) inventory: Inventory,
     pub(crate) is_unfinished: bool,
 }
@@ -67,7 +64,6 @@ impl Inspection {
             log,
             identity: Identity::read(&*node.data)?,
             mark: MarksRecord::read(&*node.marks)?.seen,
-            signer: ReceiptSigner::saved_key(&*node.marks)?,
             inventory: Inventory::of(&node.data)?,
             is_unfinished: node.data.read(UNFINISHED)?.is_some(),
         })

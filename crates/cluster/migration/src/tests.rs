@@ -232,12 +232,10 @@ fn an_absent_node_that_does_not_vote_is_migrated_later() {
 }
 
 #[test]
-fn a_node_that_the_log_has_left_behind_is_known_by_its_signing_key() {
+fn data_that_nothing_ties_to_the_log_is_refused_although_the_marks_are_the_nodes_own() {
     let cluster = Cluster::unpack("bcd56c1-half-upgraded");
-    let [data, marks] = &cluster.0[3];
+    let [data, _] = &cluster.0[3];
     data.remove("parts").unwrap();
-    cluster.migrated();
-    marks.remove("signing-key").unwrap();
     assert!(cluster.refusal().contains("n4: nothing in the data folder is in the log"));
 }
 
