@@ -135,6 +135,13 @@ impl Quarantine {
         self.env.blocking(list).await.map_err(|error| Error::disk("listing quarantined data", &error))
     }
 
+    /// The shards of which the node has any folder.
+    pub async fn shards_on_disk(&self) -> Result<BTreeSet<ShardRef>> {
+        let disk = self.env.disk.clone();
+        let list = move || Ok(folders(&*disk)?.into_iter().map(|(shard, _)| shard).collect());
+        self.env.blocking(list).await.map_err(|error| Error::disk("listing replicas", &error))
+    }
+
     async fn mark(&self, shard: ShardRef) -> Result<()> {
         self.change(shard, |disk, folder| create_marker(disk, folder, UNEXPLAINED)).await?;
         self.in_place.send_modify(|shards| _ = shards.insert(shard));

@@ -3,15 +3,21 @@
 //! A replica may have saved writes that the forced log lacks, and an index can't go back. But its files hold
 //! its whole history, so the writes that the log still has are applied from them to a new index. The kept
 //! files don't change, and a rebuild that is interrupted goes on from its last checkpoint.
+//!
+//! If the log has lost a split, the shard's own files are gone, but those of its children have the same history.
 
+mod kept_history;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tideline_index::{CommittedWrite, ShardStore as Index, View, memory_to_prepare};
-use tideline_model::{Error, ErrorCode, Lineage, Result, Snapshot};
+use tideline_index::{ShardStore as Index, memory_to_prepare};
+use tideline_model::{Error, ErrorCode, Lineage, Result, Schema, Snapshot};
 use tideline_runtime::{Charge, Memory};
-use tideline_state::{ChainLink, ShardState};
+use tideline_state::{ChainLink, ShardRef};
 use tokio::time::Instant;
 
+use self::kept_history::KeptHistory;
 use super::driver::{ReplicaDriver, Search, recheck_time};
 use super::{Goal, ReplicaPhase};
 
@@ -20,9 +26,8 @@ const PAGES_PER_CHECKPOINT: u64 = 16;
 
 /// Kept files, seen at the last write that they have in common with the log.
 struct Source {
-    index: Arc<Index>,
-    view: View,
-    _memory: Charge,
+    history: KeptHistory,
+    _memory: Vec<Charge>,
 }
 
 impl ReplicaDriver {
@@ -68,12 +73,12 @@ impl ReplicaDriver {
             self.replica.state.send_modify(|state| state.is_damaged = false);
             return Err(Error::new(ErrorCode::ShardRejoining, "its files are set aside, to be rebuilt"));
         };
-        tracing::info!(shard = %self.replica.shard_ref, write = %source.view.snapshot(), "rebuilding");
-        let bytes_to_come = || source.index.stored_bytes().saturating_sub(index.stored_bytes());
+        tracing::info!(shard = %self.replica.shard_ref, write = %source.history.through, "rebuilding");
+        let bytes_to_come = || source.history.stored_bytes().saturating_sub(index.stored_bytes());
         let (space, bytes) = (self.node.space.clone(), bytes_to_come());
         let mut space = self.node.env.blocking(move || space.reserve_disk(bytes)).await?;
-        while index.applied() < source.view.snapshot() {
-            self.apply_page(&source.view, &index).await?;
+        while index.applied() < source.history.through {
+            self.apply_page(&source.history, &index).await?;
             if index.unsaved_bytes() > self.node.settings.checkpoint_after.bytes {
                 self.node.checkpoint(&index).await?;
                 space.resize(bytes_to_come().min(space.bytes()));
@@ -88,12 +93,13 @@ impl ReplicaDriver {
     /// The kept files that have the most of the log's writes, if they have all that are wanted.
     async fn best_source(&self, goal: &Goal, search: &mut Search) -> Result<Option<Source>> {
         let (began, mut best) = (Instant::now(), None::<Source>);
-        for folder in self.node.quarantine.forced_folders(self.replica.shard_ref).await? {
-            if folder == self.replica.folder() && self.replica.index().is_some() {
-                continue;
-            }
-            match self.open_source(goal, folder, *search).await {
-                Ok(source) => best = best.into_iter().chain(source).max_by_key(|it| it.view.snapshot()),
+        let own = self.node.quarantine.forced_folders(self.replica.shard_ref).await?.into_iter();
+        let is_closed = |folder: &String| *folder != self.replica.folder() || self.replica.index().is_none();
+        let mut choices = Vec::from_iter(own.filter(is_closed).map(|folder| vec![folder]));
+        choices.extend(self.folders_of_children(search).await?);
+        for folders in choices {
+            match self.open_source(goal, folders, *search).await {
+                Ok(source) => best = best.into_iter().chain(source).max_by_key(|it| it.history.through),
                 Err(error) if error.code == ErrorCode::CorruptData => {
                     search.repeat_at = Some(recheck_time(began))
                 }
@@ -103,79 +109,96 @@ impl ReplicaDriver {
         Ok(best)
     }
 
-    /// Returns `None` if the folder is of no use to the search.
-    async fn open_source(&self, goal: &Goal, folder: String, search: Search) -> Result<Option<Source>> {
+    /// For each split of which the node keeps all the children that this shard had, the latest folder of each child.
+    async fn folders_of_children(&self, search: &mut Search) -> Result<Vec<Vec<String>>> {
+        let ShardRef { collection, shard } = self.replica.shard_ref;
+        let cluster_state = self.node.log.cluster_state();
+        let serving = cluster_state.collection_by_id(collection)?.shards.len() as u32;
+        let parents = shard.split_into().unwrap_or(serving);
+        let mut splits = BTreeMap::<u32, Vec<String>>::new();
+        for child in self.node.quarantine.shards_on_disk().await? {
+            let is_own = child.collection == collection && child.shard.index() % parents == shard.index();
+            let is_finer = |&count: &u32| is_own && count > parents && count.is_multiple_of(parents);
+            let Some(count) = child.shard.split_into().filter(is_finer) else { continue };
+            let mut folders = self.node.quarantine.forced_folders(child).await?;
+            // The log has kept the split's beginning. The child's own task uses this folder until it sets it aside.
+            if self.node.replica(child).is_some() {
+                folders.retain(|folder| *folder != super::folder(child));
+                search.repeat_at = Some(recheck_time(Instant::now()));
+            }
+            let latest =
+                folders.into_iter().max_by_key(|it| (*it == super::folder(child), it.len(), it.clone()));
+            splits.entry(count / parents).or_default().extend(latest);
+        }
+        splits.retain(|&children, folders| folders.len() == children as usize);
+        Ok(splits.into_values().collect())
+    }
+
+    /// Returns `None` if the folders are of no use to the search.
+    async fn open_source(&self, goal: &Goal, folders: Vec<String>, search: Search) -> Result<Option<Source>> {
         let turn = self.node.quarantine.turn.lock().await;
-        let (index, _memory) = self.node.open_quarantined(folder, goal.schema.clone()).await?;
+        let (mut files, mut memory) = (Vec::new(), Vec::new());
+        for folder in folders {
+            let (index, charge) = self.node.open_quarantined(folder, goal.schema.clone()).await?;
+            files.push(Arc::new(index));
+            memory.push(charge);
+        }
         drop(turn);
-        let shard = goal.shard.clone();
+        let (shard, mut history) =
+            (goal.shard.clone(), KeptHistory { files, through: goal.shard.last_write() });
         let find = move || {
-            let common = last_common_write(&index, &shard)?.filter(|&number| number >= search.through);
-            let Some(view) = common.map(|number| index.view(number)) else { return Ok(None) };
+            let links = [shard.trimmed].into_iter().chain(shard.pending.iter().map(|pending| pending.link));
+            let common = history.last_of(&Vec::from_iter(links))?;
+            let Some(common) = common.filter(|&number| number >= search.through) else { return Ok(None) };
+            history.through = common;
             // A purge that the log has lost has erased content all the same, which a peer out of reach may still have.
-            let is_useful = search.is_lost || view.purged_after(view.snapshot())?.is_empty();
-            Ok(is_useful.then(|| Source { index: Arc::new(index), view, _memory }))
+            let is_useful = search.is_lost || !history.was_purged_later()?;
+            Ok(is_useful.then_some(Source { history, _memory: memory }))
         };
         self.node.run_limited(&self.node.work_limits.checking, 0, find).await
     }
 
     /// The replica's index, if it holds nothing but the first writes of `source`.
     async fn index_that_leads_to(&self, source: &Source) -> Result<Option<Arc<Index>>> {
-        let index = self.replica.index().filter(|index| index.applied() <= source.view.snapshot());
+        let index = self.replica.index().filter(|index| index.applied() <= source.history.through);
         let Some(index) = index else { return Ok(None) };
-        let (own, kept) = (index.view(index.applied()), source.index.view(index.applied()));
+        let (own, kept) =
+            (index.view(index.applied()), KeptHistory { through: index.applied(), ..source.history.clone() });
         let is_prefix = move || match own.digest() {
             Err(error) if error.code == ErrorCode::CorruptData => Ok(false),
-            own => Ok::<_, Error>(own? == kept.digest()?),
+            chain => {
+                kept.last_of(&[ChainLink { number: kept.through, chain: chain? }]).map(|it| it.is_some())
+            }
         };
         Ok(self.node.run_limited(&self.node.work_limits.checking, 0, is_prefix).await?.then_some(index))
     }
 
-    async fn apply_page(&self, source: &View, index: &Arc<Index>) -> Result<()> {
-        if self.replica.goal().is_none() {
+    async fn apply_page(&self, source: &KeptHistory, index: &Arc<Index>) -> Result<()> {
+        let Some(Goal { schema, .. }) = self.replica.goal() else {
             return Err(Error::new(ErrorCode::NotFound, "the replica is no longer wanted"));
-        }
+        };
         let (source, index, memory) = (source.clone(), index.clone(), self.node.env.memory.clone());
         let bytes = self.node.settings.checkpoint_after.bytes / PAGES_PER_CHECKPOINT;
-        let apply = move || apply_next_writes(&source, &index, bytes, &memory);
+        let apply = move || apply_next_writes(&source, &index, &schema, bytes, &memory);
         let _memory = self.node.run_limited(&self.node.work_limits.applying, bytes, apply).await?;
         self.replica.update_memory();
         Ok(())
     }
 }
 
-/// The last write of the shard's queue, or the trimmed one, up to which the index has the log's hash chain.
-fn last_common_write(index: &Index, shard: &ShardState) -> Result<Option<Snapshot>> {
-    let links = [shard.trimmed].into_iter().chain(shard.pending.iter().map(|pending| pending.link));
-    let links = Vec::from_iter(links.take_while(|link| link.number <= index.applied()));
-    let mut read = Ok(());
-    let mut is_common = |link: &ChainLink| {
-        index.view(link.number).digest().map_err(|error| read = Err(error)) == Ok(link.chain)
-    };
-    let common =
-        if links.last().is_some_and(&mut is_common) { links.len() } else { links.partition_point(is_common) };
-    read.map(|()| Some(links[..common].last()?.number))
-}
-
 /// Returns the memory that the writes took, which the caller holds until the index itself has been charged.
-fn apply_next_writes(source: &View, index: &Index, bytes: u64, memory: &Memory) -> Result<Charge> {
-    let writes = source.history(index.applied(), bytes as usize)?.writes;
-    let chains = source.chains(index.applied(), writes.len())?;
-    if writes.is_empty() || !writes.iter().map(|write| write.0).eq(chains.iter().map(|link| link.0)) {
-        return Err(Error::corrupt("the kept files lack a write's hash chain"));
+fn apply_next_writes(
+    source: &KeptHistory,
+    index: &Index,
+    schema: &Schema,
+    bytes: u64,
+    memory: &Memory,
+) -> Result<Charge> {
+    let writes = source.writes_after(index.applied(), bytes)?;
+    if writes.is_empty() {
+        return Err(Error::corrupt("the kept files lack a write"));
     }
-    let parts = source.part_names(writes[0].0..=writes[writes.len() - 1].0)?;
-    let schema = source.schema();
-    let charge =
-        memory.charge(writes.iter().map(|(_, write)| memory_to_prepare(schema, &write.changes)).sum());
-    let committed = writes.into_iter().zip(chains);
-    let committed = committed.map(|((number, write), (_, chain))| CommittedWrite {
-        number,
-        chain,
-        part: parts.get(&number).copied(),
-        author: write.author,
-        changes: write.changes,
-    });
-    index.apply_run(schema, &Vec::from_iter(committed))?;
+    let charge = memory.charge(writes.iter().map(|write| memory_to_prepare(schema, &write.changes)).sum());
+    index.apply_run(schema, &writes)?;
     Ok(charge)
 }
