@@ -7,14 +7,14 @@ use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteRe
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, Env, MemoryDisk};
-use tideline_state::{LeaderEpoch, NodeSpec};
+use tideline_state::{Command, LeaderEpoch, NodeSpec};
 use tideline_transport::{LocalHub, decode, encode};
 
 use super::*;
 use crate::disks::{Identity, Mark};
 use crate::liveness::Announcement;
 use crate::marking::keep_marking;
-use crate::message::Chunk;
+use crate::message::{Chunk, LeaderRequest};
 use crate::recovery::{Era, Recovery, RecoveryRequest, RecoveryStep};
 use crate::store::{JournalRecord, raft_snapshot};
 use crate::types::{Entry, Membership, NOBODY, SnapshotMeta, Vote};
@@ -236,4 +236,36 @@ async fn raft_goes_on_applying_if_it_starts_again_while_its_last_snapshot_is_bei
     tokio::join!(voter.start_raft(), make_room);
     commit(3).await;
     assert_eq!(metrics(&voter.raft().unwrap()).snapshot, Some(log_id(2)));
+}
+
+/// Makes the leader apply the entries that are committed from now on a second later than those before.
+async fn delay_applying(raft: &crate::state_machine::Raft) {
+    let (raft, second) = (raft.clone(), std::time::Duration::from_secs(1));
+    tokio::spawn(async move { raft.with_state_machine(move |_| Box::pin(tokio::time::sleep(second))).await });
+    tokio::time::sleep(second / 20).await;
+}
+
+/// A follower may apply an entry as soon as it is committed, and then send a copy of an earlier, slow commit.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_applies_late_gives_the_sender_of_a_copy_no_cause_for_an_alarm() {
+    let Context { env, config, me, .. } = &*new_voter().await.0.context.clone();
+    let log = crate::Log::start(env.clone(), LocalHub::default().join(*me), config.clone());
+    log.changes().wait_for(|state| state.node(*me).is_some()).await.unwrap();
+    let voter = log.voter.get().unwrap();
+    let (raft, tail) = (voter.raft().unwrap(), &log.context.tail);
+    let commit = |number| {
+        let ticket = tideline_state::Ticket { sender: NodeId(2), session: 0, number, oldest: 0 };
+        let command = Command::Once { ticket, command: Box::new(Command::Tick(number)) };
+        let voter = voter.clone();
+        tokio::spawn(async move { voter.serve(LeaderRequest::Commit(vec![command.into()]), None).await })
+    };
+    for number in [1, 2] {
+        delay_applying(&raft).await;
+        commit(number);
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    let seen_by_follower = tail.cluster_state().position_of(metrics(&raft).local_committed.unwrap().index);
+    assert_eq!(seen_by_follower.0, tail.position().0 + 2);
+    assert!(commit(1).await.unwrap().is_ok());
+    assert!(tail.check_confirmed(tail.position(), seen_by_follower), "{:?}", tail.alarm());
 }

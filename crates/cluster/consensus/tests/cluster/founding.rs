@@ -188,3 +188,29 @@ async fn a_new_cluster_waits_for_the_nodes_that_are_about_to_join_but_not_for_ev
         assert_eq!(log.cluster_state().nodes().count(), joined);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_founding_names_the_one_node_of_32_that_died_at_its_start_and_ends_once_it_runs() {
+    for dead in [2, 32] {
+        let mut cluster = Cluster::new(5, 0);
+        cluster.peers = (6..=32).collect();
+        cluster.start_all(1..=32);
+        cluster.crash(dead);
+        sleep(Duration::from_secs(125)).await;
+        cluster.expect_refusal([1], &format!("no cluster is founded until nodes [{dead}]")).await;
+        cluster.start(dead);
+        cluster.expect_collections(0).await;
+        cluster.crash_all(1..=32);
+    }
+}
+
+/// A known issue: see docs/known-issues.md. To the seeds this is their first start, which needs no operator.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves without a write")]
+async fn seeds_that_all_go_back_to_before_their_first_start_found_no_second_cluster() {
+    let mut cluster = Cluster::ready(3, 3, 0).await;
+    cluster.create(1, "cases").await.unwrap();
+    (1..=3).for_each(|seed| cluster.put_back(seed, Image::default()));
+    cluster.start_all(1..=3);
+    cluster.expect_all_or_nothing(1, 1).await;
+}
