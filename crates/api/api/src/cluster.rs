@@ -30,6 +30,9 @@ pub struct ClusterBody {
     /// For about how much longer repairs are paused, or 0 if they are not.
     #[serde(default)]
     pub repairs_paused_seconds: u64,
+    /// What an admin has yet to confirm after a forced recovery: `holds`, `access` or both.
+    #[serde(default)]
+    pub unconfirmed: Vec<String>,
     /// The splits that are under way, by collection. Their new shards are listed only once they serve.
     #[serde(default)]
     pub splits: BTreeMap<String, crate::SplitProgress>,

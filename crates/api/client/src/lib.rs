@@ -338,6 +338,11 @@ impl Client {
         perform(self.request(Method::POST, &["v1", "cluster", "force-recovery"])).await
     }
 
+    /// Ends what a forced recovery has suspended. `what` is `holds` or `access`.
+    pub async fn confirm(&self, what: &str) -> Result<()> {
+        perform(self.request(Method::PUT, &["v1", "cluster", "confirmed", what])).await
+    }
+
     /// Has voters that have all restarted go on without these absent nodes.
     pub async fn go_on_without(&self, nodes: Vec<u32>) -> Result<()> {
         perform(self.request(Method::POST, &["v1", "cluster", "go-on-without"]).json(&GoOnWithout { nodes }))

@@ -76,12 +76,14 @@ impl Controller<'_> {
     async fn round(&mut self, announcement: &Announcement, opening: Option<Command>) {
         let cluster_state = self.context.tail.cluster_state();
         let absent = self.absent(&cluster_state, announcement);
-        let timers =
+        let mut chores =
             Vec::from_iter(self.tick(&cluster_state).into_iter().chain(self.count_down(&cluster_state)));
+        let lineage = self.context.tail.lineage();
+        chores.extend(cluster_state.unrecorded_safeguards().map(|it| Command::Confirm(it, lineage)));
         let moves = self.moves(&cluster_state, absent.clone()).await;
-        let is_needed = !timers.is_empty() || !moves.is_empty();
+        let is_needed = !chores.is_empty() || !moves.is_empty();
         self.propose(opening.filter(|_| is_needed)).await;
-        self.propose(timers.into_iter().chain(moves)).await;
+        self.propose(chores.into_iter().chain(moves)).await;
         let is_final = |node| absent.get(&node) == Some(&Absence::Final);
         let health = |node| if is_final(node) { Health::Dead } else { announcement.health(node) };
         if let Some(change) = self.next_change_of_members(&cluster_state, health) {

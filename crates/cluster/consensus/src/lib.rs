@@ -133,6 +133,12 @@ impl Log {
         self.context.tail.lineage()
     }
 
+    /// Whether an admin has yet to confirm this since a forced recovery, as far as this node knows.
+    pub fn awaits_confirmation(&self, safeguard: tideline_state::Safeguard) -> bool {
+        let (lineage, cluster_state) = self.context.tail.whole();
+        cluster_state.awaits_confirmation(safeguard, lineage)
+    }
+
     /// The position of the last entry in this voter's own log. Its cluster state may be further on.
     pub fn last_entry(&self) -> Option<Snapshot> {
         let last = self.voter.get()?.last_entry()?;

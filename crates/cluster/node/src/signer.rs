@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
 use tideline_runtime::{Disk, Env};
 use tideline_signature::{PublicKey, SecretKey};
 use tideline_state::Command;
@@ -33,7 +33,7 @@ pub struct ReceiptSigner {
     replacing: tokio::sync::Mutex<()>,
     /// The last key that this start has made.
     made: Mutex<Option<PublicKey>>,
-    /// A saved key that a rotation missed, because the log had lost it.
+    /// A saved key that a rotation missed, which a log below version 6 can't register as retired.
     missed: Mutex<Option<PublicKey>>,
 }
 
@@ -53,47 +53,48 @@ impl ReceiptSigner {
         signer
     }
 
-    /// The public half of the key among a stopped node's marks.
-    pub fn saved_key(bootstrap_disk: &dyn Disk) -> io::Result<Option<PublicKey>> {
-        Ok(read_key(bootstrap_disk)?.map(|key| key.public()))
-    }
-
     /// Returns the key to sign with. If the caller has just read the log, this is never a key that was
     /// retired before that read.
     pub async fn key(&self) -> Result<Arc<SecretKey>> {
-        let mut key = match self.held() {
-            Some(key) => key,
-            None => self.replace().await,
-        };
-        let cluster_state = self.log.cluster_state();
-        if cluster_state.signer(&key.public()).is_none() {
-            // The log would refuse the key as `not_found`, which a client takes for a final answer to its search.
-            if cluster_state.node(self.me).is_none() {
-                let message = format!("node {} is waiting for its place in the cluster", self.me);
-                return Err(Error::new(ErrorCode::NoQuorum, message));
+        loop {
+            let key = match self.held() {
+                Some(key) => key,
+                None => self.replace().await,
+            };
+            if self.log.cluster_state().signer(&key.public()).is_none() {
+                self.register(&key).await?;
             }
-            if self.has_missed_a_rotation(key.public()).await? {
-                *self.missed.lock() = Some(key.public());
+            if !self.is_retired(&key) {
+                return Ok(key);
             }
-            // Another caller may have found that out meanwhile, and have registered the next key.
-            if self.is_retired(&key) {
-                key = self.replace().await;
-            }
-            self.log.commit(Command::AddSigner { key: key.public(), node: self.me }).await??;
         }
-        Ok(key)
     }
 
-    /// Whether a saved key is unknown to the log, and may be older than the last rotation. If the node has
-    /// registered another key since that rotation, the saved one replaced it, and so is newer still. It is then
-    /// kept, so that its receipts from a lost stretch of the log rerun.
-    async fn has_missed_a_rotation(&self, key: PublicKey) -> Result<bool> {
-        if *self.made.lock() == Some(key) {
-            return Ok(false);
+    async fn register(&self, secret: &SecretKey) -> Result<()> {
+        let (key, node) = (secret.public(), self.me);
+        // The log would refuse the key as `not_found`, which a client takes for a final answer to its search.
+        if self.log.cluster_state().node(node).is_none() {
+            let message = format!("node {node} is waiting for its place in the cluster");
+            return Err(Error::new(ErrorCode::NoQuorum, message));
         }
-        let cluster_state = self.log.read_index().await?;
-        let is_awaited = cluster_state.nodes_without_signer().any(|node| node.spec.id == self.me);
-        Ok(is_awaited && cluster_state.rotated_at().is_some() && cluster_state.signer(&key).is_none())
+        let mut command = Command::AddSigner { key, node };
+        if *self.made.lock() != Some(key) {
+            let cluster_state = self.log.read_index().await?;
+            // The log has lost the saved key, which may be older than the last rotation. If the node has registered
+            // another key since that rotation, the saved one replaced it, and so is newer still.
+            let is_awaited = cluster_state.nodes_without_signer().any(|it| it.spec.id == node);
+            let is_retired = is_awaited && cluster_state.rotated_at().is_some();
+            if self.is_retired(secret) {
+                return Ok(());
+            } else if cluster_state.version() >= Version::V6 {
+                command = Command::AddSavedSigner { key, node, seen: cluster_state.position(), is_retired };
+            } else if is_retired {
+                *self.missed.lock() = Some(key);
+                return Ok(());
+            }
+        }
+        self.log.commit(command).await??;
+        Ok(())
     }
 
     fn held(&self) -> Option<Arc<SecretKey>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    CollectionId, CollectionUid, Error, ErrorCode, NodeId, Result, ShardId, Snapshot, Version,
+    CollectionId, CollectionUid, Error, ErrorCode, Lineage, NodeId, Result, ShardId, Snapshot, Version,
 };
 use tideline_signature::PublicKey;
 
@@ -13,7 +13,7 @@ use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
 use crate::moment::LeaderEpochs;
 use crate::recent_ids::RecentIds;
-use crate::{Collection, Incarnation, NodeState, ShardRef, ShardState, SignerRecord};
+use crate::{Collection, Incarnation, NodeState, Safeguard, ShardRef, ShardState, SignerRecord};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
 /// that later commands don't change.
@@ -52,6 +52,9 @@ pub struct ClusterState {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) earlier_rotations: Arc<Vec<Snapshot>>,
     pub(crate) api_keys: Arc<ApiKeys>,
+    /// The latest lineage in which each was confirmed. It is empty before version 6.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) confirmed: BTreeMap<Safeguard, Lineage>,
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,

@@ -230,6 +230,17 @@ pub enum Command {
         replica: Emptying,
         through: Snapshot,
     },
+    /// Says that what the forced recoveries up to this lineage have lost was made again. This needs version 6.
+    Confirm(crate::Safeguard, tideline_model::Lineage),
+    /// Like `AddSigner`, for a key from before the node's start, which a lost log may have retired. This needs version 6.
+    AddSavedSigner {
+        key: PublicKey,
+        node: NodeId,
+        /// The command is refused if a rotation or a restore has begun since this position.
+        seen: Snapshot,
+        /// Whether the key counts as retired by the last rotation.
+        is_retired: bool,
+    },
 }
 
 impl Command {

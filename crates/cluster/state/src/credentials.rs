@@ -40,3 +40,23 @@ pub struct SignerRecord {
     pub node: String,
     pub since: Snapshot,
 }
+
+/// What a forced recovery may have undone, and an admin must therefore confirm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Safeguard {
+    /// Until the legal holds are confirmed, nothing is purged or dropped.
+    Holds,
+    /// Until revocations, rotations and purges are confirmed, only the keys of the configuration are let in.
+    Access,
+}
+
+impl Safeguard {
+    pub const ALL: [Self; 2] = [Self::Holds, Self::Access];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Holds => "holds",
+            Self::Access => "access",
+        }
+    }
+}

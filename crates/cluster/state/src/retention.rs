@@ -243,6 +243,30 @@ impl ClusterState {
         Ok(at)
     }
 
+    pub(crate) fn add_saved_signer(
+        &mut self,
+        at: Snapshot,
+        key: PublicKey,
+        node: NodeId,
+        seen: Snapshot,
+        is_retired: bool,
+    ) -> Outcome {
+        if self.signers.contains_key(&key) {
+            return Ok(self.position);
+        }
+        if self.rotated_at > seen || self.collections().any(|it| it.origin.is_some() && it.id.0 > seen.0) {
+            return Err(Refusal::Outdated);
+        }
+        let before_rotation = self.rotated_at().filter(|_| is_retired).map(|it| Snapshot(it.0 - 1));
+        self.add_signer(before_rotation.unwrap_or(at), key, node).map(|_| at)
+    }
+
+    /// Refuses to begin a restore if a key that its archive has retired was registered since the sender looked.
+    pub(crate) fn require_rotation_for(&self, name: &str, ends: &crate::KeyEnds) -> Result<(), Refusal> {
+        let is_new = self.version >= Version::V6 && self.collection(name).is_err();
+        if is_new && self.has_lost_a_rotation(ends) { Err(Refusal::Outdated) } else { Ok(()) }
+    }
+
     pub(crate) fn rotate_signers(&mut self, at: Snapshot, seen: Snapshot) -> Snapshot {
         if self.rotated_at <= seen {
             // The logs of earlier versions must replay to the states that they had.

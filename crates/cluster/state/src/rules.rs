@@ -78,6 +78,7 @@ impl ClusterState {
             Command::PauseRepairs { seconds, replaces } => self.pause_repairs(at, *seconds, *replaces),
             Command::Tick(count) => self.tick(at, *count),
             Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {
+                self.require_rotation_for(&spec.name, key_ends)?;
                 let outcome =
                     self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring);
                 if outcome == Ok(at) {
@@ -100,6 +101,10 @@ impl ClusterState {
                 self.release_hold(at, *collection, label, *placed_at)
             }
             Command::AddSigner { key, node } => self.add_signer(at, *key, *node),
+            Command::AddSavedSigner { key, node, seen, is_retired } => {
+                self.add_saved_signer(at, *key, *node, *seen, *is_retired)
+            }
+            Command::Confirm(safeguard, lineage) => Ok(self.confirm(at, *safeguard, *lineage)),
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
             Command::CreateKey(key) => self.create_api_key(at, key),
             Command::SetGrant { group, grant, seen } => self.set_grant(at, group, grant, *seen),

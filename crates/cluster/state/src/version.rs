@@ -29,6 +29,7 @@ impl Command {
             }
             Command::BeginRestore { origin, .. } if !origin.hold_scopes.is_empty() => Version::V5,
             Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
+            Command::Confirm(..) | Command::AddSavedSigner { .. } => Version::V6,
             Command::PauseRepairs { .. } => Version::V5,
             Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
             Command::Split(_) => Version::V5,
@@ -121,6 +122,10 @@ impl ClusterState {
         self.require_support_for(version)?;
         self.version = version;
         self.give_missing_uids();
+        // Only a founding raises the version before the cluster has an id.
+        if version >= Version::V6 && self.cluster_id().is_none() {
+            self.confirmed = crate::Safeguard::ALL.map(|it| (it, Default::default())).into();
+        }
         Ok(at)
     }
 }

@@ -14,6 +14,7 @@ mod deadline;
 mod keyless;
 mod permissions;
 mod person;
+mod suspension;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ struct AuthenticatedRequest<'a> {
     collection: String,
     is_search: bool,
     may_change: bool,
+    destroys: bool,
     /// Why the request is refused whatever its key may do, if it is.
     flaw: Option<Error>,
     /// `None` if the request is not logged.
@@ -86,6 +88,7 @@ pub async fn authorize(
     let permission = required_permission(method.as_str(), route.as_str());
     let is_search = is_search(route.as_str());
     let may_change = method != Method::GET && !is_search;
+    let destroys = suspension::destroys(method.as_str(), route.as_str());
     let is_repair = is_repair(method.as_str(), route.as_str());
     if permission == Permission::Nothing {
         return next.run(request).await;
@@ -121,6 +124,7 @@ pub async fn authorize(
         collection,
         is_search,
         may_change,
+        destroys,
         flaw,
         record,
     };
@@ -210,6 +214,7 @@ impl AuthenticatedRequest<'_> {
         if !self.is_search {
             self.caller.renew(self.app).await?;
         }
+        suspension::admit(&self.app.node, &self.caller, self.destroys).await?;
         let allowed =
             self.caller.meets(self.permission, &self.collection, &self.app.node.log.cluster_state())?;
         // A change is logged before it runs, so that neither a crash nor a hang-up can leave it
@@ -228,6 +233,7 @@ impl AuthenticatedRequest<'_> {
         let cluster_state = self.app.node.log.cluster_state();
         match caller
             .is_valid_in(&cluster_state)
+            .and_then(|()| suspension::require_access(&self.app.node, caller))
             // A grant that this node had not heard of may show documents that the answer lacks.
             .and_then(|()| self.caller.has_same_grants_in(&cluster_state))
             .and_then(|()| caller.meets(self.permission, &self.collection, &cluster_state))

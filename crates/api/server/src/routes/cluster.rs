@@ -12,7 +12,7 @@ use tideline_api::{
 };
 use tideline_model::{Error, NodeId};
 use tideline_replication::{NodeUsage, ReplicaPhase, ReplicaStatus};
-use tideline_state::{ClusterState, Collection, Command, ReplicaAssignment};
+use tideline_state::{ClusterState, Collection, Command, ReplicaAssignment, Safeguard};
 
 use super::Shared;
 use super::health::waiting_for;
@@ -57,6 +57,7 @@ pub async fn status(State(app): Shared) -> HandlerResult {
     let splits = cluster_state
         .collections()
         .filter_map(|it| split_progress(&cluster_state, it).map(|split| (it.name.to_string(), split)));
+    let unconfirmed = Safeguard::ALL.into_iter().filter(|&it| app.node.log.awaits_confirmation(it));
     Ok(json(&ClusterBody {
         node: app.name.clone(),
         waiting_for: waiting_for(&app.node).map(|reason| reason.message),
@@ -68,6 +69,7 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         replicas: replicas.filter_map(|replica| local_replica(&cluster_state, replica)).collect(),
         zones: zones.collect(),
         splits: splits.collect(),
+        unconfirmed: unconfirmed.map(|it| it.name().into()).collect(),
         repairs_paused_seconds: cluster_state.repair_pause().map_or(0, |pause| pause.seconds),
     }))
 }
@@ -185,6 +187,23 @@ pub async fn force_recovery(State(app): Shared) -> HandlerResult {
     app.node.log.require_forcible().await?;
     tracing::warn!("an operator forced the log's recovery");
     app.node.log.force_recovery();
+    Ok(json(&Done {}))
+}
+
+/// Confirm the holds or the access after a forced recovery
+///
+/// A force may lose legal holds, revocations and purges. Nothing is purged or dropped until `holds` is
+/// confirmed, and only the root and monitor keys are let in until `access` is.
+#[utoipa::path(put, path = "/v1/cluster/confirmed/{what}",
+    params(("what" = String, Path, description = "`holds` or `access`")), responses((status = 200, body = Done)))]
+pub async fn confirm(State(app): Shared, Path(what): Path<String>) -> HandlerResult {
+    let safeguard = Safeguard::ALL.into_iter().find(|it| it.name() == what);
+    let safeguard = safeguard.ok_or_else(|| Error::invalid("what: must be holds or access"))?;
+    let log = &app.node.log;
+    log.read_index().await?;
+    if log.awaits_confirmation(safeguard) {
+        log.commit(Command::Confirm(safeguard, log.lineage())).await?.map_err(Error::from)?;
+    }
     Ok(json(&Done {}))
 }
 

@@ -118,6 +118,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(cluster::found))
         .routes(routes!(cluster::go_on_without))
         .routes(routes!(cluster::force_recovery))
+        .routes(routes!(cluster::confirm))
         .routes(routes!(health::live))
         .routes(routes!(health::ready))
         .routes(routes!(health::metrics))

@@ -1,5 +1,6 @@
 //! `tideline cluster`, the commands that set up, run and change a cluster.
 
+mod confirm;
 mod membership;
 mod outages;
 mod setup;
@@ -34,6 +35,8 @@ pub enum Command {
     /// Let a voter continue although too many others have lost their logs. Acknowledged writes may
     /// be lost
     ForceRecovery(membership::ForceRecovery),
+    /// After a forced recovery, say that the lost holds, or the lost revocations and purges, have been made again
+    Confirm(confirm::Arguments),
     /// The same as `tideline status`
     Status(status::Arguments),
     /// Show each node's traffic, latency, memory and disk, and the size of each collection
@@ -52,6 +55,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::ResumeRepairs(arguments) => outages::resume_repairs(arguments).await,
         Command::GoOnWithout(arguments) => outages::go_on_without(arguments).await,
         Command::ForceRecovery(arguments) => membership::force_recovery(arguments).await,
+        Command::Confirm(arguments) => confirm::run(arguments).await,
         Command::Status(arguments) => status::run(arguments).await,
         Command::Usage(arguments) => usage::run(arguments).await,
     }

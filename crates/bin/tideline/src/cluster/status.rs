@@ -52,6 +52,9 @@ pub async fn run(Arguments { all, json, connection }: Arguments) -> Result<()> {
     if let Some(reason) = &cluster.waiting_for {
         println!("{} is not ready. It waits for: {reason}", cluster.node);
     }
+    for what in &cluster.unconfirmed {
+        println!("A forced recovery awaits `tideline cluster confirm {what}`: see the runbook");
+    }
     print_zones(&cluster);
     cluster.splits.iter().for_each(|(name, split)| println!("{}", super::split::describe(name, split)));
     if cluster.repairs_paused_seconds > 0 {

@@ -280,3 +280,45 @@ fn a_replica_is_emptied_only_if_a_majority_without_it_have_saved_all_that_its_fi
     assert_eq!(story.log(&emptied), Err(Refusal::Outdated));
     assert_eq!(story.cases().erasing(), [NodeId(3)].into());
 }
+
+fn at_version_6(was_upgraded: bool) -> Story {
+    let mut story = Story::default();
+    if was_upgraded {
+        story.log(&Command::BeginLeaderEpoch(LeaderEpoch(1))).unwrap();
+    }
+    story.log(&Command::RaiseVersion(Version::V6)).unwrap();
+    story.log(&Command::AddNodes(vec![NodeSpec { id: NodeId(1), ..NodeSpec::default() }])).unwrap();
+    story
+}
+
+#[test]
+fn a_retired_key_and_the_restore_that_tells_of_it_never_pass_each_other() {
+    for first in [0, 1] {
+        let (mut story, key) = (at_version_6(false), signing_key(9));
+        let mut restore = beginning(&story, origin());
+        let Command::BeginRestore { key_ends, seen, .. } = &mut restore else { unreachable!() };
+        *key_ends =
+            KeyEnds::from([(key, KeyEnd { retired_at: Some(Snapshot(102)), ..origin().unknown_end() })])
+                .into();
+        let commands =
+            [Command::AddSavedSigner { key, node: NodeId(1), seen: *seen, is_retired: false }, restore];
+        story.log(&commands[first]).unwrap();
+        assert_eq!(story.log(&commands[1 - first]), Err(Refusal::Outdated));
+    }
+}
+
+#[test]
+fn each_force_needs_its_own_confirmations_unless_it_came_before_the_upgrade() {
+    use tideline_model::Lineage;
+    let awaited = |story: &Story, lineage| {
+        Safeguard::ALL.map(|it| story.state.awaits_confirmation(it, Lineage(lineage)))
+    };
+    let upgraded = at_version_6(true);
+    assert_eq!((awaited(&upgraded, 3), upgraded.state.unrecorded_safeguards().count()), ([false; 2], 2));
+    let mut story = at_version_6(false);
+    assert_eq!([awaited(&story, 0), awaited(&story, 1)], [[false; 2], [true; 2]]);
+    for lineage in [2, 1] {
+        story.log(&Command::Confirm(Safeguard::Holds, Lineage(lineage))).unwrap();
+        assert_eq!([awaited(&story, 2), awaited(&story, 3)], [[false, true], [true; 2]]);
+    }
+}

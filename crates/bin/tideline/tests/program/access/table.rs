@@ -47,6 +47,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 333 33 3 3 33", "POST /v1/cluster/found"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/cluster/go-on-without"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/cluster/force-recovery"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/cluster/confirmed/{what}"),
     ("111 yy yyy yyy yy y y yy", "GET /v1/whoami"),
     ("yyy yy yyy yyy yy y y yy", "GET /v1/sign-in"),
     ("111 3y 33y 333 33 3 3 33", "GET /v1/grants"),

@@ -489,6 +489,14 @@ async fn a_saved_key_that_the_log_lacks_is_taken_into_use_unless_its_node_missed
         cluster.wait_ready().await.unwrap();
         let seal = with_retries(|| returning.seal("cases")).await.unwrap();
         let saved = SecretKey::from_seed(&seed).public().to_string();
-        assert_eq!(seal.signers.contains(&saved), !misses_a_rotation);
+        assert_eq!(seal.signer == saved, !misses_a_rotation);
+        assert!(seal.signers.contains(&saved), "its receipts would be refused");
+        // As if it had failed to save its new key.
+        cluster.kill(2);
+        std::fs::write(cluster.nodes()[2].data.with_file_name("marks").join("signing-key"), seed).unwrap();
+        cluster.restart(2).unwrap();
+        cluster.wait_ready().await.unwrap();
+        let seal = with_retries(|| returning.seal("cases")).await.unwrap();
+        assert_eq!(seal.signer == saved, !misses_a_rotation);
     }
 }

@@ -1,0 +1,103 @@
+"""What a cluster keeps, and what it refuses, after a force has given up the end of its log."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+import tideline
+from support import Cluster, corpus, eventually
+from test_runbook import force_recovery, load, replace_disks
+
+
+def force_without(cluster, change):
+    """Makes a change that only the lost disks have, and returns its result."""
+    cluster.stop(0)
+    cluster.client().collection("cases").write([{"id": "once there is a leader again"}])
+    result = change()
+    replace_disks(cluster, 1, 2)
+    cluster.start(0)
+    force_recovery(cluster)
+    return result
+
+
+def test_a_force_lets_no_revoked_key_in_and_no_held_document_be_destroyed(own_cluster):
+    cases, _ = load(own_cluster)
+    keys = {
+        name: own_cluster.run("key", "create", name, "--role=admin").strip() for name in ("leaver", "stayer")
+    }
+
+    def search_as(name, url):
+        return own_cluster.client(url, key=keys[name], retry_for_s=0).collection("cases").search(text="price")
+
+    def revoke_and_hold():
+        own_cluster.run("key", "revoke", "leaver")
+        own_cluster.run("hold", "cases", "trial")
+
+    force_without(own_cluster, revoke_and_hold)
+    for url in own_cluster.urls:
+        with pytest.raises(tideline.NoQuorum, match="confirm access"):
+            search_as("leaver", url)
+        as_leaver = {"Authorization": f"Bearer {keys['leaver']}"}
+        assert (
+            own_cluster.http.put(f"{url}/v1/cluster/confirmed/access", headers=as_leaver).status_code == 503
+        )
+    for command in (["purge", "cases", "D00001"], ["collection", "drop", "cases"]):
+        assert "confirm holds" in own_cluster.refuse(*command, "--yes")
+    assert own_cluster.run("status").count("A forced recovery awaits") == 2
+
+    own_cluster.run("key", "revoke", "leaver")
+    own_cluster.run("cluster", "confirm", "holds")
+    own_cluster.run("purge", "cases", "D00001", "--yes")
+    with pytest.raises(tideline.NoQuorum, match="confirm access"):
+        search_as("stayer", own_cluster.urls[0])
+    own_cluster.run("cluster", "confirm", "access")
+    for url in own_cluster.urls:
+        assert own_cluster.client(url, key=keys["stayer"]).collection("cases").ranking().count == 99
+        with pytest.raises(tideline.Unauthorized):
+            search_as("leaver", url)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_snapshot_that_a_force_has_lost_shows_no_other_documents(own_cluster):
+    cases, _ = load(own_cluster)
+    lost = force_without(own_cluster, lambda: cases.write([{"id": "lost"}]))
+    for number in range(30):
+        cases.write([{"id": f"later{number}"}])
+    answer = own_cluster.http.post(
+        f"{own_cluster.urls[0]}/v1/collections/cases/search", json={"snapshot": lost}
+    )
+    assert answer.status_code != 200
+
+
+def test_a_force_that_loses_a_finished_split_keeps_the_history(tmp_path, monkeypatch):
+    def files(pattern):
+        return [path for node in cluster.nodes for path in Path(node["data"]).glob(pattern)]
+
+    monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", "true")
+    with Cluster(tmp_path / "cluster") as cluster:
+        cases, early = load(cluster, shards=2)
+        for number in range(30):
+            cases.write([{"id": f"more{number}", "text": "price"}], delete=[f"D{number:05}"])
+        kept = cases.search(text="price", vector=corpus(1)[1][0])
+        log = Path(cluster.nodes[0]["data"], "log")
+        assert cluster.client(cluster.urls[0]).collection("cases").ranking().count == 100
+        eventually("the parts to go", lambda: not files("parts/*"))
+        cluster.stop(0)
+        shutil.copytree(log, "old-log")
+        cluster.start(0)
+        cluster.wait_until_ready()
+        cluster.run("collection", "split", "cases", "6")
+        cases.write([{"id": f"late{number}"} for number in range(20)])
+        eventually("the parents to go", lambda: all("of6" in path.name for path in files("shards/*")))
+        cluster.stop(0)
+        shutil.rmtree(log)
+        shutil.copytree("old-log", log)
+        replace_disks(cluster, 1, 2)
+        cluster.start(0)
+        force_recovery(cluster)
+        for client in map(cluster.client, cluster.urls):
+            assert [client.rerun(answer.receipt).hits for answer in (early, kept)] == [early.hits, kept.hits]
+            assert client.collection("cases").ranking().count == 100
+        cluster.run("collection", "split", "cases", "6")
+        assert cases.ranking().count == 100
