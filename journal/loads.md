@@ -48,7 +48,7 @@ if any version was upserted with that value, and is then neither compared nor wr
 | anything: a load never overrides a patch | An overlay of coding could not be loaded, though `replace` promises the input's columns. |
 
 So a value that the document never had still overrides a patch, such as `No` in a column that was empty. Earlier versions are read only for an id that has been patched, but then all of them are.
-That takes `replace`. At first a bring-back did it too, so an empty cell where the first volume had `No` brought a privileged document back unmarked, with exit code 0. Such a record is now `different`.
+That takes `replace`, and [naming the attribute](bugs/import-and-export/bug-replace-overwrites-a-mark.md). At first a bring-back did it too, so an empty cell where the first volume had `No` brought a privileged document back unmarked, with exit code 0. Such a record is now `different`.
 At first an outdated value was passed over in silence, so an overlay that was meant to restore a mark counted as `unchanged`. That overlay and a rerun of an old file can be the same bytes after the same history,
 so no rule can write the one and skip the other. Failing both would fail every rerun. So a replace lists such fields as `overruled`, and `unchanged` there means that the document holds what the record says.
 A confined key must not test guesses at a hidden version. If there is one, only the last upsert counts, and a record that would change any attribute is `different`. Refusing only the patched ones showed which those were.

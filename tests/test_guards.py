@@ -72,3 +72,15 @@ def test_bringing_a_document_back_vouches_for_no_tag_of_a_persons_own(firm):  # 
     assert mail.document("m1-000").attributes["tags"] == ["junk"]
     with pytest.raises(tideline.Forbidden):
         hers.write(delete=["m1-000"])
+
+
+def test_a_new_value_undoes_a_mark_only_if_its_attribute_is_named(cluster, empty, tmp_path):
+    empty.write([{"id": "a", "text": "memo"}])
+    empty.write(patch=[{"id": "a", "set": {"privileged": True}}])
+    (tmp_path / "again.csv").write_text("id,text,privileged\na,memo,No\n")
+    assert "--override" in cluster.refuse("import", empty.name, "again.csv", "--replace")
+    with pytest.raises(tideline.NotAllUploaded, match=r"attributes\.privileged"):
+        empty.upload([{"id": "a", "privileged": False}], replace=True, override=["custodian"])
+    assert empty.document("a").attributes == {"privileged": True}
+    cluster.run("import", empty.name, "again.csv", "--replace", "--override", "privileged")
+    assert empty.document("a").attributes == {"privileged": False}

@@ -133,7 +133,8 @@ def test_a_bring_back_undoes_no_patch_unless_it_replaces(cluster, empty):
     Path("in.csv").write_text("id,text,privileged\na,memo,\n")
     command = ["import", empty.name, "in.csv", "--bring-back", "deleted"]
     assert "attributes.privileged" in cluster.refuse(*command) and not texts(empty)
-    cluster.run(*command, "--replace")
+    assert "attributes.privileged" in cluster.refuse(*command, "--replace") and not texts(empty)
+    cluster.run(*command, "--replace", "--override", "privileged")
     assert empty.document("a").attributes == {}
 
 
@@ -229,7 +230,8 @@ def test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a
                     draw.choice([[], ["deleted"]]),
                 )
                 marks = {name: model.values[name] for name in model.patched if record in loaded}
-                verdict = upload(empty, {"id": id} | record, replace=replace, bring_back=bring_back)
+                flags = {"replace": replace, "override": ["privileged", "custodian"] * replace}
+                verdict = upload(empty, {"id": id} | record, bring_back=bring_back, **flags)
                 assert verdict == model.load(record, replace, bring_back)
                 assert marks.items() <= model.values.items()
                 loaded += [record] * (verdict not in ("different", "removed"))

@@ -97,3 +97,14 @@ def test_large_bodies_share_no_connection_of_http2(cluster, empty, monkeypatch):
         write = client.collection(empty.name).write
         list(threads.map(lambda id: write([{"id": id, "text": "long " * 100_000}]), "abcd"))
     assert len(set(in_use[:4])) == 4
+
+
+def test_search_all_names_the_search_at_fault(empty):
+    similar = [{"similar": {"vector": [1] * 7 + [number], "gte": 0.5}} for number in range(17)]
+    with pytest.raises(tideline.TooLarge, match=r"searches\[5\]"):
+        empty.search_all([{"text": "price"}] * 5 + [{"filter": {"or": similar}}])
+
+
+def test_numpys_missing_values_are_left_out(empty):
+    empty.upload([{"id": "a", "date": np.datetime64("NaT", "s"), "custodian": np.float32("nan")}])
+    assert empty.document("a").attributes == {}

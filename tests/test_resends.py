@@ -44,3 +44,10 @@ def test_a_resent_mark_gets_its_first_answer_however_much_it_has_hidden(cluster,
     route = f"POST /v1/collections/{empty.name}/patch"
     first, second = [send(cluster, key, route, patch | {"idempotency_key": "1"}).json() for _ in range(2)]
     assert first["count"] == 100_001 and second == first
+
+
+def test_a_resent_load_gives_the_number_of_its_write(cluster, empty):
+    route = f"POST /v1/collections/{empty.name}/load"
+    first = send(cluster, cluster.key, route, LOAD).json()
+    mark(empty, "new")
+    assert send(cluster, cluster.key, route, LOAD).json() == first

@@ -128,7 +128,7 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
 
 
 def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, tmp_path):
-    shown = [{"include": ["excerpt", "passage"]}, {"attributes": ["custodian"]}, {"include": ["vector"]}]
+    shown = [{"include": ["excerpt", "passage"]}, {"include": ["vector"]}]
 
     def check_receipts():
         for answer in answers:
@@ -149,6 +149,11 @@ def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, 
             answers += searches(upgraded) + [
                 upgraded.search(text="bid", vector=[1] * 8, **it) for it in shown
             ]
+            route = f"{cluster.urls[0]}/v1/collections/cases/search"
+            packed = {"text": "bid", "include": ["vector"], "vector_encoding": "base64"}
+            Path("answer.json").write_text(cluster.http.post(route, json=packed).text)
+            chosen = cluster.http.post(route, json={"text": "bid", "attributes": ["custodian"]})
+            assert chosen.is_success == (version >= 5), chosen.text
             for index in range(2):
                 install(cluster, index, earlier)
             assert status(cluster)["version"] == version
@@ -159,6 +164,7 @@ def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, 
         check_receipts()
         cluster.run("backup", "--archive=archive")
         Path("signers.json").write_text(cluster.run("signers"))
+        cluster.run("verify", "answer.json", "--archive=archive", "--signers=signers.json")
         for answer, archive in [(answers[0], "old"), (answers[0], "archive"), (answers[-1], "archive")]:
             Path("receipt.json").write_text(json.dumps(answer.receipt))
             cluster.run("verify", "receipt.json", f"--archive={archive}", "--signers=signers.json")

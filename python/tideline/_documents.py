@@ -171,7 +171,7 @@ def _without_missing(record: Mapping[str, Any]) -> dict[str, Any]:
             value is None
             or value is no_value
             or value is no_time
-            or (isinstance(value, float) and value != value)
+            or (isinstance(value, float | np.floating | np.datetime64) and value != value)
         )
     }
 

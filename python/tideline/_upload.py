@@ -159,5 +159,5 @@ class Upload:
         shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
         if self._options["replace"]:
-            hint = ". Leave those attributes out, since they were patched and this key lacks their history"
+            hint = ". Those may undo a patch: leave them out, or `override` them with an unconfined key"
         return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
@@ -14,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 from ._documents import OWN_FIELDS, batches, columns, document_body, last_records, packed
 from ._transport import Transport, encoded, given, path_of
 from ._upload import Upload
-from .errors import InvalidRequest, TooLarge
+from .errors import Error, InvalidRequest, TooLarge
 from .history import Change
 from .ranking import AsyncRanking, Pager
 from .reports import Explanation, TermReport
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
 SUM = {"sum": {"text": 1, "vector": 1}}
 TEXTS_PER_CALL = 32
 SEARCHES_PER_CALL = 1000
+PLACE = re.compile(r"(?<=^searches\[)\d+")
 
 AttributeKind = Literal["keyword", "keywords", "integer", "date", "boolean", "text"]
 
@@ -142,6 +144,7 @@ class AsyncCollection:
         *,
         batch_size: int = 1000,
         replace: bool = False,
+        override: Iterable[str] = (),
         bring_back: Iterable[Literal["deleted", "purged"]] = (),
         embed: bool | None = None,
         reembed: bool = False,
@@ -150,21 +153,23 @@ class AsyncCollection:
 
         It skips an id that exists, unless told to `replace` its document, which then keeps what
         the input has no column for. It skips an id that was removed, unless told to `bring_back` those. If a
-        skipped record differs from its document, it raises `NotAllUploaded` once the others are in.
+        skipped record differs from its document, it raises `NotAllUploaded` once the others are in. One that
+        would undo a patch is skipped even with `replace`, unless that attribute is among those to `override`.
 
         `vectors` has one row for each document. Unless `embed` is false, the collection's model, if it has
         one, embeds each that has a text and no vector. With `replace` and `reembed`, it also embeds those
         whose documents have one. Each batch is atomic, but the whole is not.
         """
-        if isinstance(bring_back, str):
-            raise TypeError('`bring_back` takes a list, such as ["deleted"]')
+        for name, words in {"bring_back": bring_back, "override": override}.items():
+            if isinstance(words, str):
+                raise TypeError(f'`{name}` takes a list, such as ["{words}"]')
         described, names = await self.describe(), columns(documents)
         if embed and not described.get("model"):
             raise InvalidRequest("the collection was made without a `model`, so give a vector")
         embeds = bool(described.get("model")) and embed is not False
         own = [name for name in names if name in described["attributes"] and name not in OWN_FIELDS]
         options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
-        options["reembed"] = reembed
+        options |= given(reembed=reembed, override=list(override) or None)
         change = partial(self._change, key=None)
         upload = Upload(self._transport.io, change, options, described["snapshot"])
         # An empty cell says that there is no text, but a missing field says nothing.
@@ -229,8 +234,11 @@ class AsyncCollection:
             )
             try:
                 reply = await self._transport.read("POST", self._path("searches"), batch)
-            except TooLarge:
-                if (size := len(part) // 2) == 0:
+            except Error as error:
+                if not isinstance(error, TooLarge) or (size := len(part) // 2) == 0:
+                    # The node counts from the start of this part.
+                    if place := PLACE.search(str(error)):
+                        error.args = (PLACE.sub(str(len(answers) + int(place[0])), str(error)),)
                     raise
             else:
                 snapshot = reply["snapshot"]

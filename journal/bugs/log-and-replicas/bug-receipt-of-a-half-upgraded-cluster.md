@@ -6,7 +6,7 @@
 
 **Cause.** Only what shards must know waited for the version, and not what a receipt's reader must.
 
-**Fix.** Below version 5, a receipt leaves those words out. No digest covers them. To refuse the search would have stopped the console for the length of an upgrade.
+**Fix.** Below version 5, a search that names `attributes` is refused, and a receipt leaves the other words out. No digest covers them. To refuse those too would have stopped the console for the length of an upgrade.
 
 **Test.** `test_data_archives_and_receipts_outlast_going_back_and_the_upgrade`, from 0.6.0 and from 0.7.0.
 

@@ -17,6 +17,10 @@ pub struct LoadRequest {
     pub columns: Vec<String>,
     /// Gives an existing document the record's own fields, and keeps all its others.
     pub replace: bool,
+    /// With `replace`: the attributes in which a new value may undo a patch. A record that would undo one in any
+    /// other is skipped as `different`.
+    #[serde(rename = "override", skip_serializing_if = "Vec::is_empty")]
+    pub overrides: Vec<String>,
     /// Also writes the ids that were removed in one of these ways.
     pub bring_back: Vec<Removal>,
     /// Unless this is false, the collection's model, if it has one, embeds each document that is written with a

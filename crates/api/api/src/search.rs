@@ -260,7 +260,7 @@ impl SearchRequest {
     /// bears on a receipt's digest.
     pub fn for_version_4(mut self) -> Self {
         self.include.retain(|part| !matches!(part, Included::Passage | Included::Excerpt));
-        Self { attributes: None, vector_encoding: None, ..self }
+        Self { vector_encoding: None, ..self }
     }
 
     /// The request as a receipt records it: everything that affects the answer, with the vector in

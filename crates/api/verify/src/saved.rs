@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Number, Value};
-use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap};
+use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap, Vector};
 use tideline_model::{Document, Hit, HitForm, Include, RankKey, Search, TokenRule, highlights};
 
 /// A receipt, and the hits that were saved with it.
@@ -125,7 +125,9 @@ pub(crate) fn check_content(
     };
     let passage = search.query.vector().and_then(|query| document.best_passage(query)).map(Box::new);
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
-    let form = HitForm { excerpt: saved.excerpt.is_some(), ..search.form.clone() };
+    let mut vectors = saved.vector.iter().chain(saved.passages.iter().flatten().map(|it| &it.vector));
+    let packs_vectors = vectors.any(|it| matches!(it, Vector::Packed(_)));
+    let form = HitForm { excerpt: saved.excerpt.is_some(), packs_vectors, ..search.form.clone() };
     let truth = HitBody::new(
         Hit { key, document: Some(document.clone().into()), highlights, passage },
         include,

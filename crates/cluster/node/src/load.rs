@@ -35,6 +35,8 @@ pub struct Load {
     /// The attributes that count as a record's own even if it has no value for them.
     pub columns: BTreeSet<String>,
     pub replaces: bool,
+    /// The attributes in which a load that replaces may undo a patch, by a value that is not outdated.
+    pub overrides: BTreeSet<String>,
     pub brings_back_deleted: bool,
     pub brings_back_purged: bool,
     /// Whether the caller gives the documents of each plan the vectors that they lack, if there is a model.
@@ -60,7 +62,7 @@ struct Comparison {
     differences: Vec<String>,
     /// The attributes that a patch has decided, and for which the record has the value of some upsert.
     outdated: BTreeSet<String>,
-    /// The fields in which it would undo a patch, and may not: either the load doesn't replace, or the record may be
+    /// The fields in which it would undo a patch, and may not: either the load doesn't override them, or the record may be
     /// outdated by a version that is hidden from the key.
     doubtful: Vec<String>,
 }
@@ -83,8 +85,8 @@ pub enum Verdict {
     /// It is skipped by a load that replaces, because its document differs from it only in outdated fields.
     Overruled,
     /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
-    /// load that writes such records, they are those in which it would undo a patch, if the load doesn't replace
-    /// or the key can't see whether the record is outdated there.
+    /// load that writes such records, they are those in which it would undo a patch, if the load doesn't override
+    /// them or the key can't see whether the record is outdated there.
     Different(Vec<String>),
     Deleted,
     Purged,
@@ -160,8 +162,13 @@ impl Judgement {
 
 impl Load {
     fn validated(mut self, schema: &Schema) -> Result<Self> {
-        if let Some(name) = self.columns.iter().find(|&name| !schema.attributes.contains_key(name)) {
-            return Err(Error::invalid(format!("columns: the collection has no attribute {name:?}")));
+        for (field, names) in [("columns", &self.columns), ("override", &self.overrides)] {
+            if let Some(name) = names.iter().find(|&name| !schema.attributes.contains_key(name)) {
+                return Err(Error::invalid(format!("{field}: the collection has no attribute {name:?}")));
+            }
+        }
+        if !(self.overrides.is_empty() || self.replaces) {
+            return Err(Error::invalid("override: it needs `replace`"));
         }
         if self.reembeds && !(self.replaces && self.embeds && schema.model.is_some()) {
             return Err(Error::invalid("reembed: it needs `replace`, `embed` and a collection with a model"));
@@ -186,7 +193,8 @@ impl Load {
             let fields = [&record.document.digest().0[..], &[record.has_text.into()]];
             Digest::of_fields(fields.into_iter().chain(record.emptied.iter().map(String::as_bytes)))
         }));
-        Digest::of_fields([&b"load"[..], &flags, &columns.0, &records.0])
+        let fields = [&b"load"[..], &flags, &columns.0, &records.0];
+        Digest::of_fields(fields.into_iter().chain(self.overrides.iter().map(String::as_bytes)))
     }
 
     fn renews(&self, document: &Document) -> bool {
@@ -499,8 +507,9 @@ impl<'a> Loader<'a> {
             return Err(outside("the last version of", &stored.id));
         }
         let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored, &outdated));
-        let may_undo = load.replaces && shows_all;
-        let doubtful = new.iter().filter(|&name| !may_undo && given.get(name) != stored.attributes.get(name));
+        let may_undo = |name| load.overrides.contains(name) && shows_all;
+        let doubtful =
+            new.iter().filter(|&name| !may_undo(name) && given.get(name) != stored.attributes.get(name));
         let doubtful = doubtful.map(|name| format!("attributes.{name}")).collect();
         Ok(Comparison { stored, differences, outdated, doubtful })
     }
@@ -520,7 +529,8 @@ impl<'a> Loader<'a> {
     /// With an idempotency key, `number` may be that of another try, which may have had another plan. So the shards
     /// are asked what it wrote.
     async fn note_write(&self, plan: &mut LoadPlan, number: Snapshot) -> Result<()> {
-        plan.snapshot = plan.snapshot.max(number);
+        // A client may take it for the snapshot since which its documents must be unchanged.
+        plan.snapshot = number;
         if self.target.idempotency_key.is_some() {
             let ids = Vec::from_iter(plan.verdicts.iter().map(|(id, _)| id.clone()));
             let arrivals = self.node.searcher.arrivals(self.target.collection, &ids, number).await;

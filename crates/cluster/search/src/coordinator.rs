@@ -189,6 +189,8 @@ impl<'a> Coordinator<'a> {
     }
 
     pub async fn winners(&self, search: &Search) -> Result<Winners> {
+        // A receipt must name them, and a program of version 4 could not rerun it then.
+        self.require_version_5(search.form.attributes.as_ref().map(|_| "attributes")).await?;
         match &search.query {
             Query::Rrf(rrf) => Box::pin(self.fused(rrf, search)).await,
             Query::Ranked(ranking) => {

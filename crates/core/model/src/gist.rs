@@ -129,7 +129,8 @@ impl<'a> Block<'a> {
             if name == "subject" {
                 block.said.push(value.trim());
             } else if ROUTING_HEADERS.contains(&name.as_str()) {
-                block.said.extend(lines.skip(1).filter(|line| !is_list_of_people(line)));
+                let pairs = lines.clone().zip(lines.skip(1));
+                block.said.extend(pairs.filter(|(above, line)| !continues_list(above, line)).map(|it| it.1));
             } else if !TRANSPORT_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
                 block.said.extend(lines);
             }
@@ -142,6 +143,11 @@ impl<'a> Block<'a> {
     fn is_of_message(&self) -> bool {
         self.headers >= 2 && self.has_address
     }
+}
+
+/// A message can look like a list too, so the line above must show that its list goes on.
+fn continues_list(above: &str, line: &str) -> bool {
+    above.trim_end().ends_with([',', ';']) && is_list_of_people(line)
 }
 
 /// Whether the line has nothing but addresses and names, with an address or a semicolon to show it.
@@ -211,6 +217,10 @@ mod tests {
                 "Fix the bids.\nYou go north.\nOK",
             ),
             ("From: a\nDate: now\n  Fix it\nFrom: b\nReceived: now\n\tGo to c@x", "  Fix it\n\tGo to c@x"),
+            (
+                "From: a\nTo: b\nSELL 5@31\nTo: a; c\nKEEP IT HIGH; OK\nDate: now",
+                "SELL 5@31\nKEEP IT HIGH; OK",
+            ),
             ("From: a\nTo: b\nFollow-up: shred it\nSoon", "Follow-up: shred it\nSoon"),
             ("From: a\nSubject: Price\nFrom: b\nSubject: Bids\nHold", "Price\n\nBids\n\nHold"),
             ("From: a\nTo: b\n価格を固定する; 今\nCc: c\n\nHold", "価格を固定する; 今\nHold"),

@@ -51,8 +51,17 @@ pub async fn load(
 
 /// Returns the load, whether it is a dry run, and its idempotency key.
 fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
-    let LoadRequest { documents, columns, replace, bring_back, embed, reembed, dry_run, idempotency_key } =
-        parse(json)?;
+    let LoadRequest {
+        documents,
+        columns,
+        replace,
+        overrides,
+        bring_back,
+        embed,
+        reembed,
+        dry_run,
+        idempotency_key,
+    } = parse(json)?;
     check_label("idempotency_key", idempotency_key.as_deref())?;
     let record = |body: DocumentBody| {
         let has_text = body.text.is_some();
@@ -62,6 +71,7 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         records: documents.into_iter().map(record).collect(),
         columns: columns.into_iter().collect(),
         replaces: replace,
+        overrides: overrides.into_iter().collect(),
         brings_back_deleted: bring_back.contains(&Removal::Deleted),
         brings_back_purged: bring_back.contains(&Removal::Purged),
         embeds: embed.unwrap_or(true),

@@ -68,6 +68,11 @@ pub struct Arguments {
     /// Write records over documents that differ from them. Attributes that the input has no column for are kept
     #[arg(long)]
     replace: bool,
+    // Gains: an overlay of coding can be loaded; there is nothing to measure. Off because a vendor's cell would undo a
+    // reviewer's mark. Give it if the column is newer than the marks. See journal/loads.md.
+    /// With --replace: attributes in which a new value may undo a reviewer's patch, with commas between them
+    #[arg(long = "override", requires = "replace", value_delimiter = ',', value_name = "ATTRIBUTES")]
+    overrides: Vec<String>,
     // Gains: documents get passages, or vectors after a change to the model's settings. Off because it calls the
     // model for every record. Give it once after such a change. See journal/splitting-at-import.md.
     /// With --replace: have the model embed the documents again, even if their text is the same
@@ -183,6 +188,7 @@ impl Arguments {
     fn template(&self) -> LoadRequest {
         LoadRequest {
             replace: self.replace,
+            overrides: self.overrides.clone(),
             bring_back: self.bring_back.clone(),
             embed: self.no_embed.then_some(false),
             reembed: self.reembed,

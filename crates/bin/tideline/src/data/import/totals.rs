@@ -81,8 +81,9 @@ impl Totals {
         ensure!(
             self.different == 0,
             "{}, named {}, left out for differing from the collection's documents. --replace writes them, and keeps \
-             the attributes that the input has no column for. With a key from which the document was once hidden, it undoes \
-             no patch; --ignore that column",
+             the attributes that the input has no column for. A record that would undo a reviewer's patch \
+             is still left out: --ignore that column, or let it win with --override ATTRIBUTE and a key from which the \
+             document was never hidden",
             counted(self.different, "record"),
             self.place()
         );
