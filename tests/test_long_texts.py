@@ -58,3 +58,9 @@ def test_a_refused_text_of_a_repeated_id_is_named_and_stops_nothing(node, endpoi
     with pytest.raises(tideline.NotAllUploaded) as refusal:
         mail.upload(iter(records), batch_size=1)
     assert refusal.value.ids == ["a"] and mail.document("b").vector is not None
+
+
+def test_the_last_of_three_records_of_an_id_is_embedded(node, endpoint):  # noqa: F811
+    mail = node.client().collection("mail")
+    assert mail.upload(({"id": "a", "text": SENTENCE * it} for it in [8, 9, 10]), batch_size=1).inserted == 1
+    assert mail.document("a").passages[-1].end == len((SENTENCE * 10).strip())

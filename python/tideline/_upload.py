@@ -15,6 +15,7 @@ Body = dict[str, Any]
 #: The lists of a load's answer that hold only ids.
 PLAIN_OUTCOMES = ("inserted", "replaced", "unchanged", "deleted", "purged")
 MOST_NAMED = 10
+IDS_PER_LOAD = 1000
 #: While the nodes work on these, the next batch is encoded.
 MOST_BATCHES_IN_FLIGHT = 4
 
@@ -41,6 +42,8 @@ class Upload:
         self._overruled: dict[str, list[str]] = {}
         self._unembedded: dict[str, str] = {}
         self._blank: set[str] = set()
+        #: The ids that came again without a vector.
+        self._repeated: set[str] = set()
 
     async def send_all(self, batches: Iterable[list[Body]]) -> Uploaded:
         """Batches that share an id are sent in turn. So is the first, which shows most mistakes."""
@@ -60,11 +63,15 @@ class Upload:
         finally:
             for _, task in in_flight:
                 task.cancel()
+        if self._options["embed"]:
+            await self._embed_repeated()
         return self._finish()
 
     async def _send(self, batch: list[Body]) -> None:
-        repeated = [body for body in batch if body["id"] in self._outcomes or body["id"] in self._different]
         for body in batch:
+            is_known = body["id"] in self._outcomes or body["id"] in self._different
+            is_bare = not body.keys() & {"vector", "passages"}
+            (self._repeated.add if is_known and is_bare else self._repeated.discard)(body["id"])
             self._different.pop(body["id"], None)
             self._overruled.pop(body["id"], None)
             self._unembedded.pop(body["id"], None)
@@ -82,8 +89,6 @@ class Upload:
             self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
-        if self._options["embed"]:
-            await self._embed_rewritten(repeated, rewritten)
 
     def _finish(self) -> Uploaded:
         named = self._different.keys() | self._unembedded.keys()
@@ -135,19 +140,19 @@ class Upload:
                     break
         return rewritten
 
-    async def _embed_rewritten(self, repeated: list[Body], rewritten: set[str]) -> None:
-        """A plain write embeds nothing, so a load gives those documents their vectors.
+    async def _embed_repeated(self) -> None:
+        """A plain write embeds nothing, so a load gives the rewritten documents their vectors.
 
-        That covers the ones that are unchanged, since an earlier upload may have ended between the two.
+        It comes last, since a later rewrite couldn't tell it from a colleague's change. It covers the ones
+        that are unchanged, since an earlier upload may have ended before it.
         """
-        unchanged = {it["id"] for it in repeated if self._outcomes.get(it["id"], ("", 0))[0] == "unchanged"}
-        bare = (it["id"] for it in repeated if not it.keys() & {"vector", "passages"})
-        bodies = [{"id": id} for id in bare if id in rewritten or id in unchanged]
-        while bodies:
+        ids = sorted(self._repeated & self._outcomes.keys() - self._different.keys())
+        ids = [id for id in ids if self._outcomes[id][0] in ("inserted", "unchanged")]
+        while bodies := [{"id": id} for id in ids[:IDS_PER_LOAD]]:
             answer = await self._change("load", {"documents": bodies, "replace": True})
             self._snapshots.add(answer["snapshot"])
             self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
-            bodies = [{"id": id} for id in answer["pending"]]
+            ids[:IDS_PER_LOAD] = answer["pending"]
 
     def _note(self, ids: Iterable[str], outcome: str, snapshot: int) -> None:
         self._outcomes |= dict.fromkeys(ids, (outcome, snapshot))
