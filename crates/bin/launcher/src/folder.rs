@@ -115,10 +115,11 @@ impl ClusterFolder {
     /// Writes the files of one more node, and returns its index. The node joins the cluster when it
     /// is started.
     pub fn add(&mut self, site: &Site) -> Result<usize> {
-        let NodeFile { seeds, access, .. } = self.nodes[0].clone();
+        let NodeFile { seeds, access, .. } = NodeFile::as_written(&self.config_path(0))?;
         let key = read(&self.path.join("authority.key")).context("a node can't be added without this key")?;
         let authority = Authority { certificate: self.certificate.clone(), key };
         self.write_node(&authority, seeds, Access { audit: None, ..access }, site)?;
+        self.copy_common_files()?;
         let is_seed = |file: &&NodeFile| file.seeds.iter().any(|seed| seed.id == file.node.id);
         self.nodes
             .iter()
@@ -126,6 +127,17 @@ impl ClusterFolder {
             .chain(self.nodes.last())
             .try_for_each(|file| self.write_peers(file))?;
         Ok(self.nodes.len() - 1)
+    }
+
+    /// Gives the newest node its own copy of the files that its `[access]` names, if the first node's are here.
+    fn copy_common_files(&self) -> Result<()> {
+        let files = |file: &NodeFile| [file.access.oidc.ca.clone(), file.access.archive_identity.clone()];
+        let [first, newest] =
+            [0, self.nodes.len() - 1].map(|it| files(&self.nodes[it]).into_iter().flatten());
+        first.zip(newest).filter(|(from, to)| from.exists() && !to.exists()).try_for_each(|(from, to)| {
+            to.parent().map(create_folder).transpose()?;
+            replace(&to, &read(&from)?, OWNER_ONLY)
+        })
     }
 
     fn write_peers(&self, file: &NodeFile) -> Result<()> {
@@ -414,6 +426,24 @@ mod tests {
         let founders = folder.nodes().iter().filter(|file| file.marks.join(MAY_FOUND).exists());
         assert_eq!(Vec::from_iter(founders.map(|file| file.node.id.0)), [1, 2, 6, 7, 11]);
         assert_eq!(Vec::from_iter(folder.nodes()[14].seeds.iter().map(|seed| seed.id.0)), [1, 2, 6, 7, 11]);
+    }
+
+    #[test]
+    fn an_added_node_has_all_its_files_in_its_own_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let path =
+            ClusterFolder::found(root.path(), &[site(0)], Security::KeysAndTls).unwrap().config_path(0);
+        let mut first = NodeFile::as_written(&path).unwrap();
+        first.access.archive_identity = Some("archive.key".into());
+        fs::write(&path, toml::to_string(&first).unwrap()).unwrap();
+        fs::write(path.with_file_name("archive.key"), "secret").unwrap();
+        ClusterFolder::open(root.path()).unwrap().add(&site(1)).unwrap();
+
+        let host = root.path().join("host");
+        fs::rename(root.path().join("n2"), &host).unwrap();
+        let identity = NodeFile::load(&host.join("node.toml")).unwrap().access.archive_identity.unwrap();
+        assert_eq!(identity, host.join("archive.key"));
+        assert_eq!(read(&identity).unwrap(), "secret");
     }
 
     #[test]

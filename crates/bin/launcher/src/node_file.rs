@@ -61,8 +61,13 @@ pub struct Member {
 }
 
 impl NodeFile {
+    /// Reads the file with its paths as they are written, which may be relative to its folder.
+    pub(crate) fn as_written(path: &Path) -> Result<Self> {
+        toml::from_str(&read(path)?).with_context(|| path.display().to_string())
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
-        let mut file: Self = toml::from_str(&read(path)?).with_context(|| path.display().to_string())?;
+        let mut file = Self::as_written(path)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let Self { data, marks, authority, certificate, key, .. } = &mut file;
         for path in [data, marks, authority, certificate, key] {
