@@ -2,6 +2,7 @@
 
 use tideline_model::Snapshot;
 
+use super::absences::Absence;
 use super::round::{Round, replicas_besides};
 use crate::placement::crowding;
 use crate::{Command, Move, ReplicaAssignment, ShardRef, ShardState};
@@ -28,7 +29,9 @@ impl Round<'_> {
     /// it may have the last copy of a write, because it would delete that.
     fn should_cancel(&self, shard: &ShardState, moving: Move, is_refused: bool) -> bool {
         let is_dead = |replica: &ReplicaAssignment| self.is_dead(shard, replica.node);
+        // A pause of repairs keeps no target. It holds up no drain, erasure or added replica, and each needs a new one.
         let is_pointless = is_dead(&moving.to)
+            || self.conditions.absent.get(&moving.to.node) == Some(&Absence::Final)
             || self.state.is_leaving(moving.to.node)
             || moving.from.is_none() && shard.replicas.iter().any(is_dead);
         let is_in_the_way = is_refused && !moving.from.is_some_and(|from| self.is_gone(shard, from));

@@ -47,6 +47,26 @@ fn only_a_shard_without_a_majority_is_repaired_early_or_during_a_pause() {
 }
 
 #[test]
+fn a_drain_whose_target_dies_during_a_pause_goes_to_another_node() {
+    let mut state = zoned(&[0, 1, 2, 3, 4], &[(1, 1)]);
+    let shard = |state: &ClusterState| (*state.shards().next().unwrap().1).clone();
+    let node = shard(&state).replicas[0].node;
+    apply(&mut state, Command::PauseRepairs { seconds: 60, replaces: None });
+    apply(&mut state, Command::DrainNode { node, draining: true });
+    for command in plan_moves(&state, &Conditions::default(), at_most(8)) {
+        apply(&mut state, command);
+    }
+    let target = shard(&state).moving.unwrap().to.node;
+    let conditions = Conditions { absent: [(target, Absence::Final)].into(), ..Conditions::default() };
+    let cancel = plan_moves(&state, &conditions, at_most(8));
+    assert!(matches!(cancel[..], [Command::CancelMove { .. }]), "{cancel:?}");
+    apply(&mut state, cancel[0].clone());
+    let commands = plan_moves(&state, &conditions, at_most(8));
+    carry_out(&mut state, &conditions, commands);
+    assert!(shard(&state).holders().all(|replica| ![node, target].contains(&replica.node)));
+}
+
+#[test]
 fn a_pause_is_counted_down_and_a_late_count_undoes_no_newer_one() {
     let mut state = ClusterState::default();
     apply(&mut state, Command::PauseRepairs { seconds: 13, replaces: None });
