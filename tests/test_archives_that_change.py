@@ -166,3 +166,22 @@ def test_a_backup_of_everything_finishes_an_encryption_that_was_interrupted(lone
     assert "not encrypted" in second.backup()
     assert "not encrypted" not in lone_node.run("backup", "--archive", "archive")
     assert all(file.read_bytes().startswith(b"age-") for file in second.runs())
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_a_users_own_manifest_is_no_collection(lone_node, encoding):
+    (own := Path("archive/2027-production/manifest.json")).parent.mkdir(parents=True)
+    own.write_text('{"version": 3, "seal": true, "volumes": ["VOL001"]}', encoding)
+    full, empty = Case(lone_node), Case(lone_node)
+    full.write("a")
+    lone_node.run("backup", "--archive", "archive")
+    lone_node.run("check-archive", "--archive", "archive")
+    for case in (full, empty):
+        case.ok("DELETE", "")
+    lone_node.run("restore", "--archive", "archive")
+    assert (full.found(), empty.found()) == (["a"], [])
+
+    (full.folder / "manifest.json").write_bytes(own.read_bytes())
+    (empty.folder / "manifest.json").write_bytes(b"")
+    names = ", ".join(sorted([full.name, empty.name]))
+    assert f"not sound: {names}" in lone_node.refuse("check-archive", "--archive", "archive")

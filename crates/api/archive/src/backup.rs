@@ -22,7 +22,7 @@ use crate::draft::{DRAFT, Draft, DraftKey};
 use crate::encryption::Recipients;
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
-use crate::names::{FileKind, kind_of};
+use crate::names::{are_copies, kind_of, last_write_in};
 use crate::plan::{Progress, plan, repeat};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
@@ -70,7 +70,7 @@ pub struct BackupSummary {
     pub lacks_a_purge: bool,
     /// How many files that are no longer needed, and hold nothing purged, the store would not delete.
     pub undeleted: u64,
-    /// Whether the store keeps old versions of the files that were replaced, purged content included.
+    /// Whether the store keeps old versions of runs that this backup has deleted, purged content included.
     pub keeps_old_versions: bool,
     pub was_resumed: bool,
     pub is_encrypted: bool,
@@ -365,8 +365,8 @@ impl Backup<'_> {
         let Copier { writer: RunWriter { archive, collection, .. }, plan, failure_of_nodes, .. } =
             self.copier;
         let is_newly_encrypted = self.base.is_none() && !manifest.recipients.is_empty();
-        let must_erase = plan.last_purge > Snapshot(0) || self.draft.has_met_purges || is_newly_encrypted;
-        if must_erase {
+        let is_erasing = self.draft.has_met_purges || is_newly_encrypted;
+        if is_erasing || plan.last_purge > Snapshot(0) {
             self.copier.outlast_strays().await;
         }
         let mut files = archive.files(collection).await?;
@@ -376,10 +376,20 @@ impl Backup<'_> {
         self.reading_key.forget();
         // Version 1 has its keys under a name without a digest.
         let has_plain_keys = old.is_some_and(|old| !old.signs_files());
+        // A run that ends with the last purge, or after it, was copied without the purged content.
+        let must_erase = |name: &str, last_write| {
+            (is_erasing || last_write < plan.last_purge)
+                && !manifest.files().any(|(it, _)| are_copies(name, &it))
+        };
         for name in files.keys().filter(|&name| kind_of(name).is_some() || has_plain_keys && name == KEYS) {
-            match archive.delete(collection, name).await {
-                Err(error) if must_erase && kind_of(name) == Some(FileKind::Run) => return Err(error),
-                deleted => self.summary.undeleted += u64::from(deleted.is_err()),
+            match (archive.delete(collection, name).await, last_write_in(name)) {
+                (Ok(()), run) => {
+                    self.summary.keeps_old_versions |= run.is_some() && self.claim.keeps_old_versions()
+                }
+                (Err(error), Some(last_write)) if must_erase(name, last_write) => {
+                    return Err(error.context(NotErased(manifest.seal)));
+                }
+                (Err(_), _) => self.summary.undeleted += 1,
             }
         }
         Ok(BackupSummary {
@@ -387,7 +397,6 @@ impl Backup<'_> {
             lacks_a_purge: self.has_purge_after(&manifest.seal).await,
             is_encrypted: !manifest.recipients.is_empty(),
             seal: manifest.seal,
-            keeps_old_versions: self.claim.keeps_old_versions(),
             by_nodes: (plan.nodes > 0).then(|| failure_of_nodes.get().cloned().map_or(Ok(()), Err)),
             ..self.summary
         })
@@ -412,6 +421,21 @@ impl Backup<'_> {
             archive.delete(collection, name).await?;
         }
         Ok(())
+    }
+}
+
+/// The error of a backup that has stored its manifest, with this seal, and could not delete a file that must go.
+#[derive(Debug)]
+pub struct NotErased(pub Seal);
+
+impl std::fmt::Display for NotErased {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Seal { last_write, signer, .. } = &self.0;
+        write!(
+            f,
+            "the archive is whole up to write {last_write}, and signed by {signer}, but an old file may hold purged or \
+             unencrypted content"
+        )
     }
 }
 

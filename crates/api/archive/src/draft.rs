@@ -46,7 +46,10 @@ impl DraftKey {
 }
 
 impl Draft {
-    pub fn new(runs: Vec<Run>, through: Snapshot) -> Self {
+    /// Begins with the runs of an earlier backup. No purge after `through` can have reached them, even if that backup
+    /// was sealed at a higher number: a cluster that loses a write which changed nothing uses its number again.
+    pub fn new(mut runs: Vec<Run>, through: Snapshot) -> Self {
+        runs.iter_mut().for_each(|run| run.erased_through = run.erased_through.min(through));
         Self { runs, through, ..Self::default() }
     }
 

@@ -38,7 +38,7 @@ pub mod wire;
 
 pub use allowed::AllowedArchives;
 pub use anyhow::Error;
-pub use backup::{BackupOptions, BackupSummary, backup};
+pub use backup::{BackupOptions, BackupSummary, NotErased, backup};
 pub use binary::{Input, Output};
 pub use block::{Block, ChainHead, EncodedBlocks, Head, WriteHeads};
 pub use check::{Damaged, Unchecked};

@@ -3,6 +3,8 @@
 //! A backup that was killed leaves files that nothing lists, so only a name can show whose a file is. Each of ours has
 //! 16 hex digits of a digest in a fixed place, which no other file has by accident.
 
+use tideline_model::Snapshot;
+
 use crate::draft::DRAFT;
 use crate::earlier::RUN_SUFFIX;
 use crate::folder::drafted;
@@ -18,7 +20,7 @@ pub enum FileKind {
 /// What a backup has stored under this name, or `None` if no backup would have left such a file behind.
 pub fn kind_of(name: &str) -> Option<FileKind> {
     let meant = drafted(name).unwrap_or(name);
-    if is_run(meant) {
+    if last_write_in(name).is_some() {
         return Some(FileKind::Run);
     }
     let is_side_file = meant
@@ -27,15 +29,32 @@ pub fn kind_of(name: &str) -> Option<FileKind> {
     (is_side_file || matches!(drafted(name), Some(MANIFEST | KEYS))).then_some(FileKind::Other)
 }
 
-fn is_run(name: &str) -> bool {
-    let Some((stem, suffix)) = name.find('.').map(|dot| name.split_at(dot)) else { return false };
-    match (&Vec::from_iter(stem.split('-'))[..], suffix) {
-        (&[modulus, residue, write, digest], HEADS | BODIES) => {
-            is_number(modulus) && is_number(residue) && is_write(write) && is_digest(digest)
+/// The last write of the run that a backup has stored under this name, or was about to.
+pub fn last_write_in(name: &str) -> Option<Snapshot> {
+    let name = drafted(name).unwrap_or(name);
+    let (stem, suffix) = name.split_at(name.find('.')?);
+    let (write, digest) = match (&Vec::from_iter(stem.split('-'))[..], suffix) {
+        (&[modulus, residue, write, digest], HEADS | BODIES) if is_number(modulus) && is_number(residue) => {
+            (write, digest)
         }
-        (&[write, digest], RUN_SUFFIX) => is_write(write) && is_digest(digest),
-        _ => false,
-    }
+        (&[write, digest], RUN_SUFFIX) => (write, digest),
+        _ => return None,
+    };
+    write.parse().ok().filter(|_| is_write(write) && is_digest(digest)).map(Snapshot)
+}
+
+/// Whether two names of runs' files differ at most in their nonces, and so stand for the same bytes.
+pub fn are_copies(one: &str, other: &str) -> bool {
+    let digest_end = one.rfind('-').map_or(one.len(), |dash| dash + 1 + 16);
+    one.get(..digest_end).is_some_and(|start| other.starts_with(start))
+}
+
+/// Whether a `manifest.json` that lies beside no file of a backup is ours, as that of an empty collection is. It then
+/// has a field that only a manifest has, or nothing is left of it.
+pub fn may_be_a_manifest(file: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(file);
+    ["\"last_write\"", "\"idempotency_keys\""].iter().any(|field| text.contains(field))
+        || file.iter().all(|&byte| byte == 0)
 }
 
 fn is_number(text: &str) -> bool {

@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
 use crate::manifest::MANIFEST;
-use crate::names::{FileKind, kind_of};
+use crate::names::{FileKind, kind_of, may_be_a_manifest};
 use crate::s3::{self, Prefix, Uploads};
 
 const FORBIDDEN: u16 = 403;
@@ -89,10 +89,10 @@ impl Archive {
         let choose = async || {
             let Prefix { store, escaped } = &self.prefix;
             let Some(escaped) = escaped else { return Ok(store.clone()) };
-            if !collections_in(&**store, None).await?.is_empty() {
+            if !with_manifests(&**store, None).await?.is_empty() {
                 return Ok(store.clone());
             }
-            match collections_in(&**escaped, None).await {
+            match with_manifests(&**escaped, None).await {
                 Ok(names) => Ok(if names.is_empty() { store } else { escaped }.clone()),
                 // An access policy may allow only the prefix as it is written.
                 Err(error) if error.downcast_ref().and_then(s3::status) == Some(FORBIDDEN) => {
@@ -115,7 +115,22 @@ impl Archive {
 
     /// The collections of which the archive holds a complete backup.
     pub async fn collections(&self) -> Result<Vec<String>> {
-        collections_in(self.store().await?, self.folder.as_deref()).await
+        let mut names = Vec::new();
+        for name in with_manifests(self.store().await?, self.folder.as_deref()).await? {
+            // Whoever goes on to read a folder that can't be read reports that.
+            if self.has_own_manifest(&name).await.unwrap_or(true) {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Whether the folder's `manifest.json` is a backup's, however damaged, and not a user's own file of that name.
+    async fn has_own_manifest(&self, folder: &str) -> Result<bool> {
+        if self.files(folder).await?.keys().any(|name| kind_of(name).is_some()) {
+            return Ok(true);
+        }
+        Ok(self.get(folder, MANIFEST).await?.is_some_and(|file| may_be_a_manifest(&file)))
     }
 
     /// The collections that have runs and no manifest, each with the name of one such file. Either the manifest is
@@ -298,7 +313,7 @@ async fn folders_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -
     Ok(names)
 }
 
-async fn collections_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
+async fn with_manifests(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
     let mut names = Vec::new();
     for name in folders_in(store, folder).await? {
         match store.head(&path(&name, MANIFEST)).await {

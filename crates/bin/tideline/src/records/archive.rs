@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use tideline_api::Seal;
 use tideline_archive::{
-    Archive, BackupOptions, BackupSummary, Damaged, Identities, KeyCounts, Recipients, RestoreOptions,
-    RestoreSummary, Trust, Unchecked,
+    Archive, BackupOptions, BackupSummary, Damaged, Identities, KeyCounts, NotErased, Recipients,
+    RestoreOptions, RestoreSummary, Trust, Unchecked,
 };
 use tideline_client::Failure;
 use tideline_model::ErrorCode;
@@ -105,6 +106,9 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
             Ok(summary) => print_backed_up(&name, summary),
             Err(error) => {
                 eprintln!("{name}: {error:#}");
+                if let Some(NotErased(seal)) = error.downcast_ref() {
+                    note_signature(seal);
+                }
                 failed.push(name);
             }
         }
@@ -153,9 +157,7 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
         println!("{name}: went on from an interrupted backup");
     }
     print_by_nodes(name, summary.by_nodes);
-    if let Err(error) = backups_made::note(&seal) {
-        eprintln!("{name}: a restore into another cluster will need --signer: {error:#}");
-    }
+    note_signature(&seal);
     if unerased > 0 {
         eprintln!(
             "{name}: {unerased} runs hold content that was purged while this backup ran, and the next one erases it"
@@ -167,13 +169,19 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
             seal.last_write
         );
     }
-    if replaced > 0 && keeps_old_versions {
+    if keeps_old_versions {
         eprintln!(
             "{name}: the bucket keeps old versions of the replaced files, with any purged content, until you delete them"
         );
     }
     if undeleted > 0 {
         eprintln!("{name}: could not delete {undeleted} files that are no longer needed");
+    }
+}
+
+fn note_signature(seal: &Seal) {
+    if let Err(error) = backups_made::note(seal) {
+        eprintln!("{}: a restore into another cluster will need --signer: {error:#}", seal.collection);
     }
 }
 

@@ -1,0 +1,89 @@
+"""A backup that succeeds leaves no purged content in its archive, and one that has left none succeeds."""
+
+import shutil
+
+import pytest
+
+from test_archive_ahead import go_back, restart
+from test_archives import Case
+from test_archives_that_change import lone_node  # noqa: F401
+from test_s3 import bucket, refusal, store  # noqa: F401
+
+
+def use_up_numbers(cluster, count):
+    other = Case(cluster, shards=1)
+    for _ in range(count):
+        number = other.write("x")
+    return number
+
+
+def test_a_purge_under_a_number_that_the_archive_has_sealed_is_erased(lone_node):  # noqa: F811
+    case = Case(lone_node, shards=1, attributes={"tag": "keyword"})
+    case.write("a", "secret")
+    restart(lone_node, lambda: shutil.copytree(lone_node.folder / "n1", "earlier"))
+    use_up_numbers(lone_node, 50)
+    empty = {"filter": {"eq": {"tag": "none"}}, "set": {"tag": "x"}, "idempotency_key": "k"}
+    sealed = case.ok("POST", "/patch", empty)["snapshot"]
+    case.backup()
+
+    go_back(lone_node)
+    case.purge("a")
+    assert case.ok("GET", "")["last_purge"] < sealed < use_up_numbers(lone_node, 100)
+    case.backup()
+    assert "secret" not in case.archived_text()
+
+
+def allow_no_deletion(request, forward):
+    return refusal(403, "AccessDenied") if request.command in ("POST", "DELETE") else forward()
+
+
+def interrupt(request, forward):
+    """Lets a backup store its runs, and nothing that would list them."""
+    is_refused = request.command == "PUT" and not request.path.endswith((".heads", ".bodies"))
+    return refusal(403, "AccessDenied") if is_refused else allow_no_deletion(request, forward)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_leftovers_without_purged_content_need_no_deletion(cluster, bucket, is_first):  # noqa: F811
+    case = Case(cluster, shards=2)
+    for name in "abcdef":
+        case.write(name)
+    case.purge("a")
+    if not is_first:
+        case.backup(bucket.archive)
+        case.write("g")
+    assert bucket.backup(case, interrupt).returncode == 1
+    if not is_first:
+        case.write("g")
+    done = bucket.backup(case, allow_no_deletion)
+    assert done.returncode == 0 and "could not delete" in done.stderr, done.stderr
+
+
+def test_a_leftover_with_purged_content_fails_backups_that_still_restore(cluster, lone_node, bucket):  # noqa: F811
+    case = Case(cluster, shards=1)
+    case.write("a", "secret")
+    assert bucket.backup(case, interrupt).returncode == 1
+    case.purge("a")
+    for name in "bc":
+        case.write(name)
+        done = bucket.backup(case, allow_no_deletion)
+        assert done.returncode == 1 and "can't delete" in done.stderr and "signed by" in done.stderr
+    lone_node.run("restore", "--archive", bucket.archive)
+    assert Case(lone_node, case.name).found() == ["b", "c"]
+
+
+def test_a_resumed_backup_warns_of_a_bucket_with_old_versions(cluster, bucket):  # noqa: F811
+    setting = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    bucket.send("PUT", f"/{bucket.name}?versioning", content=setting).raise_for_status()
+    case = Case(cluster, shards=1)
+    case.write("a", "secret")
+    case.backup(bucket.archive)
+    case.purge("a")
+
+    def refuse_keys(request, forward):
+        return refusal(403, "AccessDenied") if "idempotency" in request.path else forward()
+
+    assert bucket.backup(case, refuse_keys).returncode == 1
+    resumed, idle = (bucket.backup(case, lambda _, forward: forward()) for _ in range(2))
+    assert "went on from" in resumed.stdout and "old versions" in resumed.stderr
+    assert (idle.returncode, idle.stderr) == (0, "")
