@@ -315,6 +315,7 @@ mod tests {
 
     /// A link that carries 9 KB a second, in equal shares for the requests that hold a clone.
     #[derive(Clone, Debug, Default)]
+    #[expect(clippy::redundant_allocation, reason = "the inner count is that of the requests alone")]
     struct Shared(Arc<Arc<()>>);
 
     impl HttpService for Shared {
