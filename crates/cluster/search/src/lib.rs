@@ -466,7 +466,7 @@ impl Searcher {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let registration = self.requests.admit(options.request_id)?;
-        self.supervise_in_place(registration, trace, options.timeout, std::pin::pin!(work)).await
+        self.supervise_in_place(registration, trace, options.timeout, work).await
     }
 
     /// The same for a request that has its place already.
