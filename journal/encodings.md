@@ -1,7 +1,7 @@
-# Encodings: the library guesses, and only one guess is believed
+# Encodings: an import guesses none
 
-A load file, a text file, JSONL and a term list are all decoded in `read/text.rs`, by `chardetng` and `encoding_rs`.
-Unicode and Windows-1252 are read unasked. Any other guess is a refusal that names `--encoding`.
+A load file, a text file, JSONL and a term list are all decoded in `read/text.rs`, by `encoding_rs`. An import reads only Unicode unasked.
+Release 0.7.0 also believed `chardetng` if that said Windows-1252. This page tells why, and why we gave that up.
 
 ## The problem
 
@@ -17,7 +17,7 @@ First we tried 30 short Western strings and 19 in other encodings, all written f
 | Only Unicode, unless a flag is given | All are refused, though Windows saves such files every day | refused |
 | Believe the detector | 4 garbled: `£5`, `naïve`, `µm` and a small DAT | 2 garbled |
 | The same, with the hint of a Western domain | none garbled | 5 garbled, among them Polish and Turkish |
-| Believe it only if it reads as Windows-1252 does (chosen) | those 4 are refused | 1 garbled, in Mac Roman |
+| Believe it only if it reads as Windows-1252 does (0.7.0) | those 4 are refused | 1 garbled, in Mac Roman |
 
 Then we took the 349 plain parts of the SpamAssassin corpus that name a charset and are not UTF-8, and saved each as a text file.
 335 of them name a Western charset, and 8 are Chinese.
@@ -42,12 +42,14 @@ Some of the 16 are mislabelled: we saw Thai, Chinese and UTF-8 among the refusal
 ## Costs
 
 UTF-16 without a byte order mark used to be detected. The library can't, so it is refused by its zero bytes until `--encoding` names it.
-Mac Roman, the code pages of MS-DOS and a short text in a Central European encoding can still pass for Windows-1252, unless they have one of the five
-bytes that it leaves unassigned. Those are `ü` in MS-DOS, and `ç`, `è` and `ê` on the Macintosh.
 
-We know no sound cure for that. Such a file has no label, and its bytes are well-formed Windows-1252: `José` from a Macintosh is `JosŽ`. `chardetng` has no model of Mac Roman or of
-the Western code pages of MS-DOS, so telling them apart would take a detector of our own, which would guess too. Refusing Windows-1252 until it is named would be sound, but would refuse the load files
-that Windows saves every day. So this stays a known issue, with `test_text_in_mac_roman_is_not_garbled` as its test.
+## Why the guess went
+
+Mac Roman, the code pages of MS-DOS and short Central European texts passed for Windows-1252: `José` from a Macintosh is `JosŽ`. So did
+[a Russian row past the sample](bugs/import-and-export/bug-encoding-guessed.md). No detector can cure that, so the first option won, at the price of one flag. The guess is now only a hint in the refusal.
+
+A term list from a word processor is still read unasked, if `is_plainly_western` finds only quotes, bullets and dashes in their usual places, and single letters that
+Windows-1250 spells alike. A list from MS-DOS whose only letter beyond ASCII is `ß` would still pass, as `á`.
 
 Mail keeps its own rules in `charset.rs`. Its parts have labels that are often wrong, a refusal would lose the message, and a doubt has a place
 to go, which is `text_missing`.

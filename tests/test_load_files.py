@@ -66,7 +66,7 @@ def production(encoding, *more_rows):
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "cp1252"])
 def test_a_load_file_with_its_texts(cluster, name, encoding):
-    cluster.run("import", name, *production(encoding))
+    cluster.run("import", name, *production(encoding), *["--encoding=cp1252"] * (encoding == "cp1252"))
     assert kinds(cluster, name) == {
         "family": "keyword",
         "email_to": "keywords",

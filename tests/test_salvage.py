@@ -228,7 +228,6 @@ def test_salvaged_vectors_come_back_bit_for_bit(tmp_path, metric):
         assert vectors_of(cluster, "salvaged") == vectors_of(cluster, "cases")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_exported_vectors_come_back_bit_for_bit_under_cosine(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=1) as cluster:
         short_vectors(cluster, "cosine")

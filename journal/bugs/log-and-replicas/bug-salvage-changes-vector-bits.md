@@ -6,10 +6,9 @@
 
 **Cause.** The node scaled the stored vectors a second time.
 
-**Fix.** For such a vector the salvage searches a multiple that scales to exactly it, and adds that to the line as `unscaled`. An import under `cosine` sends it in the vector's place. The salvage can't simply write it as the vector, since it doesn't know the metric. In trials with over 27,000 changed vectors, the search never failed, and the command says so if it does.
+**Fix.** If a record in the API's form has a rounded unit vector, the import sends a multiple that the node scales to exactly it. That cures an export too.
+It tries up to 65,536 multiples, and nearly always the vector itself will do.
 
-Having the node leave unit vectors alone would be simpler, and would also cure an export that is imported again, which stays a known issue. But it would change the published formula, and so the stored bits of many ordinary embeddings.
+Having the node leave unit vectors alone would be simpler. But it would change the published formula, and so the stored bits of many ordinary embeddings.
 
-**Test.** `test_salvaged_vectors_come_back_bit_for_bit`
-
-**Cost.** A program that sends these lines to the API itself must take `unscaled` out.
+**Test.** `test_salvaged_vectors_come_back_bit_for_bit`, `test_exported_vectors_come_back_bit_for_bit_under_cosine` and `a_stored_vector_is_stored_again_with_the_same_bits`.

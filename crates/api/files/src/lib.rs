@@ -4,7 +4,6 @@
 
 mod load_file;
 mod read;
-mod unscaled;
 mod write;
 
 use std::path::Path;
@@ -16,7 +15,6 @@ pub use read::{
     MailFile, MailOrigin, Options, Place, ProposedSchema, Reader, Source, Spelling, Texts, Thousands,
     parquet_being_decoded, parse_boolean, parse_integer, parse_time_zone, profile, read_text,
 };
-pub use unscaled::Unscaler;
 pub use write::{Columns, ExportedRow, SafeCsv, Writer, Written, read_export, refuse_other_texts};
 
 /// The name of the schema in a Parquet file that we write. Other writers leave it at `schema` or the like.

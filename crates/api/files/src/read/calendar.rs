@@ -42,10 +42,14 @@ fn has_indented_property(bytes: &[u8]) -> bool {
     })
 }
 
-/// If the writer didn't escape backslashes, `\n` may be the start of a word.
+/// If the writer didn't escape backslashes, `\n` may be the start of a word, as in `C:\notes`.
 fn has_bare_backslash(text: &str) -> bool {
     let is_unknown = |rest: &str| rest.starts_with(|it: char| it.is_alphanumeric() && !"nN".contains(it));
-    text.split("\\\\").any(|piece| piece.split('\\').skip(1).any(is_unknown))
+    let is_drive =
+        |before: &str| before.rsplit(|it: char| !it.is_alphanumeric()).next().is_some_and(|it| it.len() == 1);
+    let has_path =
+        |piece: &str| [":\\n", ":\\N"].iter().any(|start| piece.rsplit(start).skip(1).any(is_drive));
+    text.split("\\\\").any(|piece| piece.split('\\').skip(1).any(is_unknown) || has_path(piece))
 }
 
 /// A line may be broken even within a character, so this works on bytes.

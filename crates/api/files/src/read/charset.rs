@@ -1,7 +1,7 @@
 //! Turns the bytes of a part of a message into characters.
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1250, WINDOWS_1252};
 use mail_parser::decoders::charsets::map::charset_decoder;
 
 /// The detector sees no more than this.
@@ -41,8 +41,8 @@ pub fn decode(bytes: &[u8], label: Option<&str>) -> Text {
     }
 }
 
-/// Unicode shows in the bytes. Which older encoding they have is only a guess, so the text is marked unless the
-/// guess reads the same as the most common of them.
+/// Unicode shows in the bytes. Which older encoding they have is only a guess, so the text is marked unless it is
+/// plainly in the most common of them.
 fn guess(bytes: &[u8], apparent: &'static Encoding) -> Text {
     let shifts_to_japanese = bytes.windows(3).any(|escape| escape == b"\x1b$B");
     if apparent != WINDOWS_1252 && !(apparent == UTF_8 && shifts_to_japanese && bytes.is_ascii()) {
@@ -56,8 +56,29 @@ fn guess(bytes: &[u8], apparent: &'static Encoding) -> Text {
         (decode_as(bytes, WINDOWS_1252), decode_as(bytes, detector.guess(None, Utf8Detection::Deny)));
     // A few accents or signs say too little to overrule the usual.
     let is_sparse = !shifts_to_japanese && sample.iter().filter(|byte| **byte >= 0xc0).count() < MIN_EVIDENCE;
-    let is_damaged = usual.is_damaged || usual.text != guessed.text;
+    let is_damaged = usual.is_damaged || usual.text != guessed.text || !is_plainly_western(bytes);
     Text { is_damaged, ..if is_sparse { usual } else { guessed } }
+}
+
+/// Whether the bytes beyond ASCII are only quotes, bullets and dashes where those belong, and single letters that
+/// Windows spells alike in Western and Central Europe. The Macintosh and MS-DOS have letters in the place of the former.
+pub fn is_plainly_western(bytes: &[u8]) -> bool {
+    let at = |place: usize| bytes.get(place).copied().unwrap_or(b' ');
+    (0..bytes.len()).all(|place| {
+        let (before, byte, after) = (at(place.wrapping_sub(1)), &bytes[place..=place], at(place + 1));
+        match byte[0] {
+            1..=0x7f => true,
+            0x92 if b"dlmrstv".contains(&after) => true,
+            0x85 | 0x92 | 0x94 => !after.is_ascii_alphabetic(),
+            0x91 | 0x93 | 0x95..=0x97 => !before.is_ascii_alphabetic(),
+            0 | 0x80..=0x9f => false,
+            0xa0..=0xbf if before.is_ascii_alphabetic() && after.is_ascii_alphabetic() => false,
+            _ => {
+                (after < 0xa0 || after == byte[0])
+                    && WINDOWS_1250.decode(byte).0 == WINDOWS_1252.decode(byte).0
+            }
+        }
+    })
 }
 
 /// Text that is mostly UTF-8 may quote some that is in Windows-1252.

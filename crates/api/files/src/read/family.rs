@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tideline_model::{AttributeKind, Digest};
 
 use super::cells::addresses::in_entry;
+use super::headers::ADDRESS_HEADERS;
 use super::mime::{self, Content, Part};
 use super::threads::{Replies, digest_of_words, spelt};
 use super::{Record, calendar, charset, html, mail_date, transfer};
@@ -119,6 +120,7 @@ impl Family {
         let media_type = mime::media_type(&headers);
         let default_type = if position.parent == "digest" { "message/rfc822" } else { "text/plain" };
         let kind = media_type.as_deref().unwrap_or(default_type);
+        body.is_text_missing |= part.has_damaged_headers;
         body.add_note(&charset::decode(part.stray_lines, None));
         if let Some(subtype) = kind.strip_prefix("multipart/").filter(|_| position.depth < MAX_DEPTH)
             && let Some(multipart) = part.split(&headers)
@@ -126,14 +128,14 @@ impl Family {
             return self.add_multipart(&multipart, subtype, position, body);
         }
         let content = part.content(&headers);
+        let name = headers.attachment_name();
+        body.attachment_names.extend(name.map(str::to_owned));
         if is_body(&headers, kind, position) {
             let text = self.text_in(&content, kind, &headers)?;
             body.add(&text, position.is_in_alternative);
         } else {
             let place = self.members.len();
             self.add_attachment(&content, kind, &headers, position.depth)?;
-            let name = headers.attachment_name();
-            body.attachment_names.extend(name.map(str::to_owned));
             self.members[place].insert("file_name".into(), json!(name));
             self.members[place].extend(media_type.map(|it| ("media_type".into(), it.into())));
         }
@@ -200,6 +202,7 @@ impl Family {
         };
         // Its commands and escapes lie within words.
         text.is_damaged |= kind == "text/rtf" || text.text.starts_with("{\\rtf");
+        text.is_damaged |= text.text.contains("-----BEGIN PGP MESSAGE-----");
         text.is_damaged |= !calendar::MEDIA_TYPES.contains(&kind) && calendar::is_unread(&text.text);
         text.is_damaged |= content.is_damaged || transfer::has_encoded_part(&content.bytes);
         if parameter("delsp").is_some_and(|it| it.eq_ignore_ascii_case("yes")) {
@@ -317,16 +320,20 @@ fn uuencoded_record(name: &str, bytes: &[u8]) -> Record {
 /// text also finds a word that is only in the subject, a name or an attachment's name.
 fn heading(message: &Message, attachments: &[String]) -> String {
     let subjects = message.header_values(HeaderName::Subject).filter_map(HeaderValue::as_text);
+    let mut people = Vec::<(&str, String)>::new();
+    for (place, name) in ADDRESS_HEADERS.into_iter().enumerate() {
+        let value = spelled(message.header_values(name.clone()).filter_map(HeaderValue::as_address));
+        let is_repeated = |earlier: &str| earlier == value || earlier.contains(&format!("<{value}>"));
+        if place < 4 || !people.iter().any(|earlier| is_repeated(&earlier.1)) {
+            people.push((name.as_static_str(), value));
+        }
+    }
     let headers = [
-        ("From", spelled(message.header_values(HeaderName::From).filter_map(HeaderValue::as_address))),
-        ("To", spelled(message.all_to())),
-        ("Cc", spelled(message.all_cc())),
-        ("Bcc", spelled(message.all_bcc())),
         ("Date", message.header_raw("Date").unwrap_or_default().trim().to_owned()),
         ("Subject", Vec::from_iter(subjects).join("\nSubject: ")),
         ("Attachments", attachments.join(", ")),
     ];
-    let present = headers.into_iter().filter(|(_, value)| !value.is_empty());
+    let present = people.into_iter().chain(headers).filter(|(_, value)| !value.is_empty());
     present.map(|(name, value)| format!("{name}: {value}\n")).collect()
 }
 
@@ -344,13 +351,28 @@ fn addresses(message: &Message, name: HeaderName<'static>) -> Vec<String> {
 /// Adds each address that is written in the headers of this name and is not among `all`. By the grammar of mail, a
 /// bracket or a quote that is left open makes all that follows a name, and a missing comma joins two addresses.
 fn with_overlooked(mut all: Vec<String>, message: &Message, name: HeaderName) -> Vec<String> {
-    let mut known = BTreeSet::from_iter(all.iter().cloned());
+    let (mut known, mut cut_off) = (BTreeSet::from_iter(all.iter().cloned()), BTreeSet::new());
     for (_, written) in message.headers_raw().filter(|(it, _)| it.eq_ignore_ascii_case(name.as_str())) {
         let words = written.split_inclusive([' ', '\t', '\n', ',', '<', '(']);
         let unencoded = String::from_iter(words.filter(|word| !word.contains("=?") && !word.contains("?=")));
         all.extend(in_entry(&unencoded).into_iter().filter(|address| known.insert(address.clone())));
+        for (address, domain) in quoted_addresses(written).filter(|it| known.insert(it.0.clone())) {
+            cut_off.insert(domain);
+            all.push(address);
+        }
     }
+    all.retain(|address| !cut_off.contains(address));
     all
+}
+
+/// Each address such as `"bob roe"@firm.com`, with the end of it that the library keeps.
+fn quoted_addresses(header: &str) -> impl Iterator<Item = (String, String)> {
+    header.match_indices("\"@").filter_map(|(close, _)| {
+        let local = &header[header[..close].rfind('"')?..=close];
+        let host =
+            header[close + 2..].split(|it: char| !it.is_alphanumeric() && !".-_".contains(it)).next()?;
+        Some((format!("{local}@{host}").to_lowercase(), format!("@{host}").to_lowercase()))
+    })
 }
 
 /// In lower case. A name stands in for an address that is missing.

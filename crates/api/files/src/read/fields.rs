@@ -1,18 +1,23 @@
 //! Turns a record's fields into a document: first its id, text and vector, then its typed attributes.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, from_value};
 use tideline_api::{Attribute, PassageBody, Vector, nearest};
-use tideline_model::{AttributeKind, DocId, Document, Metric, Passage, Schema};
+use tideline_model::{AttributeKind, DocId, Document, Passage, Schema};
 
 use super::Record;
 use super::cells::addresses::{self, AS_WRITTEN};
 use super::cells::dates::Beside;
-use super::cells::names::squashed;
+use super::cells::lists::Backslashes;
+use super::cells::names::{split_zone, squashed};
 use super::cells::{self, Ambiguous, MAX_TYPED_BYTES, Spelling, trimmed};
+use crate::load_file::{LIST_SEPARATOR, split_list};
 
+/// The fields of a hit that tell of the search, and not of the document.
+const OF_THE_SEARCH: [&str; 7] = ["rank", "score", "score_bits", "sort", "passage", "highlights", "excerpt"];
 /// The largest integer up to which a 64-bit float holds every integer.
 const MAX_EXACT_FLOAT: f64 = (1u64 << 53) as f64;
 
@@ -38,7 +43,6 @@ pub(super) struct Untyped {
     pub text: String,
     pub vector: Option<Vec<f32>>,
     pub passages: Vec<Passage>,
-    unscaled: Vec<Vec<f32>>,
     pub attributes: Vec<Given>,
     /// The cell that names the zone of the record's times.
     pub zone: Option<String>,
@@ -49,14 +53,25 @@ pub(super) struct Untyped {
 pub(super) struct Given {
     pub name: String,
     pub raw: Raw,
-    /// The time of day from another column, as `Time Sent` has it for `Date Sent`.
-    time: Option<String>,
+    field: String,
+    time: Option<TimeOfDay>,
+}
+
+/// A cell that completes a date, as `Time Sent` does for `Date Sent`.
+#[derive(Clone)]
+struct TimeOfDay {
+    cell: String,
+    /// Its column's name without `time`, and the zone in that name.
+    event: String,
+    zone: Option<String>,
 }
 
 pub(super) enum Raw {
     /// A string, trimmed and not empty. It is parsed according to the kind of its attribute.
     Cell(String),
-    /// A list of such strings.
+    /// A cell of an export, which has a value just as a collection had it.
+    Exported(String),
+    /// A list of trimmed strings.
     List(Vec<String>),
     /// A number, a boolean, or any value that is to be taken as it stands.
     Json(Value),
@@ -70,10 +85,16 @@ impl Fields {
 
     /// Separates the id, the text and the vector from the attributes.
     pub(super) fn split_record(&self, mut record: Record, is_exact: bool) -> Result<Untyped> {
+        let is_hit = !is_exact
+            && record.get("score_bits").is_some_and(Value::is_string)
+            && record.get("score").is_some_and(Value::is_number);
+        record.retain(|name, _| {
+            !is_hit || !OF_THE_SEARCH.contains(&&**name) || self.renamed.contains_key(name)
+        });
         record.retain(|name, value| !value.is_null() && !self.ignored.contains(name));
         let nested = record.get_mut("attributes").and_then(Value::as_object_mut).map(std::mem::take);
         record.retain(|name, value| !(name == "attributes" && value.is_object()));
-        let is_exact = is_exact || nested.is_some();
+        let is_exact = is_exact || is_hit || nested.is_some();
         let id = match record.remove(&self.id) {
             Some(Value::String(id)) if is_exact => id,
             Some(Value::String(id)) => trimmed(&id).to_owned(),
@@ -91,7 +112,6 @@ impl Fields {
         });
         let vector = vector.transpose().with_context(|| self.vector.clone())?.map(Vec::from);
         let passages = take_passages(&mut record)?;
-        let unscaled = crate::unscaled::take(&mut record)?;
         let nested = nested
             .into_iter()
             .flatten()
@@ -103,7 +123,6 @@ impl Fields {
             text,
             vector,
             passages,
-            unscaled,
             attributes: self.attributes(fields, is_exact),
             zone,
             is_exact,
@@ -116,13 +135,17 @@ impl Fields {
         let given = fields.into_iter().filter_map(|(field, value)| {
             let may_be_date =
                 value.as_str().is_none_or(|it| it.len() <= MAX_TYPED_BYTES && it.contains(char::is_numeric));
-            let event = (may_be_date && !times.is_empty()).then(|| squashed(&field).replacen("date", "", 1));
-            let time = times.iter().find(|(of, _)| Some(of) == event.as_ref()).map(|(_, time)| time.clone());
-            let name = self.renamed.get(&field).cloned().unwrap_or(field);
-            Some(Given { raw: self.raw(&name, value, is_exact)?, name, time })
+            let time = (may_be_date && !times.is_empty()).then(|| time_for(&field, &times)).flatten();
+            let name = self.attribute_of(&field).to_owned();
+            Some(Given { raw: self.raw(&name, value, is_exact)?, name, field, time })
         });
         let constants = self.constants.iter().filter_map(|(name, cell)| {
-            Some(Given { raw: self.raw(name, cell.as_str().into(), false)?, name: name.clone(), time: None })
+            Some(Given {
+                raw: self.raw(name, cell.as_str().into(), false)?,
+                name: name.clone(),
+                field: name.clone(),
+                time: None,
+            })
         });
         given.chain(constants).collect()
     }
@@ -151,16 +174,18 @@ impl Fields {
         schema: &Schema,
         spelling_of: impl Fn(&str) -> &'a Spelling,
     ) -> Result<Document> {
-        let Untyped { id, text, vector, passages, unscaled, attributes, zone, .. } = untyped;
+        let Untyped { id, text, vector, passages, attributes, zone, .. } = untyped;
         let mut document =
             Document { id: DocId::from(id.as_str()), text, vector, passages, ..Document::default() };
-        if schema.metric == Metric::Cosine {
-            crate::unscaled::put_in(&mut document, unscaled);
-        }
-        for Given { name, raw, time } in attributes {
+        for Given { name, raw, field, time } in attributes {
             let &kind = schema.attributes.get(&name).ok_or_else(|| self.unknown(&name, schema))?;
-            let (spelling, beside) =
-                (spelling_of(&name), Beside { time: time.as_deref(), zone: zone.as_deref() });
+            let spelling = spelling_of(&name);
+            let own_zone = (kind == AttributeKind::Date).then(|| split_zone(&field).1).flatten();
+            let beside = Beside {
+                time: time.as_ref().map(|time| time.cell.as_str()),
+                column_zone: own_zone.or(time.as_ref().and_then(|time| time.zone.as_deref())),
+                zone: zone.as_deref(),
+            };
             let typed = raw.typed(&name, kind, spelling, beside);
             let Some(value) = typed.map_err(|fault| raw.explain(fault, &name, spelling))? else { continue };
             if spelling.has_addresses && kind != AttributeKind::Text {
@@ -177,7 +202,7 @@ impl Fields {
         let beside = format!("{name}{AS_WRITTEN}");
         let is_kept =
             schema.attributes.get(&beside) == Some(&AttributeKind::Text) && !self.ignored.contains(&beside);
-        if is_kept && !matches!(raw, Raw::Json(_)) && addresses::has_names(&raw.spelt()) {
+        if is_kept && !matches!(raw, Raw::Json(_) | Raw::Exported(_)) && addresses::has_names(&raw.spelt()) {
             document.attributes.insert(beside, Attribute::Keyword(raw.spelt()).into());
         }
     }
@@ -202,22 +227,26 @@ fn take_passages(record: &mut Record) -> Result<Vec<Passage>> {
     Ok(bodies.into_iter().flatten().map(Passage::from).collect())
 }
 
-/// If the field is a time of day, such as `Time Sent`, the rest of its name and its cell.
-fn time_in(name: &str, value: &Value) -> Option<(String, String)> {
+fn time_in(name: &str, value: &Value) -> Option<TimeOfDay> {
     let cell = trimmed(value.as_str()?);
     let is_time = cell.get(..3)?.contains(':') && cell.starts_with(|it: char| it.is_ascii_digit());
-    let name = is_time.then(|| squashed(name)).filter(|name| name.contains("time"))?;
-    Some((name.replacen("time", "", 1), cell.to_owned()))
+    let (name, zone) = is_time.then(|| split_zone(name))?;
+    let event = Some(squashed(name)).filter(|name| name.contains("time"))?.replacen("time", "", 1);
+    Some(TimeOfDay { cell: cell.to_owned(), event, zone: zone.map(str::to_uppercase) })
 }
 
-/// The cell of a column such as `Time Zone`, or the zone in a name such as `Date Sent (PST)`.
+/// A time whose column names the same zone comes first. One with another zone is of another day.
+fn time_for(date: &str, times: &[TimeOfDay]) -> Option<TimeOfDay> {
+    let (name, zone) = split_zone(date);
+    let (event, zone) = (squashed(name).replacen("date", "", 1), zone.map(str::to_uppercase));
+    let fits = |time: &&TimeOfDay| {
+        time.event == event && (time.zone == zone || time.zone.is_none() || zone.is_none())
+    };
+    times.iter().filter(fits).min_by_key(|time| time.zone != zone).cloned()
+}
+
+/// The cell of a column such as `Time Zone`.
 fn zone_in(name: &str, value: &Value) -> Option<String> {
-    const ZONES: [&str; 13] =
-        ["EST", "EDT", "ET", "CST", "CDT", "CT", "MST", "MDT", "PST", "PDT", "PT", "CET", "BST"];
-    let last_word = name.trim_end_matches(')').rsplit(['(', ' ', '_']).next()?;
-    if ZONES.iter().any(|zone| zone.eq_ignore_ascii_case(last_word)) && cells::names::is_event(name) {
-        return Some(last_word.to_owned());
-    }
     let has_zone = name.as_bytes().windows(4).any(|letters| letters.eq_ignore_ascii_case(b"zone"));
     let is_zone = has_zone && squashed(name).contains("timezone");
     is_zone
@@ -226,6 +255,35 @@ fn zone_in(name: &str, value: &Value) -> Option<String> {
 }
 
 impl Untyped {
+    /// The exact strings of a table may stand for values of any kind.
+    pub fn note_exported_cells(&mut self) {
+        for given in &mut self.attributes {
+            if let Raw::Json(Value::String(cell)) = &mut given.raw {
+                given.raw = Raw::Exported(std::mem::take(cell));
+            }
+        }
+    }
+
+    /// A float holds only some of a number's digits. So one that isn't plainly whole is taken as it is `written`.
+    pub fn keep_digits(&mut self, schema: &Schema, written: impl FnOnce() -> BTreeMap<String, String>) {
+        use AttributeKind::*;
+        let written = LazyCell::new(written);
+        for Given { name, raw, field, .. } in &mut self.attributes {
+            let Raw::Json(value) = raw else { continue };
+            let Some(digits) = value.is_f64().then(|| written.get(field)).flatten() else { continue };
+            let fraction =
+                digits.split_once('.').filter(|_| !digits.contains(['e', 'E'])).unwrap_or_default().1;
+            let is_literal = matches!(schema.attributes.get(name), Some(Keyword | Keywords | Text));
+            let has_lost_digits = match whole_number(value) {
+                Some(_) => !fraction.trim_matches('0').is_empty(),
+                None => is_literal,
+            };
+            if has_lost_digits {
+                *raw = Raw::Cell(digits.clone());
+            }
+        }
+    }
+
     /// With the row of a .npy file, if there is one.
     pub fn with_vector(self, row: Option<Vec<f32>>) -> Result<Self> {
         ensure!(row.is_none() || self.vector.is_none(), "it has a vector of its own, beside the .npy file's");
@@ -244,7 +302,13 @@ impl Raw {
     ) -> Result<Option<Attribute>> {
         use AttributeKind::*;
         Ok(Some(match (self, kind) {
-            (Raw::Cell(cell), _) => return cells::parse(cell, name, kind, spelling, beside),
+            (Raw::Exported(cell), Keyword | Text) => Attribute::Keyword(cell.clone()),
+            (Raw::Exported(cell), Keywords) if spelling.backslashes != Some(Backslashes::Escapes) => {
+                Attribute::Keywords(split_list(cell, LIST_SEPARATOR))
+            }
+            (Raw::Cell(cell) | Raw::Exported(cell), _) => {
+                return cells::parse(cell, name, kind, spelling, beside);
+            }
             (Raw::List(entries), _) if spelling.has_addresses => {
                 Attribute::Keywords(addresses::in_entries(entries.iter().map(String::as_str), spelling))
             }
@@ -265,7 +329,7 @@ impl Raw {
 
     fn spelt(&self) -> String {
         match self {
-            Raw::Cell(cell) => cell.clone(),
+            Raw::Cell(cell) | Raw::Exported(cell) => cell.clone(),
             Raw::List(entries) => entries.join("; "),
             Raw::Json(value) => spelt(value),
         }

@@ -3,59 +3,98 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use encoding_rs::{Encoding, ISO_2022_JP};
+use mail_parser::HeaderName;
 
-use super::transfer;
+use super::charset::{self, Text};
+use super::{parameters, transfer};
+
+/// The headers that name people. Mail programs always show the first four.
+pub const ADDRESS_HEADERS: [HeaderName; 11] = [
+    HeaderName::From,
+    HeaderName::To,
+    HeaderName::Cc,
+    HeaderName::Bcc,
+    HeaderName::Sender,
+    HeaderName::ReplyTo,
+    HeaderName::ResentFrom,
+    HeaderName::ResentSender,
+    HeaderName::ResentTo,
+    HeaderName::ResentCc,
+    HeaderName::ResentBcc,
+];
 
 /// No more encoded words than this are joined, since each join reads all that was joined before.
 const MAX_JOINED_WORDS: usize = 64;
 
-pub fn mend(headers: &str) -> String {
-    let mut mended = String::with_capacity(headers.len());
-    let (mut has_addresses, mut follows_address) = (false, false);
-    for line in drop_open_brackets(&join_split_letters(headers)).split_inclusive('\n') {
-        if !line.starts_with([' ', '\t']) {
-            has_addresses = is_of_addresses(line);
+/// Also brings all encoded words and parameters into UTF-8, and says whether that may have garbled any.
+pub fn mend(headers: &str) -> Text {
+    let mut mended = Text { text: String::with_capacity(headers.len()), is_damaged: false };
+    for header in each_header(headers) {
+        let name = name_of(header);
+        let is_of_content = ["content-type", "content-disposition"].contains(&name.as_str());
+        let mut header =
+            Text { text: header.split_inclusive('\n').map(decode_japanese).collect(), is_damaged: false };
+        if is_of_content {
+            header = parameters::joined(&header.text);
         }
-        for character in pad_encoded_words(&decode_japanese(line)).chars() {
-            // Without a comma, `<a@x> <b@y>` would be read as one address.
-            if has_addresses && follows_address && character == '<' {
-                mended.push(',');
-            }
-            follows_address = character == '>' || (follows_address && character.is_whitespace());
-            mended.push(character);
+        let words = in_utf8(&header.text);
+        mended.is_damaged |= is_shown(&name) && (header.is_damaged || words.is_damaged);
+        match is_of_addresses(&name) {
+            true => mended.text.push_str(&with_commas(&drop_open_brackets(&words.text))),
+            false => mended.text.push_str(&words.text),
         }
     }
     mended
 }
 
-fn is_of_addresses(header: &str) -> bool {
-    let name = header.split_once(':').unwrap_or_default().0.trim_ascii_end().to_lowercase();
-    ["from", "to", "cc", "bcc"].contains(&name.as_str())
+/// Each header with all its lines.
+pub fn each_header(headers: &str) -> impl Iterator<Item = &str> {
+    let is_start = |&place: &usize| !headers[place..].starts_with([' ', '\t']);
+    let ends = headers.match_indices('\n').map(|(place, _)| place + 1).filter(is_start);
+    ends.chain([headers.len()]).scan(0, |start, end| Some(&headers[std::mem::replace(start, end)..end]))
+}
+
+/// In lower case.
+pub fn name_of(header: &str) -> String {
+    header.split_once(':').unwrap_or_default().0.trim_ascii_end().to_lowercase()
+}
+
+/// Whether words of the header with this name go into a document.
+pub fn is_shown(name: &str) -> bool {
+    is_of_addresses(name) || ["subject", "content-type", "content-disposition"].contains(&name)
+}
+
+fn with_commas(header: &str) -> String {
+    let (mut mended, mut follows_address) = (String::with_capacity(header.len()), false);
+    for character in header.chars() {
+        // Without a comma, `<a@x> <b@y>` would be read as one address.
+        if follows_address && character == '<' {
+            mended.push(',');
+        }
+        follows_address = character == '>' || (follows_address && character.is_whitespace());
+        mended.push(character);
+    }
+    mended
+}
+
+fn is_of_addresses(name: &str) -> bool {
+    ADDRESS_HEADERS.iter().any(|header| header.as_str().eq_ignore_ascii_case(name))
 }
 
 /// In a name that was cut short, as in `Cy (Legal <cy@acme.com>`, the bracket would begin a comment that
 /// swallows every address after it.
-fn drop_open_brackets(headers: &str) -> String {
-    let mut bytes = headers.as_bytes().to_vec();
-    let is_start = |&place: &usize| !headers[place..].starts_with([' ', '\t']);
-    let ends = headers.match_indices('\n').map(|(place, _)| place + 1).filter(is_start);
-    let mut start = 0;
-    for end in ends.chain([headers.len()]) {
-        let header = &headers[start..end];
-        let (mut open, mut is_quoted) = (Vec::new(), false);
-        for (place, byte) in header.bytes().enumerate() {
-            match byte {
-                b'"' if open.is_empty() => is_quoted = !is_quoted,
-                b'(' if !is_quoted => open.push(place),
-                b')' => _ = open.pop(),
-                _ => {}
-            }
+fn drop_open_brackets(header: &str) -> String {
+    let (mut open, mut is_quoted) = (Vec::new(), false);
+    for (place, byte) in header.bytes().enumerate() {
+        match byte {
+            b'"' if open.is_empty() => is_quoted = !is_quoted,
+            b'(' if !is_quoted => open.push(place),
+            b')' => _ = open.pop(),
+            _ => {}
         }
-        if !open.is_empty() && is_of_addresses(header) {
-            open.into_iter().for_each(|place| bytes[start + place] = b' ');
-        }
-        start = end;
     }
+    let mut bytes = header.as_bytes().to_vec();
+    open.into_iter().for_each(|place| bytes[place] = b' ');
     String::from_utf8(bytes).expect("only a byte of ASCII has become another")
 }
 
@@ -68,42 +107,33 @@ fn decode_japanese(line: &str) -> String {
     ISO_2022_JP.decode(content.as_bytes()).0.into_owned() + &line[content.len()..]
 }
 
-/// Gives a word such as `=?utf-8?B?YQ?=` the padding without which its end is dropped.
-fn pad_encoded_words(line: &str) -> String {
-    let mut padded = String::with_capacity(line.len());
-    // The three pieces before this one.
-    let mut before = [""; 3];
-    for piece in line.split_inclusive('?') {
-        let is_in_word = before[0].ends_with("=?") && before[2].eq_ignore_ascii_case("b?");
-        let is_bare =
-            |it: &&str| it.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+/".contains(&byte));
-        match piece.strip_suffix('?').filter(|it| is_in_word && is_bare(it)) {
-            Some(base64) => padded.extend([base64, ["", "", "==", "="][base64.len() % 4], "?"]),
-            None => padded.push_str(piece),
-        }
-        before = [before[1], before[2], piece];
-    }
-    padded
-}
-
-/// Some mailers end an encoded word within a letter. The library decodes each word alone, and would lose the letter.
-fn join_split_letters(headers: &str) -> String {
-    let mut joined = String::with_capacity(headers.len());
-    let mut rest = headers;
+/// Writes each encoded word anew in UTF-8, so that it is decoded as a body is.
+fn in_utf8(mut rest: &str) -> Text {
+    let mut header = Text { text: String::with_capacity(rest.len()), is_damaged: false };
     while let Some(start) = rest.find("=?") {
-        joined.push_str(&rest[..start]);
-        let (word, after) = joined_word(&rest[start..]).unwrap_or(("=?".to_owned(), &rest[start + 2..]));
-        joined.push_str(&word);
+        let Some((label, bytes, after)) =
+            joined_word(&rest[start..]).or_else(|| encoded_word(&rest[start..]))
+        else {
+            header.text.push_str(&rest[..start + 2]);
+            rest = &rest[start + 2..];
+            continue;
+        };
+        let word = charset::decode(&bytes, label.split('*').next());
+        header.text.extend([&rest[..start], "=?utf-8?B?", &STANDARD.encode(word.text), "?="]);
+        header.is_damaged |= word.is_damaged;
         rest = after;
     }
-    joined + rest
+    header.text.push_str(rest);
+    header
 }
 
-/// One word for those at the start of `text`, and what follows them. `None` unless that mends a letter.
-fn joined_word(text: &str) -> Option<(String, &str)> {
+/// Some mailers end an encoded word within a letter. This joins the words at the start of `text`, if that mends one.
+fn joined_word(text: &str) -> Option<(&str, Vec<u8>, &str)> {
     let (charset, mut bytes, mut rest) = encoded_word(text)?;
     let encoding = Encoding::for_label(charset.split('*').next()?.as_bytes())?;
-    let is_whole = |bytes: &[u8]| !encoding.decode(bytes).2;
+    // A line feed is malformed where a word of ISO-2022-JP has not shifted back to ASCII.
+    let end: &[u8] = if encoding == ISO_2022_JP { b"\n" } else { b"" };
+    let is_whole = |bytes: &[u8]| !encoding.decode(&[bytes, end].concat()).2;
     if is_whole(&bytes) {
         return None;
     }
@@ -113,7 +143,7 @@ fn joined_word(text: &str) -> Option<(String, &str)> {
         bytes.extend(more);
         rest = after;
         if is_whole(&bytes) {
-            return Some((format!("=?{charset}?B?{}?=", STANDARD.encode(bytes)), rest));
+            return Some((charset, bytes, rest));
         }
     }
     None

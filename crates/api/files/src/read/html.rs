@@ -16,6 +16,8 @@ const BLOCKS: &str = "address article aside blockquote body br caption center dd
 /// The elements that stand apart within a line.
 const BOXES: &str =
     "audio button canvas embed iframe image img input object q rt select svg td text th video";
+/// The attributes in which a `>` can only be the end of their tag.
+const PLAIN_ATTRIBUTES: &str = "align bgcolor class color dir face height id lang size style target width";
 /// A `meta` element that names the charset is looked for within this many bytes.
 const HEAD_BYTES: usize = 4096;
 /// The tokenizer compares each attribute of a tag with all before it. So a tag with more blanks and signs that
@@ -111,7 +113,11 @@ impl TokenSink for Sink {
             Token::TagToken(tag) => return page.add_tag(&tag),
             Token::CharacterTokens(text) if !page.is_in_code && !page.is_in_settings => page.add_text(&text),
             Token::CommentToken(text) if page.is_at_end => page.has_lost_text |= !text.trim().is_empty(),
-            Token::CommentToken(text) => page.for_outlook.extend(shown_by_outlook(&text).map(str::to_owned)),
+            Token::CommentToken(text) => match shown_by_outlook(&text) {
+                Some(html) => page.for_outlook.push(html.to_owned()),
+                // A comment that is left open ends with the next one.
+                None => page.has_lost_text |= text.contains("<!--"),
+            },
             // A tag that is open at the end is dropped with all that it holds.
             Token::ParseError(error) if page.is_at_end => page.has_lost_text |= error.contains("EOF"),
             _ => {}
@@ -186,7 +192,10 @@ fn has_open_quote(tag: &Tag) -> bool {
     let has_stray_words = tag.attrs.iter().any(|it| it.name.local.contains(['"', '\'', '<']));
     tag.attrs.iter().any(|it| {
         let is_address = ["href", "src"].contains(&&*it.name.local) && !it.value.starts_with("data:");
-        (is_address && it.value.contains("</"))
+        let holds_no_markup = PLAIN_ATTRIBUTES.split(' ').any(|name| name == &*it.name.local);
+        let has_words = it.value.split_once('>').is_some_and(|(_, rest)| rest.contains(char::is_whitespace));
+        (is_address && (has_words || it.value.contains("</")))
+            || (holds_no_markup && it.value.contains('>') && !it.value.contains("data:"))
             || (it.value.contains('>') && (has_stray_words || it.value.trim_end().ends_with('=')))
     })
 }
@@ -196,6 +205,7 @@ fn is_styled_as_block(tag: &Tag) -> bool {
     let style = style.value.to_lowercase().replace(' ', "");
     let starts = [
         "display:block",
+        "display:inline-block",
         "display:flex",
         "display:grid",
         "display:table",

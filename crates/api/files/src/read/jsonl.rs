@@ -1,5 +1,6 @@
 //! One JSON object a line. Blank lines and a byte order mark are skipped.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
 use std::fs::File;
@@ -10,6 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use tideline_api::{MAX_BODY_BYTES, UniqueMap};
 
 use super::{Options, Record, Records, text};
@@ -105,10 +107,22 @@ impl Records for Lines {
         if !self.advance()? {
             return Ok(None);
         }
+        if str::from_utf8(&self.line).is_err() {
+            return Ok(Some(Err(anyhow!(text::not_utf8(&self.line)))));
+        }
         // The parser sees one line at a time, so to it each is the first.
         let placed =
             |fault: serde_json::Error| anyhow!(fault.to_string().replace("at line 1 column", "at column"));
         Ok(Some(parse(self.line.trim_ascii_end(), &self.ignored).map_err(placed)))
+    }
+
+    fn written_numbers(&self) -> BTreeMap<String, String> {
+        let members =
+            |object| serde_json::from_slice::<BTreeMap<String, &RawValue>>(object).unwrap_or_default();
+        let mut all = members(&self.line);
+        all.extend(all.get("attributes").map(|nested| members(nested.get().as_bytes())).unwrap_or_default());
+        all.retain(|_, value| value.get().parse::<f64>().is_ok());
+        all.into_iter().map(|(name, value)| (name, value.get().to_owned())).collect()
     }
 
     fn count(&mut self) -> Result<u64> {

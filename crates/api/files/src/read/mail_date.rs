@@ -131,16 +131,24 @@ pub fn offset(zone: &str) -> Option<String> {
 /// In hours. These are the names of RFC 5322, and a few others that have only one meaning.
 fn named_zone(name: &str) -> Option<i32> {
     Some(match name.trim_matches('"') {
-        "" | "UT" | "UTC" | "GMT" | "Z" | "0000" => 0,
+        "" | "UT" | "UTC" | "GMT" | "Z" | "0000" | "WET" => 0,
         "EDT" | "EASTERN DAYLIGHT TIME" => -4,
         "EST" | "CDT" | "EASTERN STANDARD TIME" | "CENTRAL DAYLIGHT TIME" => -5,
         "CST" | "MDT" | "CENTRAL STANDARD TIME" | "MOUNTAIN DAYLIGHT TIME" => -6,
         "MST" | "PDT" | "MOUNTAIN STANDARD TIME" | "PACIFIC DAYLIGHT TIME" => -7,
         "PST" | "PACIFIC STANDARD TIME" => -8,
-        "CET" | "MET" => 1,
-        "CEST" | "MEST" | "EET" => 2,
+        "CET" | "MET" | "WEST" => 1,
+        "CEST" | "MEST" | "MET DST" | "EET" | "SAST" => 2,
         "EEST" => 3,
-        "JST" => 9,
+        "HKT" | "SGT" | "AWST" => 8,
+        "JST" | "KST" => 9,
+        "AEST" => 10,
+        "AEDT" => 11,
+        "NZST" => 12,
+        "NZDT" => 13,
+        "AKDT" => -8,
+        "AKST" => -9,
+        "HST" => -10,
         _ => return None,
     })
 }

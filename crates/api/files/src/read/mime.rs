@@ -4,9 +4,11 @@
 use std::borrow::Cow;
 use std::sync::LazyLock;
 
+use encoding_rs::{Encoding, WINDOWS_1252};
 use mail_parser::{HeaderName, Message, MessageParser, MimeHeaders};
 
-use super::charset;
+use super::charset::{self, Text};
+use super::headers;
 use super::transfer::{self, lines};
 
 /// The headers that matter here. All other usual ones have a hyphen in their names, or are `Received`.
@@ -35,6 +37,8 @@ pub struct Part<'a> {
     body: &'a [u8],
     /// If so, the headers of its content are left out.
     pub has_too_many_parameters: bool,
+    /// Whether a subject, a person's name or a file's name may be garbled.
+    pub has_damaged_headers: bool,
 }
 
 #[derive(Default)]
@@ -67,15 +71,17 @@ impl<'a> Part<'a> {
         let has_too_many_parameters = signs > MAX_PARAMETER_SIGNS;
         let kept = header_lines(headers).filter(|&(_, is_content)| !(is_content && has_too_many_parameters));
         let headers: Vec<u8> = kept.flat_map(|(line, _)| line).copied().collect();
-        // The library takes every byte for UTF-8, but old programs write headers in the charset of the body.
-        let headers = String::from_utf8(headers).unwrap_or_else(|fault| {
-            let parsed = PARSER.parse_headers(fault.as_bytes());
-            let label = parsed.as_ref().and_then(|it| it.content_type()?.attribute("charset"));
-            charset::decode(fault.as_bytes(), label.filter(|it| !it.to_lowercase().starts_with("utf"))).text
-        });
-        let headers = super::headers::mend(&headers);
+        let decoded = decode_headers(&headers, body);
+        let Text { text: headers, is_damaged } = headers::mend(&decoded.text);
+        let has_damaged_headers = decoded.is_damaged || is_damaged;
         // The library needs at least one header, and a blank line after the last.
-        Self { headers: format!("X:\n{headers}\n\n"), stray_lines, body, has_too_many_parameters }
+        Self {
+            headers: format!("X:\n{headers}\n\n"),
+            stray_lines,
+            body,
+            has_too_many_parameters,
+            has_damaged_headers,
+        }
     }
 
     pub fn headers(&self) -> Message<'_> {
@@ -103,7 +109,10 @@ impl<'a> Part<'a> {
     pub fn content(&self, headers: &Message) -> Content<'a> {
         let as_it_is = Content { bytes: self.body.into(), footer: &[], is_damaged: false };
         let encoding = headers.content_transfer_encoding().unwrap_or_default().to_lowercase();
-        if encoding.contains("base64") {
+        if headers.header_raw("X-Apple-Content-Length").is_some() && self.body.trim_ascii().is_empty() {
+            // Apple Mail keeps the content in another file.
+            Content { is_damaged: true, ..as_it_is }
+        } else if encoding.contains("base64") {
             let (encoded, footer) = transfer::split_base64(self.body);
             if encoded.trim_ascii().is_empty() {
                 return Content { is_damaged: !footer.is_empty(), ..as_it_is };
@@ -118,6 +127,30 @@ impl<'a> Part<'a> {
             Content { is_damaged: encoding.starts_with("x-") && !encoding.contains("uu"), ..as_it_is }
         }
     }
+}
+
+/// The library takes every byte for UTF-8, but old programs write headers in the charset of the body, or of its first part.
+fn decode_headers(headers: &[u8], body: &[u8]) -> Text {
+    let lossy = match String::from_utf8_lossy(headers) {
+        Cow::Borrowed(text) => return Text { text: text.to_owned(), is_damaged: false },
+        Cow::Owned(text) => text,
+    };
+    let is_spoilt =
+        |it: &str| it.contains(char::REPLACEMENT_CHARACTER) && headers::is_shown(&headers::name_of(it));
+    if !headers::each_header(&lossy).any(is_spoilt) {
+        return Text { text: lossy, is_damaged: false };
+    }
+    let label_in = |line: &[u8]| {
+        let line = String::from_utf8_lossy(line).to_lowercase();
+        let rest = line.split_once("charset=")?.1.trim_start_matches('"');
+        Some(rest.split(['"', ';']).next()?.trim().to_owned())
+    };
+    let own = lines(headers).find_map(label_in).filter(|it| !it.starts_with("utf"));
+    let named = own.as_ref().and_then(|it| Encoding::for_label(it.as_bytes()));
+    let is_guessed = named.is_none_or(|it| it == WINDOWS_1252) && !charset::is_plainly_western(headers);
+    let label = own.or_else(|| lines(body).find_map(label_in).filter(|it| !it.starts_with("utf")));
+    let Text { text, is_damaged } = charset::decode(headers, label.as_deref());
+    Text { text, is_damaged: is_damaged || is_guessed }
 }
 
 /// In lower case, such as `text/plain`.

@@ -6,6 +6,7 @@ mod calendar;
 mod cells;
 mod charset;
 mod datasets;
+mod exports;
 mod family;
 mod fields;
 mod headers;
@@ -18,6 +19,7 @@ mod mail_date;
 mod mailbox;
 mod mime;
 mod npy;
+mod parameters;
 mod parquet;
 mod parquet_vectors;
 mod profile;
@@ -47,7 +49,7 @@ pub use table::Form;
 pub use text::read_text;
 pub use text_files::Texts;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_model::{AttributeKind, DocId, Document, Schema};
+use tideline_model::{AttributeKind, DocId, Document, Metric, Schema};
 
 use self::cells::Ambiguous;
 use self::family::BODY_DIGEST;
@@ -55,6 +57,7 @@ use self::fields::Untyped;
 pub use self::parquet::parquet_being_decoded;
 use self::text_files::TextFiles;
 use crate::Format;
+use crate::load_file::TEXT_PATH;
 
 /// Leaves room in a write for JSON's escapes, and for the documents that share it.
 const MAX_DOCUMENT_BYTES: usize = MAX_BODY_BYTES / 2;
@@ -99,6 +102,11 @@ trait Records: Send {
     /// Whether its strings are known to be as a collection should have them, and are not cells to be tidied.
     fn is_exact(&self) -> bool {
         false
+    }
+
+    /// The last record's numbers, as they are written.
+    fn written_numbers(&self) -> BTreeMap<String, String> {
+        BTreeMap::new()
     }
 
     /// What parts the fields, in a table of text.
@@ -165,7 +173,7 @@ pub struct Options {
     pub kinds: BTreeMap<String, AttributeKind>,
     pub form: Form,
     pub texts: Option<Texts>,
-    /// For files that are neither Unicode nor Windows-1252.
+    /// For files that are not Unicode.
     pub encoding: Option<String>,
     /// For a DAT or CSV file that has no header: the names of its columns.
     pub columns: Vec<String>,
@@ -219,6 +227,10 @@ pub struct Reader {
     spelling: Spelling,
     schema: Schema,
     has_text: bool,
+    /// Whether a record of JSONL or Parquet may have its text in any field with a usual name.
+    finds_text: bool,
+    /// The field that the last record's text came from.
+    text_field: String,
 }
 
 impl Reader {
@@ -241,6 +253,8 @@ impl Reader {
             spelling: options.spelling.clone(),
             schema,
             has_text: false,
+            finds_text: !format.is_table() && options.fields.text == "text",
+            text_field: String::new(),
         })
     }
 
@@ -301,6 +315,7 @@ impl Reader {
             for (name, value) in &self.partitions {
                 record.entry(name.clone()).or_insert_with(|| value.as_str().into());
             }
+            self.find_text(&mut record);
             let text = &self.fields.text;
             self.has_text = !self.fields.ignored.contains(text)
                 && (record.contains_key(text) || self.records.columns().contains(text));
@@ -309,9 +324,32 @@ impl Reader {
             if self.format == Format::Mail && !self.schema.attributes.contains_key(digest) {
                 record.remove(BODY_DIGEST);
             }
-            let untyped = self.fields.split_record(record, self.records.is_exact())?;
+            let mut untyped = self.fields.split_record(record, self.records.is_exact())?;
+            if self.format.is_table() {
+                untyped.note_exported_cells();
+            }
             untyped.with_vector(self.records.take_vector())?.with_vector(row)
         })))
+    }
+
+    /// Spark leaves a field out where it is null, so the first record need not show which one holds the texts.
+    fn find_text(&mut self, record: &mut Record) {
+        let Fields { text, renamed, ignored, .. } = &self.fields;
+        self.records.other_text_column().unwrap_or(text).clone_into(&mut self.text_field);
+        let is_filled = |name: &String| record.get(name).is_some_and(|it| !it.is_null() && it != "");
+        if !self.finds_text || is_filled(text) || ignored.contains(text) || self.records.is_exact() {
+            return;
+        }
+        let is_attribute = |name: &String| {
+            renamed.contains_key(name)
+                || (self.schema.attributes.contains_key(name) && !self.spelling_of(name).is_kind_proposed)
+        };
+        let names = Vec::from_iter(record.keys().filter(|it| is_filled(it) && !is_attribute(it)).cloned());
+        let others = table::columns::other_text_columns(&self.fields, &names);
+        if let Some((name, value)) = others.first().and_then(|name| record.remove_entry(name)) {
+            record.insert(text.clone(), value);
+            self.text_field = name;
+        }
     }
 
     fn location(&self) -> String {
@@ -323,12 +361,18 @@ impl Reader {
     }
 
     fn admit(&mut self, mut untyped: Untyped) -> Result<Document> {
-        if !untyped.is_exact {
-            let column = self.records.other_text_column().unwrap_or(&self.fields.text);
+        if !untyped.is_exact || (self.format.is_table() && self.text_field == TEXT_PATH) {
+            let column = &self.text_field;
             let text = self.text_files.text(std::mem::take(&mut untyped.text), column, &untyped.id);
             untyped.text = text.with_context(|| column.to_owned())?;
         }
-        let document = self.fields.document(untyped, &self.schema, |name| self.spelling_of(name))?;
+        untyped.keep_digits(&self.schema, || self.records.written_numbers());
+        let may_be_stored = untyped.is_exact && self.schema.metric == Metric::Cosine;
+        let mut document = self.fields.document(untyped, &self.schema, |name| self.spelling_of(name))?;
+        if may_be_stored {
+            let of_passages = document.passages.iter_mut().map(|passage| &mut passage.vector);
+            document.vector.iter_mut().chain(of_passages).for_each(exports::undo_scaling);
+        }
         ensure!(document.total_bytes() <= MAX_DOCUMENT_BYTES, "it has over {} MiB", MAX_DOCUMENT_BYTES >> 20);
         // In JSON a control character takes six bytes.
         if document.total_bytes() > MAX_JSON_BYTES / 8 {
@@ -367,7 +411,10 @@ fn open_records(
         }
         Format::Jsonl => (Box::new(jsonl::Lines::open(path, options)?), fields),
         Format::Parquet => {
-            let (rows, fields) = parquet::Rows::open(path, fields)?;
+            let (rows, mut fields) = parquet::Rows::open(path, fields)?;
+            if rows.is_exact() {
+                exports::restore_names(&mut fields, &options.fields, &rows.columns());
+            }
             (Box::new(rows), fields)
         }
     };

@@ -211,6 +211,10 @@ fn columns(row: &Row, group: &Type) -> Result<serde_json::Map<String, Value>> {
             // To pandas, NaN is how a column of numbers lacks a value.
             Field::Double(number) if number.is_nan() => Value::Null,
             Field::Float(number) if number.is_nan() => Value::Null,
+            // Widening it would add digits that it never had.
+            Field::Float(number) if number.is_finite() && number.fract() != 0.0 => {
+                number.to_string().parse::<f64>()?.into()
+            }
             _ => value(field, column).with_context(|| name.clone())?,
         };
         Ok((name.clone(), value))
@@ -314,7 +318,11 @@ fn decimal(number: &Decimal) -> Result<Value> {
         (0, Err(_)) => whole.to_string().into(),
         _ => {
             let fraction: f64 = format!("{unscaled}e-{}", number.scale()).parse()?;
-            ensure!(fraction.fract() != 0.0, "it has too many digits");
+            let digits = unscaled.unsigned_abs().to_string().trim_end_matches('0').len();
+            ensure!(
+                digits <= f64::DIGITS as usize,
+                "it has too many digits; make it a string, or --ignore it"
+            );
             fraction.into()
         }
     })

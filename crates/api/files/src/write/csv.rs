@@ -57,6 +57,11 @@ fn escape_formula(text: &str) -> Cow<'_, str> {
     }
 }
 
+/// Undoes [`escape_formula`].
+pub(crate) fn unescape_formula(cell: &str) -> Cow<'_, str> {
+    cell.strip_prefix('\'').filter(|text| escape_formula(text) == cell).unwrap_or(cell).into()
+}
+
 /// The soft hyphen, the spaces and joiners of no width, the marks of direction, and the byte order mark.
 fn has_no_width(c: char) -> bool {
     matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}' | '\u{feff}')

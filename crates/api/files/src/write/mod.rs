@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use csv::SafeCsv;
+pub(crate) use csv::unescape_formula;
 pub use read_back::{ExportedRow, read_export, refuse_other_texts};
 use tideline_api::{Attribute, HitBody, Vector};
 use tideline_model::AttributeKind;

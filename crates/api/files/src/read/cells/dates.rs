@@ -43,6 +43,8 @@ pub enum DateNumbers {
 #[derive(Clone, Copy, Default)]
 pub struct Beside<'a> {
     pub time: Option<&'a str>,
+    /// The zone in the name of the date's column, or of the time's.
+    pub column_zone: Option<&'a str>,
     pub zone: Option<&'a str>,
 }
 
@@ -57,13 +59,18 @@ pub struct Written {
 }
 
 pub fn parse(cell: &str, spelling: &Spelling, beside: Beside) -> Result<Date> {
-    let Some(written) = Written::of(cell) else { return counted(cell, spelling) };
+    let Some(written) = Written::of(cell) else { return counted(cell, spelling, beside) };
     let day = written.day(spelling)?;
     let mut time = Some(&written.time).filter(|time| !time.is_empty()).map(|it| clock(it)).transpose()?;
-    // A database that has no type for a day alone gives each one the time of midnight. With a zone that is a moment.
-    let is_bare = time.is_none_or(|(time, zone)| time == civil::Time::midnight() && zone.is_none());
+    // A database that has no type for a day alone gives each one the time of midnight.
+    let is_bare = time.is_none_or(|(time, zone)| {
+        time == civil::Time::midnight() && zone.is_none_or(|zone| zone == Offset::UTC)
+    });
     if let Some(other) = beside.time.filter(|_| is_bare) {
-        time = Some(clock(&plain(other).to_uppercase()).with_context(|| format!("its time is {other:?}"))?);
+        let other = clock(&plain(other).to_uppercase()).with_context(|| format!("its time is {other:?}"))?;
+        if time.is_none_or(|(_, zone)| zone.is_none()) || !is_midnight_in_utc(day, other, spelling, beside)? {
+            time = Some(other);
+        }
     }
     let moment = day.to_datetime(time.map_or(civil::Time::midnight(), |(time, _)| time));
     let offset = match time {
@@ -72,6 +79,31 @@ pub fn parse(cell: &str, spelling: &Spelling, beside: Beside) -> Result<Date> {
         Some((_, None)) => offset_at(moment, spelling, beside)?,
     };
     instant(moment, offset)
+}
+
+/// Whether a time of day only repeats, in its own zone, the midnight with which the day begins in UTC.
+fn is_midnight_in_utc(
+    day: civil::Date,
+    (time, offset): (civil::Time, Option<Offset>),
+    spelling: &Spelling,
+    beside: Beside,
+) -> Result<bool> {
+    const QUARTER_HOUR_S: i64 = 900;
+    let seconds = time.duration_since(civil::Time::midnight()).as_secs();
+    let has_zone =
+        offset.is_some() || spelling.time_zone.is_some() || beside.column_zone.or(beside.zone).is_some();
+    if !has_zone && seconds > 0 && seconds % QUARTER_HOUR_S == 0 {
+        bail!(Ambiguous(format!(
+            "its time {time} may complete this day, or be the same moment in another zone; say in which \
+             zone the times are, as in --time-zone America/New_York or --time-zone UTC"
+        )));
+    }
+    let on = |day: civil::Date| {
+        let moment = day.to_datetime(time);
+        instant(moment, offset.map_or_else(|| offset_at(moment, spelling, beside), Ok)?)
+    };
+    let midnight = instant(day.into(), Offset::UTC)?;
+    Ok(on(day)? == midnight || day.yesterday().is_ok_and(|eve| on(eve).is_ok_and(|it| it == midnight)))
 }
 
 /// Whether the cell is what load files have for a date that is not known, such as `00/00/0000 00:00`.
@@ -241,8 +273,9 @@ pub fn parse_time_zone(name: &str) -> Option<TimeZone> {
 
 /// The offset of a time that names none.
 fn offset_at(moment: civil::DateTime, spelling: &Spelling, beside: Beside) -> Result<Offset> {
-    let zone = match (&spelling.time_zone, beside.zone) {
-        (Some(zone), _) => zone.clone(),
+    let definite = beside.column_zone.and_then(parse_time_zone).or_else(|| spelling.time_zone.clone());
+    let zone = match (definite, beside.column_zone.or(beside.zone)) {
+        (Some(zone), _) => zone,
         (None, None) => return Ok(Offset::UTC),
         (None, Some(name)) => parse_time_zone(name).ok_or_else(|| {
             Ambiguous(format!(
@@ -261,7 +294,7 @@ fn instant(moment: civil::DateTime, offset: Offset) -> Result<Date> {
 }
 
 /// Reads a date that is a count of days or seconds.
-fn counted(cell: &str, spelling: &Spelling) -> Result<Date> {
+fn counted(cell: &str, spelling: &Spelling, beside: Beside) -> Result<Date> {
     let count = cell.parse::<f64>().ok().filter(|count| count.is_finite());
     let count = count.context("it is not a date such as 2001-12-07, 12/07/2001 or 7 Dec 2001")?;
     match spelling.date_numbers {
@@ -273,10 +306,7 @@ fn counted(cell: &str, spelling: &Spelling) -> Result<Date> {
                 SignedDuration::from_secs(((count - SPREADSHEET_EPOCH) * DAY_MS / 1000.0).round() as i64);
             let moment = civil::date(1970, 1, 1).at(0, 0, 0, 0).checked_add(since)?;
             let has_time = count.fract() != 0.0;
-            instant(
-                moment,
-                if has_time { offset_at(moment, spelling, Beside::default())? } else { Offset::UTC },
-            )
+            instant(moment, if has_time { offset_at(moment, spelling, beside)? } else { Offset::UTC })
         }
         None => bail!(
             "it is a number; --date-numbers excel, unix-seconds or unix-milliseconds says what it counts"
@@ -346,13 +376,15 @@ mod tests {
 
     #[test]
     fn other_cells_give_a_day_its_time_and_zone() {
-        let read =
-            |cell, time, zone| parse(cell, &month_first(), Beside { time, zone }).map(|it| it.to_string());
-        for cell in ["7/4/2001", "7/4/2001 12:00:00 AM", "2001-07-04T00:00:00.000"] {
+        let read = |cell, time, zone| {
+            parse(cell, &month_first(), Beside { time, zone, column_zone: None }).map(|it| it.to_string())
+        };
+        for cell in ["7/4/2001", "7/4/2001 12:00:00 AM", "2001-07-04T00:00:00.000Z"] {
             assert_eq!(read(cell, Some("1:14 pm"), None).unwrap(), "2001-07-04T13:14:00.000Z");
         }
         let moment = "2001-07-04T00:00:00.000Z";
-        assert_eq!(read(moment, Some("8:00 pm"), None).unwrap(), moment);
+        assert_eq!(read(moment, Some("8:00 pm"), Some("America/New_York")).unwrap(), moment);
+        assert!(read(moment, Some("8:00 pm"), None).unwrap_err().is::<Ambiguous>());
         assert_eq!(
             read("7/4/2001 9:00", None, Some("America/New_York")).unwrap(),
             "2001-07-04T13:00:00.000Z"

@@ -1,5 +1,8 @@
 //! What the name of a column says about its values, where they can't say it themselves.
 
+use super::dates::parse_time_zone;
+use crate::read::mail_date;
+
 /// A column's name in lower case, with `_` for all that is neither a letter nor a digit.
 pub fn normalized(name: &str) -> String {
     let name = super::keyword(name);
@@ -42,6 +45,29 @@ pub fn is_date(name: &str) -> bool {
 /// Whether a plain number in the column may well be a date.
 pub fn is_event(name: &str) -> bool {
     is_date(name) || has_word(name, &["sent", "received", "created", "modified", "timestamp"])
+}
+
+/// Splits the zone off a name such as `Date Sent (UTC-05:00)`, `sent_jst` or `DateSentUTC`.
+pub fn split_zone(name: &str) -> (&str, Option<&str>) {
+    const VAGUE: [&str; 12] =
+        ["ET", "CT", "MT", "PT", "BST", "IST", "AST", "MSK", "EASTERN", "CENTRAL", "MOUNTAIN", "PACIFIC"];
+    let bare = name.trim_end_matches([')', ']', ' ']);
+    let begins_zone = |&start: &usize| {
+        let (before, rest) = bare.split_at(start);
+        let upper = rest.to_uppercase();
+        let word = upper.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
+        let is_named = word.len() > 1 && (VAGUE.contains(&word) || mail_date::offset(word).is_some());
+        let is_spelt_out = before.ends_with(['(', '[', ' ']) && parse_time_zone(rest).is_some();
+        ["UTC", "GMT"].contains(&word)
+            || (!before.ends_with(char::is_alphanumeric) && (is_named || is_spelt_out))
+    };
+    match bare.char_indices().skip(1).map(|it| it.0).find(begins_zone) {
+        Some(start) => (&bare[..start], Some(&bare[start..])),
+        None => match name.split_at_checked("UTC".len()) {
+            Some((zone, rest)) if ["UTC", "GMT"].contains(&&*zone.to_uppercase()) => (rest, Some(zone)),
+            _ => (name, None),
+        },
+    }
 }
 
 pub fn is_quantity(name: &str) -> bool {

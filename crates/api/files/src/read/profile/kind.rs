@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value;
-use tideline_model::AttributeKind;
+use tideline_model::{AttributeKind, Date};
 
 use crate::read::cells::dates::{self, Written};
 use crate::read::cells::numbers::{self, Number};
@@ -30,6 +30,8 @@ enum Look {
     /// Anything but a placeholder.
     Any,
     List,
+    /// It is known to be no date, number or boolean.
+    String,
     Long,
     Semicolon,
     HasDigit,
@@ -74,6 +76,7 @@ impl KindEvidence {
                     shape = self.observe_digits(cell, has_types);
                 }
             }
+            Raw::Exported(cell) => self.observe_exported(cell),
             Raw::Json(Value::String(string)) => {
                 self.note(Look::Long, string.len() > MAX_KEYWORD_BYTES);
                 let may_be_date = string.len() <= MAX_TYPED_BYTES && !numbers::is_digits(string);
@@ -89,6 +92,22 @@ impl KindEvidence {
         }
         self.note(Look::Any, true);
         Some(shape)
+    }
+
+    /// An export spells each kind in one way, so any other cell is a string, whatever it looks like.
+    fn observe_exported(&mut self, cell: &str) {
+        let is_boolean = cell.parse::<bool>().is_ok();
+        let is_integer = cell.parse::<i64>().is_ok_and(|number| number.to_string() == cell);
+        let is_date =
+            cell.len() <= MAX_TYPED_BYTES && Date::parse(cell).is_ok_and(|date| date.to_string() == cell);
+        if is_boolean {
+            self.observe_boolean(cell);
+        }
+        self.note(Look::Number, is_integer);
+        self.note(Look::Date, is_date);
+        self.note(Look::String, !is_boolean && !is_integer && !is_date);
+        self.note(Look::Semicolon, cell.contains(';'));
+        self.note(Look::Long, cell.len() > MAX_KEYWORD_BYTES);
     }
 
     fn observe_boolean(&mut self, cell: &str) {
@@ -131,12 +150,13 @@ impl KindEvidence {
     }
 
     pub fn best(&self, name: &str, flags: &Spelling) -> AttributeKind {
+        let may_be_typed = self.count(Look::String) == 0;
         match () {
             () if self.count(Look::List) > 0 => AttributeKind::Keywords,
             () if names::is_prose(name) => AttributeKind::Text,
-            () if self.is_date(name, flags) => AttributeKind::Date,
-            () if self.is_boolean(name) => AttributeKind::Boolean,
-            () if self.is_integer(name) => AttributeKind::Integer,
+            () if may_be_typed && self.is_date(name, flags) => AttributeKind::Date,
+            () if may_be_typed && self.is_boolean(name) => AttributeKind::Boolean,
+            () if may_be_typed && self.is_integer(name) => AttributeKind::Integer,
             () if names::is_list(name) || self.count(Look::Semicolon) > 0 => AttributeKind::Keywords,
             () if self.count(Look::Long) > 0 => AttributeKind::Text,
             () => AttributeKind::Keyword,

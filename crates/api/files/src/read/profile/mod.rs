@@ -85,6 +85,7 @@ fn note_replies(sources: &mut [Source]) -> Result<()> {
     for source in sources.iter().filter(|source| source.is_mail()) {
         Messages::open(&source.path, &BTreeMap::new(), Arc::default())?.note_replies(&mut replies);
     }
+    replies.follow_parents();
     let replies = Arc::new(replies);
     sources.iter_mut().for_each(|source| source.replies = replies.clone());
     Ok(())

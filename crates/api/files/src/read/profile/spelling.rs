@@ -50,7 +50,7 @@ impl SpellingEvidence {
                 self.observe_text(cell);
             }
             Raw::List(entries) => entries.iter().for_each(|entry| self.observe_text(entry)),
-            Raw::Json(_) => {}
+            Raw::Json(_) | Raw::Exported(_) => {}
         }
     }
 

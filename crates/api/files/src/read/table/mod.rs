@@ -18,7 +18,8 @@ use self::rows::Splitter;
 use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
 use super::cells::{boolean_word, trimmed};
-use super::{Fields, Options, Record, Records, text};
+use super::{Fields, Options, Record, Records, exports, text};
+use crate::write::unescape_formula;
 
 /// The header is looked for within this many bytes.
 const SAMPLE_BYTES: u64 = 1 << 20;
@@ -40,6 +41,10 @@ pub struct Rows {
     id_column: String,
     /// Whether the user has said which line is the header, or that none is.
     is_header_named: bool,
+    /// Whether it is just as `export` wrote it.
+    is_export: bool,
+    /// Whether it began as the export of a CSV file, whose cells keep their guards in a spreadsheet.
+    has_guards: bool,
     text_column: String,
     /// The columns that supply the text of a row whose own cell for it is empty.
     other_text_columns: Vec<String>,
@@ -54,7 +59,7 @@ pub struct Rows {
 impl Rows {
     pub fn open(path: &Path, options: &Options, schema: &Schema) -> Result<(Self, Fields)> {
         let file = File::open(path)?;
-        let mut splitter = begin(file.try_clone()?, options)?;
+        let (mut splitter, is_export) = begin(file.try_clone()?, options)?;
         let header = match options.columns.is_empty() {
             true => splitter.next_row()?.context("it is empty")?.context("its header")?,
             false => options.columns.clone(),
@@ -66,7 +71,11 @@ impl Rows {
             false => trimmed(cell).to_owned(),
         };
         let columns: Vec<String> = header.iter().zip(1..).map(name).collect();
-        let fields = columns::resolve(&options.fields, &columns, schema)?;
+        let mut fields = columns::resolve(&options.fields, &columns, schema)?;
+        let is_ranked = exports::is_ranked_table(&columns);
+        if is_export {
+            exports::restore_names(&mut fields, &options.fields, &columns);
+        }
         ensure!(
             options.has_no_text || columns::has_text_column(&fields, &columns),
             "it has no column of texts, only {}; name one in --text-field, or give --no-text",
@@ -74,13 +83,15 @@ impl Rows {
         );
         let is_text_named = options.fields.text != "text";
         let rows = Self {
+            is_export,
+            has_guards: is_ranked && !splitter.dialect.is_load_file(),
             splitter,
             header,
             width: None,
             id_column: fields.id.clone(),
             is_header_named: options.form.header_line.is_some() || !options.columns.is_empty(),
             text_column: fields.text.clone(),
-            other_text_columns: if is_text_named {
+            other_text_columns: if is_text_named || is_export {
                 vec![]
             } else {
                 columns::other_text_columns(&fields, &columns)
@@ -126,13 +137,23 @@ impl Rows {
 
     fn record(&mut self, mut cells: Vec<String>) -> Result<Record> {
         self.check_width(&cells)?;
+        if self.has_guards {
+            cells.iter_mut().for_each(|cell| *cell = unescape_formula(cell).into_owned());
+        }
         // pandas and R write each row's number into a first column that has no name.
         if is_blank(&self.header[0]) && numbers::is_digits(&cells[0]) {
             cells[0].clear();
         }
-        let filled = self.columns.iter().zip(cells).filter(|(_, cell)| !is_blank(cell));
+        let filled = self
+            .columns
+            .iter()
+            .zip(cells)
+            .filter(|(_, cell)| !cell.is_empty() && (self.is_export || !is_blank(cell)));
         let mut record: Record = filled.map(|(column, cell)| (column.clone(), Value::String(cell))).collect();
         self.last_id = record.get(&self.id_column).and_then(Value::as_str).map(|id| trimmed(id).to_owned());
+        if self.is_export {
+            return Ok(record);
+        }
         let own = record.get(&self.text_column).and_then(Value::as_str);
         let is_withheld = own.is_some_and(|cell| cell.starts_with(LONG_TEXT_MARK));
         // Beside a column of texts, one that is named `Text` may only say whether there is any.
@@ -160,15 +181,16 @@ impl Rows {
     }
 }
 
-/// Opens the file at its header, or at its first row if it has none.
-fn begin(file: File, options: &Options) -> Result<Splitter<Decoded>> {
+/// Opens the file at its header, or at its first row if it has none. Also says whether it is an export.
+fn begin(file: File, options: &Options) -> Result<(Splitter<Decoded>, bool)> {
     let mut decoded = text::stream(file, options.encoding.as_deref())?;
     let mut sample = Vec::new();
     decoded.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     let start = header::find(&sample, options)?;
+    let is_export = exports::begins_table(&sample);
     sample.drain(..start.bytes_before);
     let input = BufReader::with_capacity(64 << 10, Cursor::new(sample).chain(decoded));
-    Ok(Splitter::new(input, start.dialect, start.lines_before as u64))
+    Ok((Splitter::new(input, start.dialect, start.lines_before as u64), is_export))
 }
 
 /// DOS ended a file with the byte 0x1a.
@@ -187,7 +209,7 @@ impl Records for Rows {
             };
             match row {
                 Ok(cells) if cells.iter().all(|cell| is_blank(cell)) || is_header(&cells) => {}
-                Ok(cells) if self.is_other_header(&cells) => {
+                Ok(cells) if !self.is_export && self.is_other_header(&cells) => {
                     anyhow::bail!(
                         "it seems to be a header with other columns; import joined files one by one, or give --header-line if it is a row"
                     )
@@ -203,6 +225,10 @@ impl Records for Rows {
 
     fn other_text_column(&self) -> Option<&str> {
         self.last_text_column.as_deref()
+    }
+
+    fn is_exact(&self) -> bool {
+        self.is_export
     }
 
     fn separator(&self) -> Option<char> {

@@ -8,6 +8,7 @@ use memchr::memmem::Finder;
 use tideline_api::MAX_BODY_BYTES;
 
 use crate::load_file::{NEWLINE, SEPARATOR};
+use crate::read::text::not_utf8;
 
 /// How many commas within a field of several lines must fall as those of whole rows do, for that to be a doubt.
 const MIN_SEPARATORS: usize = 4;
@@ -26,7 +27,7 @@ pub struct Dialect {
 impl Dialect {
     /// A CSV file doubles a quote within a field. A load file has a rarer quote and leaves it as it is, but
     /// writes a line break as `®`.
-    fn is_load_file(self) -> bool {
+    pub fn is_load_file(self) -> bool {
         self.separator == SEPARATOR || self.quote.is_some_and(|quote| !"\"'".contains(quote))
     }
 }
@@ -91,8 +92,7 @@ impl<R: BufRead> Splitter<R> {
             start = end + self.separator.needle().len();
         }
         self.check_quotes(&cells)?;
-        let not_utf8 = "it is not UTF-8; if the whole file isn't, name its --encoding";
-        Ok(Some(str::from_utf8(&self.row).ok().context(not_utf8).map(|_| cells)))
+        Ok(Some(str::from_utf8(&self.row).ok().with_context(|| not_utf8(&self.row)).map(|_| cells)))
     }
 
     /// In a table without quoting, one cell may begin with a quote and a later one end in it. The lines from the one

@@ -86,7 +86,7 @@ pub struct Input {
     /// Whether the text's column has `paths` of text files, or the texts `inline`
     #[arg(long, value_name = "FORM", value_parser = choice::<Texts>, help_heading = SETTLING)]
     texts: Option<Texts>,
-    /// The encoding of the files that are not Unicode, such as shift_jis [default: windows-1252]
+    /// The encoding of the files that are not Unicode, such as windows-1252 or shift_jis
     #[arg(long, value_name = "NAME", help_heading = SETTLING)]
     encoding: Option<String>,
     /// What stands between the fields of a table, such as `|` or `tab` [default: what its header has]

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tideline_api::{DocumentBody, Vector, WriteRequest};
-use tideline_files::{ProposedSchema, Unscaler};
+use tideline_files::ProposedSchema;
 use tideline_model::{AttributeKind, Change, DocId, Document, ShardId};
 use tideline_replication::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 use tideline_runtime::RealDisk;
@@ -44,15 +44,6 @@ struct Output {
     withheld: u64,
     dimensions: Option<usize>,
     attributes: BTreeMap<String, AttributeKind>,
-    unscaler: Unscaler,
-}
-
-#[derive(Serialize)]
-struct Line {
-    #[serde(flatten)]
-    document: DocumentBody,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    unscaled: Vec<Vector>,
 }
 
 pub fn run(Arguments { data, output }: Arguments) -> Result<()> {
@@ -116,9 +107,6 @@ fn write_collection(
         doubts.display()
     );
     println!("  they fit: tideline collection create NAME {}", output.schema_flags());
-    if output.unscaler.has_failed() {
-        println!("  `cosine` would change some of their vectors, and `--metric dot` keeps them as they are");
-    }
     Ok(())
 }
 
@@ -135,19 +123,9 @@ fn reach(SalvagedHistory { checkpoint, last_write }: &SalvagedHistory) -> String
 impl Output {
     fn create(documents: &Path, doubts: &Path) -> Result<Self> {
         let create = |path| File::create_new(path).map(BufWriter::new);
-        let (written, unconfirmed, forked, withheld, dimensions, attributes, unscaler) = Default::default();
+        let (written, unconfirmed, forked, withheld, dimensions, attributes) = Default::default();
         let (documents, doubts) = (create(documents)?, create(doubts)?);
-        Ok(Self {
-            documents,
-            doubts,
-            written,
-            unconfirmed,
-            forked,
-            withheld,
-            dimensions,
-            attributes,
-            unscaler,
-        })
+        Ok(Self { documents, doubts, written, unconfirmed, forked, withheld, dimensions, attributes })
     }
 
     fn add(&mut self, found: Salvaged) -> Result<()> {
@@ -183,8 +161,7 @@ impl Output {
         self.written += 1;
         self.dimensions = self.dimensions.or(document.vectors().next().map(<[f32]>::len));
         self.attributes.extend(document.attributes.iter().map(|(name, value)| (name.clone(), value.kind())));
-        let unscaled = self.unscaler.unscaled(&document).into_iter().map(Vector::Numbers).collect();
-        write_line(&mut self.documents, &Line { document: body(document), unscaled })
+        write_line(&mut self.documents, &body(document))
     }
 
     fn schema_flags(&self) -> String {

@@ -1,0 +1,93 @@
+//! Knows the files that `export` and `salvage` write. Their values are those of a collection, and must come back as they were.
+
+use tideline_model::score::to_unit_length;
+
+use super::Fields;
+
+/// How many multiples of a vector are tried.
+const MAX_MULTIPLES: u32 = 1 << 16;
+
+pub fn is_ranked_table(columns: &[String]) -> bool {
+    columns.get(..3).is_some_and(|first| first == ["rank", "id", "score"])
+}
+
+/// Whether a table that begins so is an export. A program that saves a CSV file anew quotes all of its first cells or
+/// none. A load file that isn't ranked shows by its paths, such as `PROD_TEXT\0001\00000001.txt`.
+pub fn begins_table(sample: &[u8]) -> bool {
+    let mut lines = sample.split(|&byte| byte == b'\n').map(String::from_utf8_lossy);
+    let (header, row) = (lines.next().unwrap_or_default(), lines.next().unwrap_or_default());
+    let path = row.rsplit_once(r"_TEXT\").map(|it| it.1.replace(|it: char| it.is_ascii_digit(), "0"));
+    (header.starts_with(r#""rank","id","score""#) && !row.starts_with('"'))
+        || header.starts_with("þrankþ\x14þidþ\x14þscoreþ")
+        || (header.starts_with("þidþ")
+            && header.ends_with("þtext_pathþ\r")
+            && path.is_some_and(|path| path == "0000\\00000000.txtþ\r"))
+}
+
+/// Sends each column to the attribute that it came from, unless the user has `asked` for another.
+pub fn restore_names(fields: &mut Fields, asked: &Fields, columns: &[String]) {
+    for (place, column) in columns.iter().enumerate() {
+        if fields.renamed.get(column).is_some_and(|new| asked.renamed.values().any(|it| it == new)) {
+            continue;
+        }
+        if is_ranked_table(columns) && matches!((place, column.as_str()), (0 | 2, _) | (3, "score_bits")) {
+            fields.ignored.push(column.clone());
+        }
+        fields
+            .renamed
+            .insert(column.clone(), column.strip_prefix("attributes.").unwrap_or(column).to_owned());
+    }
+}
+
+/// Under the cosine metric a node scales each vector that it gets, which can change the last bits even of one that it
+/// has scaled before. Such a vector becomes a multiple of itself that the node will scale to its very bits.
+pub fn undo_scaling(vector: &mut Vec<f32>) {
+    let sum_of_powers = |power| vector.iter().map(|&x| f64::from(x).powi(power)).sum::<f64>();
+    // Rounding moves each square by at most 2^-23 of itself, and by a third of that on average. Errors of many
+    // components mostly cancel, so a vector that is further from length 1 than this is not a scaled one.
+    let may_be_scaled =
+        (sum_of_powers(2) - 1.0).abs() < 3.0 * f64::from(f32::EPSILON) * sum_of_powers(4).sqrt();
+    if !may_be_scaled || !is_rounded_unit(vector) {
+        return;
+    }
+    let multiple = |step: u32| {
+        let factor = 1.0 + (f64::from(step) * std::f64::consts::SQRT_2).fract() / f64::from(1 << (step % 16));
+        Vec::from_iter(vector.iter().map(|&x| (f64::from(x) * factor) as f32))
+    };
+    let mut multiples = (0..MAX_MULTIPLES).map(multiple);
+    if let Some(found) = multiples.find(|it| to_unit_length(it).as_ref() == Some(vector)) {
+        *vector = found;
+    }
+}
+
+/// Whether some vector of length 1 rounds to this one.
+fn is_rounded_unit(vector: &[f32]) -> bool {
+    let squares_halfway_to = |next: fn(f32) -> f32| -> f64 {
+        vector.iter().map(|x| f64::from(x.abs()).midpoint(next(x.abs()).into()).powi(2)).sum()
+    };
+    (squares_halfway_to(f32::next_down)..=squares_halfway_to(f32::next_up)).contains(&1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_vector_is_stored_again_with_the_same_bits() {
+        let mut changed = 0;
+        for seed in 0..40_000_u32 {
+            let mut bytes = vec![0; 4 * [2, 3, 8, 64, 768][seed as usize % 5]];
+            blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+            let mut given =
+                Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| i32::from_le_bytes(it) as f32));
+            // Many models have a few components that outweigh the rest.
+            given[0] *= [1.0, 10.0, 100.0][seed as usize % 3];
+            let stored = to_unit_length(&given).unwrap();
+            let mut sent = stored.clone();
+            undo_scaling(&mut sent);
+            assert!(to_unit_length(&sent).unwrap() == stored, "seed {seed}");
+            changed += u32::from(sent != stored);
+        }
+        assert!(changed > 0, "no vector needed it");
+    }
+}
