@@ -1,8 +1,8 @@
 //! The files of the audit log, and the room that they may take on their disk.
 //!
 //! Lines go to `audit-000001.jsonl`, `audit-000002.jsonl` and so on. Only the newest file is ever
-//! written, and none is deleted. It is synced to disk about a second after a line, and also when a
-//! node stops and when it starts.
+//! written, and none is deleted. A line that no request waits for is synced to disk about a second
+//! later, and also when a node stops and when it starts.
 //!
 //! Blocks are allocated beyond the end of the newest file before lines need them. So the room that
 //! has been promised to a line is there even if something else fills the disk meanwhile.
@@ -43,7 +43,7 @@ struct OpenFile {
     file: File,
     bytes: AtomicU64,
     /// Whoever syncs holds this lock, so all who wait for it meanwhile share the next sync.
-    synced_bytes: Mutex<u64>,
+    synced_bytes: Arc<Mutex<u64>>,
     sync_is_due: AtomicBool,
     /// After a failed sync, a later one may succeed although the lines are lost.
     has_failed: AtomicBool,
@@ -166,7 +166,7 @@ impl OpenFile {
         Self {
             file,
             bytes: 0.into(),
-            synced_bytes: 0.into(),
+            synced_bytes: Arc::default(),
             sync_is_due: false.into(),
             has_failed: false.into(),
         }
@@ -174,22 +174,25 @@ impl OpenFile {
 }
 
 impl Position {
-    /// Returns once the lines are on the disk. It runs apart from the writer thread, so that no
-    /// read waits for it.
+    /// Returns once the lines are on the disk. It runs apart from the writer thread, so that the lines
+    /// for the next sync are written meanwhile.
     pub async fn sync(self) -> io::Result<()> {
-        let mut synced_bytes = self.open.synced_bytes.lock().await;
-        if *synced_bytes >= self.bytes {
+        let Self { open, bytes } = self;
+        let mut synced_bytes = open.synced_bytes.clone().lock_owned().await;
+        if *synced_bytes >= bytes {
             return Ok(());
         }
-        let bytes = self.open.bytes.load(SeqCst);
-        let open = self.open.clone();
-        let sync = move || open.file.sync_data().inspect_err(|_| open.has_failed.store(true, SeqCst));
-        tokio::task::spawn_blocking(sync).await??;
-        if self.open.has_failed.load(SeqCst) {
-            return Err(io::Error::other("an earlier sync failed"));
-        }
-        *synced_bytes = bytes;
-        Ok(())
+        // The lock goes with the sync, so that the next one learns of a failure even if this client hangs up.
+        let sync = move || {
+            let written_bytes = open.bytes.load(SeqCst);
+            open.file.sync_data().inspect_err(|_| open.has_failed.store(true, SeqCst))?;
+            if open.has_failed.load(SeqCst) {
+                return Err(io::Error::other("an earlier sync failed"));
+            }
+            *synced_bytes = written_bytes;
+            Ok(())
+        };
+        tokio::task::spawn_blocking(sync).await?
     }
 
     #[cfg(test)]

@@ -1,10 +1,11 @@
 //! The audit log, which has a line of JSON for each request that came with a valid API key.
 //!
-//! A request is answered only once its line is in the file, so the line survives a crash of the
-//! process. A change also gets a line before it runs. That one is synced to disk first, and is
-//! written only if there is room for the change's second line as well.
+//! A request is answered only once its line is synced to disk, so the line survives a loss of power.
+//! A change also gets a line before it runs. That one is written only if there is room for the
+//! change's second line as well.
 
 mod files;
+mod grantless;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,12 +15,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use tideline_api::Secret;
 use tideline_model::{Error, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use files::{AuditFiles, FILE_BYTES, Position, SET_ASIDE_BYTES};
+use grantless::GrantlessQuota;
 
 /// How many requests may have a line yet to be written. It is more than a node takes at once, so
 /// requests wait for it only if the disk hangs while clients come and go.
@@ -119,6 +122,7 @@ pub struct AuditLog {
     lines: mpsc::UnboundedSender<WaitingLine>,
     permits: Arc<Semaphore>,
     records: AtomicU64,
+    grantless: Mutex<GrantlessQuota>,
 }
 
 impl AuditLog {
@@ -137,7 +141,14 @@ impl AuditLog {
             }
         })?;
         let permits = Arc::new(Semaphore::new(OPEN_RECORDS));
-        Ok(Self { folder: folder.to_owned(), shares_disk, lines, permits, records: AtomicU64::new(0) })
+        Ok(Self {
+            folder: folder.to_owned(),
+            shares_disk,
+            lines,
+            permits,
+            records: AtomicU64::new(0),
+            grantless: Mutex::default(),
+        })
     }
 
     /// Syncs the lines written so far. Call it before the process ends.
@@ -149,6 +160,11 @@ impl AuditLog {
     /// How much more the log may grow before ordinary requests are refused.
     pub(crate) fn room_bytes(&self) -> io::Result<u64> {
         Ok(files::Space::in_folder(&self.folder, self.shares_disk)?.spare_bytes)
+    }
+
+    /// Whether a request by this person, who has no grant, may still have a line.
+    pub(crate) fn admits_grantless(&self, name: &str) -> bool {
+        self.grantless.lock().take(name, || self.room_bytes().unwrap_or(u64::MAX))
     }
 
     /// Opens the record of one request.
@@ -176,12 +192,16 @@ pub struct AuditRecord<'a> {
 impl AuditRecord<'_> {
     /// Writes and syncs the first line of a change, and keeps room for its second.
     pub async fn begin(&mut self) -> Result<(), Error> {
-        let position = outcome(self.send(AuditStage::Begun)).await?;
-        position.sync().await.map_err(|fault| unwritable(&fault))
+        self.write_and_sync(AuditStage::Begun).await
     }
 
     pub async fn end(mut self, status: u16, accessed: Option<AccessedSnapshot>) -> Result<(), Error> {
-        outcome(self.send(AuditStage::Ended { status, accessed })).await.map(drop)
+        self.write_and_sync(AuditStage::Ended { status, accessed }).await
+    }
+
+    async fn write_and_sync(&mut self, stage: AuditStage) -> Result<(), Error> {
+        let position = outcome(self.send(stage)).await?;
+        position.sync().await.map_err(|fault| unwritable(&fault))
     }
 
     fn send(&mut self, stage: AuditStage) -> oneshot::Receiver<Written> {
@@ -275,5 +295,16 @@ mod tests {
         let begun_bytes = std::fs::metadata(folder.path().join("audit-000001.jsonl")).unwrap().len();
         let ended = outcome(change.send(AuditStage::Ended { status: 200, accessed: None })).await.unwrap();
         assert!(begun_bytes > 0 && ended.synced_bytes().await >= begun_bytes);
+    }
+
+    #[tokio::test]
+    async fn a_read_is_answered_only_once_its_line_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = AuditLog::open(folder.path(), &[]).unwrap();
+        let record = || log.record(AuditEntry::default(), Priority::Ordinary);
+        record().await.end(200, None).await.unwrap();
+        let ended_bytes = std::fs::metadata(folder.path().join("audit-000001.jsonl")).unwrap().len();
+        let next = outcome(record().await.send(AuditStage::Begun)).await.unwrap();
+        assert!(ended_bytes > 0 && next.synced_bytes().await >= ended_bytes);
     }
 }

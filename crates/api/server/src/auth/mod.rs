@@ -98,7 +98,7 @@ pub async fn authorize(
     let caller = match identify(&app, route.as_str(), &mut request).await {
         Ok(caller) => caller,
         Err(rejection) => {
-            let entry = entry_for_rejected(&request, &rejection);
+            let entry = entry_for_rejected(audit, &request, &rejection);
             return Box::pin(refuse_and_record(audit, entry, request, rejection.error)).await;
         }
     };
@@ -165,7 +165,7 @@ pub async fn refuse_unrouted(app: &App, mut request: Request, error: Error) -> R
             let user = user_of(&caller, request.headers()).unwrap_or_default();
             Some((entry_for(&request, caller.name(), user), priority(&caller, false)))
         }
-        Err(rejection) => entry_for_rejected(&request, &rejection),
+        Err(rejection) => entry_for_rejected(app.audit.as_ref(), &request, &rejection),
     };
     refuse_and_record(app.audit.as_ref(), entry, request, error).await
 }
@@ -286,9 +286,15 @@ async fn collection_in(request: &mut Request) -> String {
     parameters.iter().find(|&(key, _)| key == "name").map(|(_, name)| name.to_owned()).unwrap_or_default()
 }
 
-/// A person for whom the identity provider vouches gets a line even without a grant. A stranger gets none.
-fn entry_for_rejected(request: &Request, rejection: &Rejection) -> Option<(AuditEntry, Priority)> {
-    let token = rejection.token.as_ref()?;
+/// A person for whom the identity provider vouches gets a line even without a grant, up to a quota.
+/// A stranger gets none.
+fn entry_for_rejected(
+    audit: Option<&AuditLog>,
+    request: &Request,
+    rejection: &Rejection,
+) -> Option<(AuditEntry, Priority)> {
+    let token =
+        rejection.token.as_ref().filter(|it| audit.is_some_and(|log| log.admits_grantless(&it.name)))?;
     Some((entry_for(request, Some(&token.name), token.user.clone()), Priority::Ordinary))
 }
 
