@@ -31,6 +31,8 @@ pub(super) fn client(settings: &OidcSettings) -> Result<reqwest::Client> {
     let authorities = reqwest::Certificate::from_pem_bundle(&settings.authorities).map_err(failure)?;
     let builder = reqwest::Client::builder()
         .no_proxy()
+        // A fetch must not share the connection of one that hangs.
+        .pool_max_idle_per_host(0)
         .redirect(reqwest::redirect::Policy::none())
         .timeout(FETCH_TIMEOUT);
     authorities

@@ -8,9 +8,11 @@ mod settings;
 mod signatures;
 mod tokens;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tideline_api::{ProviderBody, Secret};
 use tideline_model::{Digest, Error, Result};
@@ -103,20 +105,37 @@ impl IdentityProvider {
         kept.filter(|it| it.metadata.issuer == self.settings.issuer)
             .into_iter()
             .for_each(|it| self.adopt(it));
+        // Fetches overlap, so that one which hangs keeps no new key out. Their timeout bounds their number.
+        let later = stream::repeat(()).then(|()| self.until_refresh_is_due());
+        let fetch =
+            |()| async { (Instant::now(), discovery::fetch(&self.http, &self.settings.issuer).await) };
+        let mut fetches = pin!(stream::iter([()]).chain(later).map(fetch).buffer_unordered(usize::MAX));
+        let mut newest_success = None;
         loop {
-            let began = Instant::now();
-            if let Err(error) = self.refresh(node, &mut saved).await {
+            let (began, fetched) = fetches.next().await.expect("the stream is endless");
+            if Some(began) < newest_success {
+                // It may have a key that has been withdrawn since.
+                continue;
+            }
+            let kept = async {
+                let publication = fetched?;
+                newest_success = Some(began);
+                self.keep(publication, node, &mut saved).await
+            };
+            if let Err(error) = kept.await {
                 node.env.failures.report("refresh_identity_provider", &error);
             }
-            self.refreshed.send_replace(Some(began));
-            sleep(LEAST_REFRESH_INTERVAL).await;
-            _ = timeout(REFRESH_INTERVAL, self.refresh_wanted.notified()).await;
+            self.refreshed.send_modify(|last| *last = Some(began).max(*last));
         }
     }
 
+    async fn until_refresh_is_due(&self) {
+        sleep(LEAST_REFRESH_INTERVAL).await;
+        _ = timeout(REFRESH_INTERVAL, self.refresh_wanted.notified()).await;
+    }
+
     /// `saved` is what the file holds.
-    async fn refresh(&self, node: &Node, saved: &mut Vec<u8>) -> Result<()> {
-        let publication = discovery::fetch(&self.http, &self.settings.issuer).await?;
+    async fn keep(&self, publication: Publication, node: &Node, saved: &mut Vec<u8>) -> Result<()> {
         let json = serde_json::to_vec(&publication).expect("it was read from JSON");
         if self.known().is_none_or(|known| known.0 != publication) {
             self.adopt(publication);

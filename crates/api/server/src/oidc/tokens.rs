@@ -46,6 +46,9 @@ pub(super) enum Rejection {
 
 #[derive(Deserialize)]
 struct Claims {
+    /// The library would also accept a list that includes our issuer.
+    #[serde(rename = "iss")]
+    _issuer: String,
     sub: String,
     exp: f64,
     nbf: Option<f64>,
@@ -84,7 +87,7 @@ impl Token {
         }
     }
 
-    fn of(Claims { sub, exp, nbf, iat, others }: Claims, groups_claim: &str) -> Result<Self, Rejection> {
+    fn of(Claims { sub, exp, nbf, iat, others, .. }: Claims, groups_claim: &str) -> Result<Self, Rejection> {
         // A provider signs its notices of logouts and other events with the same key, for the same audience.
         if !(1..=MAX_NAME_BYTES).contains(&sub.len()) || others.contains_key("events") {
             return Err(Rejection::Invalid("it identifies nobody"));

@@ -164,11 +164,16 @@ pub fn check_name(name: &str) -> Result<()> {
 }
 
 /// Describes a collection to a caller. A key with a filter or scopes is not shown the legal holds,
-/// because a hold's label may name a matter that the key must not know of.
+/// because a hold's label may name a matter that the key must not know of. Nor does it learn when others purge.
+/// It is told only whether there has ever been a purge, which an import needs to keep purged mail out.
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
     let body = described(app, collection);
     let sees_all = caller.for_collection(&collection.name).is_ok_and(|it| !it.grant().is_confined());
-    if sees_all { body } else { CollectionBody { holds: Vec::new(), hold_scopes: [].into(), ..body } }
+    if sees_all {
+        return body;
+    }
+    let last_purge = if body.last_purge.0 > 0 { body.snapshot.max(body.last_purge) } else { body.last_purge };
+    CollectionBody { holds: Vec::new(), hold_scopes: [].into(), last_purge, erasing: Vec::new(), ..body }
 }
 
 /// Describes a collection for a response.
