@@ -26,6 +26,7 @@ pub mod disks;
 mod export;
 mod follow;
 mod frame;
+mod had_api_keys;
 mod join;
 mod keys;
 mod leader_requests;
@@ -62,6 +63,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
+pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
 pub use store::stopped;
 
@@ -285,6 +287,7 @@ impl Log {
                     Some(encode(&self.context.replicas()?.has_room_for(shard).await))
                 }
                 LogRequest::SpareRoom => Some(encode(&self.context.replicas()?.spare_room().await)),
+                LogRequest::HadApiKeys => Some(encode(&self.knows_of_api_keys().await?)),
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),

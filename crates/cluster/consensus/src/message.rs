@@ -69,6 +69,9 @@ pub enum LogRequest {
     /// Asks how large a replica the receiver can take and still leave writes their room. The reply is a
     /// [`tideline_state::Size`]. This needs version 5.
     SpareRoom,
+    /// Asks whether the receiver knows that the cluster has had API keys. The reply is a `bool`. The sender doesn't
+    /// know the cluster's version yet, and a program that lacks version 6 doesn't reply.
+    HadApiKeys,
     /// An operator lets a roll call end without these nodes. The reply is a `Vec<NodeId>` of those that it waits for.
     GoOnWithout(BTreeSet<NodeId>),
 }

@@ -72,7 +72,7 @@ impl Caller {
         request.extensions_mut().insert(KeyWait::default());
         let is_open = || app.root_key_hash.is_none() && !app.node.log.cluster_state().has_had_api_keys();
         if is_open() {
-            app.key_history.catch_up_for(&app.node, route).await?;
+            app.key_history.catch_up_for(&app.node, request.method(), route).await?;
         }
         if is_open() {
             app.allowed_hosts.check(request.uri(), request.headers())?;
