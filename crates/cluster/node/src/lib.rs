@@ -26,13 +26,13 @@ pub use tideline_consensus::HAD_API_KEYS_MARK;
 pub use tideline_consensus::disks::has_joined_no_cluster;
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
-    AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot,
+    AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot, Version,
 };
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
-use tideline_state::{ApiKey, Collection, CollectionSpec, Command, NodeSpec};
+use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec, Refusal};
 use tideline_transport::{Handler, Network, Service};
 use tokio::time::{sleep, timeout};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
@@ -40,6 +40,9 @@ pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
 /// How long a removal waits for the leader to take the node's vote.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(20);
 const VOTE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often a request plans its command anew, because others have changed what it saw, before it gives up.
+const MAX_PLANS: usize = 16;
 
 /// What a node is started with. The first seven fields are explained in [`tideline_consensus::Config`].
 pub struct Config {
@@ -209,10 +212,29 @@ impl Node {
     }
 
     pub async fn drop_collection(&self, name: &str) -> Result<()> {
-        let collection = self.collection(name).await?;
-        // Checking first keeps a command that would only be refused out of the log.
-        collection.require_no_hold()?;
-        self.commit(Command::DropCollection(collection.id)).await.map(drop)
+        let collection = self.collection(name).await?.id;
+        self.commit_planned(|cluster_state| {
+            // Checking first keeps a command that would only be refused out of the log.
+            cluster_state.collection_by_id(collection).map_or(Ok(()), |it| it.require_no_hold())?;
+            Ok(match cluster_state.version() >= Version::V6 {
+                true => Command::DropUnlessKept { collection, seen: cluster_state.position() },
+                false => Command::DropCollection(collection),
+            })
+        })
+        .await
+    }
+
+    /// Voids the drops that are on their way, if there is such a collection. A request that would find the collection
+    /// and answer as if it had made it does this first. A late drop would otherwise take what its client then writes.
+    pub async fn keep_collection(&self, name: &str) -> Result<()> {
+        let cluster_state = self.log.read_index().await?;
+        if let Ok(found) = cluster_state.collection(name)
+            && cluster_state.version() >= Version::V6
+        {
+            // It is refused only if a drop has come first.
+            _ = self.log.commit(Command::KeepCollection(found.id)).await?;
+        }
+        Ok(())
     }
 
     /// Starts or stops draining a node. Its replicas and its vote move to other nodes in the background.
@@ -259,7 +281,8 @@ impl Node {
     /// Sets what a group of the identity provider may do, or with `None` takes that away.
     pub async fn set_grant(&self, group: String, grant: Option<Grant>) -> Result<()> {
         let seen = self.log.read_index().await?.position();
-        self.commit(Command::SetGrant { group, grant: grant.map(Arc::new), seen }).await.map(drop)
+        self.commit(Command::SetGrant { group: group.clone(), grant: grant.map(Arc::new), seen }).await?;
+        self.log.cluster_state().require_known_group(&group)
     }
 
     pub async fn create_key(&self, key: Arc<ApiKey>) -> Result<()> {
@@ -274,6 +297,17 @@ impl Node {
         let cluster_state = self.log.read_index().await?;
         let id = cluster_state.nodes().find(|node| node.spec.name == name).map(|node| node.spec.id);
         id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no node named {name}")))
+    }
+
+    /// Commits the command that `plan` makes of this node's cluster state, and plans again if that was outdated.
+    async fn commit_planned(&self, plan: impl Fn(&ClusterState) -> Result<Command>) -> Result<()> {
+        for _ in 0..MAX_PLANS {
+            match self.log.commit(plan(&self.log.cluster_state())?).await? {
+                Err(Refusal::Outdated) => drop(self.log.read_index().await?),
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+        Err(Refusal::Outdated.into())
     }
 
     async fn commit(&self, command: Command) -> Result<Snapshot> {

@@ -146,6 +146,7 @@ impl Node {
         if scope_chains.is_some() {
             self.log.require_version(Version::V5, "an archive with hash chains for its scopes").await?;
         }
+        self.keep_collection(&spec.name).await?;
         let mut cluster_state = self.log.read_index().await?;
         let existing = cluster_state.collection(&spec.name).ok().cloned();
         let extended = existing.as_ref().filter(|it| it.can_go_on_to(&origin));

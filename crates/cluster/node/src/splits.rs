@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tideline_model::{Result, Version};
-use tideline_state::{Collection, Command, Refusal, SplitStep};
+use tideline_state::{Collection, Command, SplitStep};
 
 use crate::Node;
 
@@ -21,17 +21,13 @@ impl Node {
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }
 
-    /// Gives up the split that is under way, if there is one.
+    /// Gives up the split that is under way, if there is one, and voids the requests for one that are on their way.
     pub async fn cancel_split(&self, name: &str) -> Result<Arc<Collection>> {
         let cluster_state = self.log.read_index().await?;
-        let (collection, seen) = (cluster_state.collection(name)?, cluster_state.position());
-        if collection.splitting_into().is_some() {
-            let cancel = Command::Split(SplitStep::Cancel { collection: collection.id, seen });
-            match self.log.commit(cancel).await? {
-                // If it is outdated, the split has ended meanwhile, and there is nothing to cancel.
-                Ok(_) | Err(Refusal::Outdated) => {}
-                Err(refusal) => return Err(refusal.into()),
-            }
+        let collection = cluster_state.collection(name)?;
+        if collection.splitting_into().is_some() || cluster_state.version() >= Version::V6 {
+            let cancel = |seen| Command::Split(SplitStep::Cancel { collection: collection.id, seen });
+            self.commit_planned(|cluster_state| Ok(cancel(cluster_state.position()))).await?;
         }
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }

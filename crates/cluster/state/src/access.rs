@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Digest, Error, ErrorCode, Grant, GroupGrant, Snapshot};
+use tideline_model::{Digest, Error, ErrorCode, Grant, GroupGrant, Snapshot, Version};
 
 use crate::credentials::GroupRecord;
 use crate::{ApiKey, ClusterState, Outcome, Refusal};
@@ -41,6 +41,12 @@ impl ClusterState {
         self.api_keys.groups.keys().filter_map(|group| self.group_grant(group))
     }
 
+    /// Fails with `not_found` if the group has never had a grant.
+    pub fn require_known_group(&self, group: &str) -> Result<(), Error> {
+        let unknown = || Error::new(ErrorCode::NotFound, format!("no group named {group:?} has a grant"));
+        self.api_keys.groups.get(group).map(drop).ok_or_else(unknown)
+    }
+
     /// A group is remembered even without a grant, so that a late command can't give it back what was taken away.
     pub(crate) fn set_grant(
         &mut self,
@@ -52,11 +58,13 @@ impl ClusterState {
         match self.api_keys.groups.get(group) {
             Some(record) if record.changed_at > seen && record.grant == *grant => return Ok(self.position),
             Some(record) if record.changed_at > seen => return Err(Refusal::Outdated),
+            None if grant.is_none() && self.version < Version::V6 => self.require_known_group(group)?,
+            // The group's first grant may be on its way.
             None if grant.is_none() => {
-                return Err(
-                    Error::new(ErrorCode::NotFound, format!("no group named {group:?} has a grant")).into()
-                );
+                Arc::make_mut(&mut self.api_keys).unknown_group_revoked_at = Some(at);
+                return Ok(at);
             }
+            None if self.api_keys.unknown_group_revoked_at > Some(seen) => return Err(Refusal::Outdated),
             None if self.api_keys.groups.len() >= MAX_GROUPS => {
                 return Err(Error::new(
                     ErrorCode::Conflict,

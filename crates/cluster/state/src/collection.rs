@@ -51,7 +51,7 @@ pub struct Collection {
     pub shards_at_creation: Option<u32>,
     #[serde(default, skip_serializing_if = "Splits::are_none")]
     pub splits: Splits,
-    /// The legal holds, each with the position that placed it.
+    /// The legal holds, each with the position that last placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
     /// The scope of each hold that covers only one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -82,6 +82,9 @@ pub struct Collection {
     /// Its last write before the cluster's version rose to 5, if it is older than that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgraded_after: Option<Snapshot>,
+    /// Drops that were sent before this position are void. It is set from version 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_at: Option<Snapshot>,
 }
 
 impl Collection {

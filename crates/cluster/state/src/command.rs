@@ -62,6 +62,14 @@ pub enum Command {
     },
     /// Drops a collection. It succeeds if the collection is gone already, and is refused under a legal hold.
     DropCollection(CollectionId),
+    /// Like `DropCollection`, but refused if the collection has been kept since the position `seen`. This needs
+    /// version 6.
+    DropUnlessKept {
+        collection: CollectionId,
+        seen: Snapshot,
+    },
+    /// Voids the drops of this collection that are on their way. Placing a hold does so too. This needs version 6.
+    KeepCollection(CollectionId),
     /// Adds attributes to a schema. One that exists with the same type is ignored. If one exists with another
     /// type, the whole command is refused.
     AddAttributes {

@@ -25,6 +25,9 @@ pub(crate) struct ApiKeys {
     /// Every group of the identity provider that has ever had a grant.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub groups: BTreeMap<Arc<str>, GroupRecord>,
+    /// When a group that had never had a grant was last revoked. It is set from version 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown_group_revoked_at: Option<Snapshot>,
 }
 
 /// A group's grant, and the position that set or removed it.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value};
+use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value, Version};
 
 use crate::{ClusterState, Collection, Outcome, Refusal};
 
@@ -46,13 +46,11 @@ impl ClusterState {
     ) -> Outcome {
         let Collection { holds, hold_scopes, .. } = &**self.collection_by_id(id)?;
         if holds.contains_key(label) {
-            let other = || {
-                Error::new(
-                    ErrorCode::Conflict,
-                    format!("the hold {label:?} covers something else; use another label"),
-                )
-            };
-            return if hold_scopes.get(label) == scope { Ok(self.position) } else { Err(other().into()) };
+            if hold_scopes.get(label) != scope {
+                let message = format!("the hold {label:?} covers something else; use another label");
+                return Err(Error::new(ErrorCode::Conflict, message).into());
+            }
+            return self.place_hold_again(at, id, label);
         }
         let (count, most) = match scope {
             Some(_) => (hold_scopes.len(), MAX_HOLDS_ON_SCOPES),
@@ -64,7 +62,16 @@ impl ClusterState {
         let collection = self.collection_mut(id);
         Arc::make_mut(&mut collection.holds).insert(label.to_owned(), at);
         Arc::make_mut(&mut collection.hold_scopes).extend(scope.map(|it| (label.to_owned(), it.clone())));
-        Ok(at)
+        self.keep_collection(at, id)
+    }
+
+    /// Gives the hold a new position, which voids the releases that are on their way.
+    fn place_hold_again(&mut self, at: Snapshot, id: CollectionId, label: &str) -> Outcome {
+        if self.version < Version::V6 {
+            return Ok(self.position);
+        }
+        Arc::make_mut(&mut self.collection_mut(id).holds).insert(label.to_owned(), at);
+        self.keep_collection(at, id)
     }
 
     pub(crate) fn release_hold(

@@ -46,6 +46,8 @@ impl ClusterState {
                 self.create_collection(at, spec, *seen, PlacementOrder::Groups)
             }
             Command::DropCollection(id) => self.drop_collection(at, *id),
+            Command::DropUnlessKept { collection, seen } => self.drop_unless_kept(at, *collection, *seen),
+            Command::KeepCollection(id) => self.keep_collection(at, *id),
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
             Command::Split(step) => self.split(at, step),
@@ -262,6 +264,7 @@ impl ClusterState {
             scope_chains: None,
             sealed: Arc::default(),
             upgraded_after: None,
+            kept_at: None,
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));
@@ -302,6 +305,19 @@ impl ClusterState {
             return Err(Error::invalid(format!("replicas: must be from 1 to {nodes}, the number of nodes")));
         }
         Ok((shards, replicas))
+    }
+
+    pub(crate) fn keep_collection(&mut self, at: Snapshot, id: CollectionId) -> Outcome {
+        self.collection_by_id(id)?;
+        self.collection_mut(id).kept_at = (self.version >= Version::V6).then_some(at);
+        Ok(at)
+    }
+
+    fn drop_unless_kept(&mut self, at: Snapshot, id: CollectionId, seen: Snapshot) -> Outcome {
+        if self.collections.get(&id).is_some_and(|it| it.kept_at > Some(seen)) {
+            return Err(Refusal::Outdated);
+        }
+        self.drop_collection(at, id)
     }
 
     fn drop_collection(&mut self, at: Snapshot, id: CollectionId) -> Outcome {

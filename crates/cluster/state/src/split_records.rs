@@ -55,6 +55,6 @@ pub struct Splits {
 
 impl Splits {
     pub(crate) fn are_none(&self) -> bool {
-        self.counts.is_empty()
+        self.changed_at == Snapshot(0)
     }
 }

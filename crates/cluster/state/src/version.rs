@@ -35,6 +35,7 @@ impl Command {
             Command::Split(_) => Version::V5,
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::ReportSwept { .. } => Version::V6,
+            Command::DropUnlessKept { .. } | Command::KeepCollection(_) => Version::V6,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)

@@ -60,6 +60,7 @@ pub async fn create(
         let trial = app.models.embed(&schema, &["dimensions".to_owned()], TextRole::Document).await?;
         schema.dimensions = Some(trial[0].len() as u32);
     }
+    app.node.keep_collection(&name).await?;
     let spec = CollectionSpec { name, schema, shards, replicas };
     let collection = match names_rule {
         true => app.node.create_collection(spec).await?,

@@ -8,6 +8,7 @@ mod draining;
 mod epochs;
 mod failover;
 mod large_frames;
+mod late_commands;
 mod limits;
 mod long_values;
 mod one_round;
