@@ -35,4 +35,4 @@ We found this by reading the code. A unit test has the ranking, and no large clu
 | Rank those last | A coordinator that can reach such a node, and not its peer, would always ask the wrong one first. |
 | **Rank last those that the coordinator has found silent too** | Two witnesses must agree, and one reply undoes it. |
 
-A shard that has only one live replica can still be hedged to an absent one. That needs two replicas, or two failures.
+A shard that has only one live replica is [no longer hedged](bugs/memory-and-time/bug-hedge-to-an-absent-replica.md) to an absent one.

@@ -307,9 +307,13 @@ impl Dispatch {
     }
 
     /// Moves the shards that are still waiting for their first replica to their second. That can't change the
-    /// answer. It happens to each shard only once, so it can't keep a round from ending either.
-    pub fn hedge(&mut self, hedge: Hedge) {
-        let spared = self.shards.iter().filter(|(_, it)| it.replicas.untried_spare().is_some());
+    /// answer. It happens to each shard only once, so it can't keep a round from ending either. No work is given up
+    /// for a replica that `is_absent`.
+    pub fn hedge(&mut self, hedge: Hedge, is_absent: impl Fn(NodeId) -> bool) {
+        let spared = self
+            .shards
+            .iter()
+            .filter(|(_, it)| it.replicas.untried_spare().is_some_and(|node| !is_absent(node)));
         let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
         let rescanned = BTreeSet::from_iter(spared.iter().copied().filter(|it| self.shards[it].is_rescanned));
         let is_late = |it: &Attempt| {

@@ -450,7 +450,8 @@ impl<R: Round> Running<'_, R> {
         if let Some(hedge) =
             self.stragglers.hedge(&self.rounds.log.router().grid()).filter(|_| !budget.is_spent())
         {
-            self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive });
+            let is_absent = |node| self.rounds.peers.is_silent(node) && !self.rounds.log.seems_alive(node);
+            self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive }, is_absent);
         }
         budget.spend(self.round.dispatch().failovers() - before);
         // The wait for a stuck node looks like an overload, so only the budget limits this.
