@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use reqwest::{Certificate, ClientBuilder, Url};
 
+/// A crowded node closes a connection after 7 idle seconds, and a request that met that would get no answer.
+const KEEP_IDLE_FOR: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that has requests in flight and falls silent is pinged, and replaced if it doesn't
 /// answer. Otherwise every later request would be stuck on it for as long as TCP keeps retrying.
@@ -99,6 +101,7 @@ fn probe_url(node: &Url) -> Url {
 fn builder() -> ClientBuilder {
     reqwest::Client::builder()
         .no_proxy()
+        .pool_idle_timeout(KEEP_IDLE_FOR)
         .http2_keep_alive_interval(PING_AFTER)
         .http2_keep_alive_timeout(PING_TIMEOUT)
         .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -137,6 +140,29 @@ mod tests {
             tokio::task::yield_now().await;
         }
         send().await
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_not_used_once_a_crowded_node_may_be_closing_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((stream, peer)) = listener.accept().await {
+                let name = move |_| {
+                    std::future::ready(Ok::<_, std::io::Error>(hyper::Response::new(peer.to_string())))
+                };
+                let protocols = auto::Builder::new(TokioExecutor::new());
+                tokio::spawn(protocols.serve_connection(TokioIo::new(stream), service_fn(name)).into_owned());
+            }
+        });
+        let check = async |builder: ClientBuilder| {
+            let client = builder.build().unwrap();
+            let own_address = async || client.get(&node).send().await.unwrap().text().await.unwrap();
+            let first = own_address().await;
+            tokio::time::sleep(Duration::from_secs(6)).await;
+            assert_ne!(own_address().await, first);
+        };
+        tokio::join!(check(builder()), check(builder().http2_prior_knowledge()));
     }
 
     #[tokio::test]
