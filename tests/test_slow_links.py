@@ -101,10 +101,10 @@ def succeeds(client, method, path, body=None):
 @pytest.mark.parametrize("large", ["answer", "request"])
 def test_a_large_frame_gets_through_a_slow_link(nodes, large):
     tags = [os.urandom(100).hex() for _ in range(LARGE_BYTES // 200)]
-    request = {
-        "answer": ("GET", f"{CASES}/documents/large"),
+    method, path, body = {
+        "answer": ("GET", f"{CASES}/documents/large", None),
         "request": ("POST", f"{CASES}/search", {"filter": {"in": {"tag": tags}}}),
     }[large]
-    # A busy machine can stall a proxy or cost the log its leader, so a request is tried a few times.
     with ThreadPoolExecutor() as pool:
-        assert all(pool.map(lambda node: any(succeeds(node, *request) for _ in range(4)), nodes))
+        for answer in pool.map(lambda node: node.request(method, path, json=body), nodes):
+            assert answer.is_success, answer.text

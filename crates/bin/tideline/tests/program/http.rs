@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use serde_json::json;
+use tideline_api::WriteRequest;
 use tideline_client::{Client, Failure, SearchOptions};
 use tideline_corpus::Adversary;
-use tideline_model::{Change, Document, ErrorCode, Ranking, Search, Write};
+use tideline_model::{Change, Document, Error, ErrorCode, Ranking, Search, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::support::{Record, Serve, cluster_of, eventually, with_retries};
+use crate::support::{Record, Serve, cluster_of, endless, eventually, with_retries};
 
 async fn metric(client: &Client, name: &str) -> Option<f64> {
     let page = client.metrics().await.unwrap();
@@ -30,6 +31,12 @@ async fn rounds_begun(client: &Client) -> f64 {
     count
 }
 
+fn missed_deadline<T>(outcome: Result<T, Failure>) -> Error {
+    let Err(Failure::Refused(late)) = outcome else { panic!("it was not refused") };
+    assert!(late.code == ErrorCode::Incomplete && late.message.contains("deadline"), "{late:?}");
+    late
+}
+
 #[tokio::test]
 async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     // n4 has no vote, so with it paused a search gets its snapshot and then waits for shards.
@@ -40,31 +47,28 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     record.write(&client, &adversary.write()).await;
     let search = Search::top(10, Ranking::Listing);
 
-    // On a busy machine the deadline may pass before any shard is asked, and only then is there another try. Each
-    // has its own pause, because a node that stays paused is given up after a few seconds.
-    let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
-    for tries in 1.. {
-        record.verify(&client, &search).await;
-        let before = rounds_begun(&client).await;
-        cluster.pause(3);
-        let outcome = client.search("cases", &search, &hasty).await;
-        cluster.resume(3);
-        let Err(Failure::Refused(late)) = outcome else { panic!("served") };
-        assert!(late.code == ErrorCode::Incomplete && late.message.contains("deadline"), "{late:?}");
-        let has_asked = rounds_begun(&client).await > before;
-        assert_eq!(!late.shards.is_empty(), has_asked, "{late:?}");
-        if has_asked {
-            break;
-        }
-        assert!(tries < 5, "{late:?}");
-    }
+    let long = endless::search();
+    let settings = serde_json::from_value(endless::settings()).unwrap();
+    with_retries(|| client.create_collection("notes", &settings)).await.unwrap();
+    let (write, _) = tideline_api::parse::<WriteRequest>(endless::write().to_string().as_bytes())
+        .unwrap()
+        .into_parts()
+        .unwrap();
+    with_retries(|| client.write("notes", &write, None)).await.unwrap();
     record.verify(&client, &search).await;
+
+    // A busy machine may use up the short deadline before any shard is asked, but not the long one.
+    let hasty = SearchOptions { timeout: Some(Duration::from_millis(500)), ..SearchOptions::default() };
+    let before = rounds_begun(&client).await;
     cluster.pause(3);
+    let late = missed_deadline(client.search("cases", &search, &hasty).await);
+    assert_eq!(!late.shards.is_empty(), rounds_begun(&client).await > before, "{late:?}");
+    let patient = SearchOptions { timeout: Some(Duration::from_secs(10)), ..SearchOptions::default() };
+    assert_eq!(missed_deadline(client.search("notes", &long, &patient).await).shards.len(), 1);
 
     let named =
         SearchOptions { timeout: Some(Duration::from_secs(600)), request_id: Some("r/1".into()), ..hasty };
-    // A cancellation that came too early would wait a second for the paused node, which is given up after a few.
-    let mut stuck = Box::pin(client.search("cases", &search, &named));
+    let mut stuck = Box::pin(client.search("notes", &long, &named));
     tokio::select! {
         outcome = &mut stuck => panic!("{outcome:?}"),
         () = await_metric(&client, "tideline_searches_running", 1.0) => {}
@@ -78,7 +82,7 @@ async fn a_stuck_search_ends_by_its_deadline_by_cancellation_or_by_a_hang_up() {
     );
 
     tokio::select! {
-        outcome = client.search("cases", &search, &named) => panic!("{outcome:?}"),
+        outcome = client.search("notes", &long, &named) => panic!("{outcome:?}"),
         () = await_metric(&client, "tideline_searches_running", 1.0) => {}
     }
     await_metric(&client, "tideline_searches_running", 0.0).await;

@@ -1,12 +1,11 @@
 //! Checks that a key's filter confines its searches, fetches, writes and receipts.
 
-use std::cell::Cell;
-
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tideline_api::{SearchOptions, SearchRequest};
 
 use super::{SEARCH, SecureCluster, WRITE, document};
-use crate::support::{PROGRAM, eventually};
+use crate::support::{PROGRAM, endless, eventually};
 
 fn ids(answer: &Value) -> Vec<&str> {
     answer["hits"].as_array().unwrap().iter().map(|hit| hit["id"].as_str().unwrap()).collect()
@@ -94,43 +93,25 @@ async fn of_keys_that_race_for_an_id_exactly_one_gets_it() {
 
 #[tokio::test]
 async fn a_search_is_cancelled_only_by_the_key_that_sent_it() {
-    // n4 has no vote, so with it paused a search gets its snapshot and then waits for shards.
-    let secure = SecureCluster::start(4).await;
+    let secure = SecureCluster::start(3).await;
     let mine = secure.key_for("m1").await;
     let theirs = secure.key_for("m2").await;
-    let settings = json!({"replicas": 1, "attributes": {"matter": "keyword"}});
-    secure.ok(&secure.root, "PUT /v1/collections/thin", settings).await;
+    secure.ok(&secure.root, "PUT /v1/collections/notes", endless::settings()).await;
+    secure.ok(&secure.root, "POST /v1/collections/notes/write", endless::write()).await;
 
-    // A paused node is given up after a few seconds, which one slow sync of the audit log can take. The
-    // search then ends by itself and names that cause, and only then is there another try.
-    let body = json!({"request_id": "r", "timeout_ms": 600_000});
-    for tries in 1.. {
-        secure.ok(&mine, "POST /v1/collections/thin/search", json!({})).await;
-        secure.cluster.pause(3);
-        let has_ended = Cell::new(false);
-        let cancel = async |key| secure.send_to(0, key, "DELETE /v1/searches/r", &body).await.status;
-        let cancels = async {
-            let has_begun = || async {
-                let metrics = secure.cluster.client(0).metrics().await.ok()?;
-                (metrics.contains("searches_running 1") || has_ended.get()).then_some(())
-            };
-            eventually("the search to begin", has_begun).await;
-            (cancel(&theirs).await, cancel(&mine).await)
+    let mut body = json!(SearchRequest::new(&endless::search(), &SearchOptions::default()));
+    (body["request_id"], body["timeout_ms"]) = (json!("r"), json!(600_000));
+    let cancel = async |key| secure.send_to(0, key, "DELETE /v1/searches/r", &json!({})).await.status;
+    let cancels = async {
+        let has_begun = || async {
+            secure.cluster.client(0).metrics().await.ok()?.contains("searches_running 1").then_some(())
         };
-        let search = async {
-            let answer = secure.send_to(0, &mine, "POST /v1/collections/thin/search", &body).await;
-            has_ended.set(true);
-            answer
-        };
-        let (search, cancels) = tokio::join!(search, cancels);
-        secure.cluster.resume(3);
-        let names_lost_shards =
-            search.body["error"]["message"].as_str().unwrap_or_default().contains("replica of");
-        if !names_lost_shards {
-            return assert_eq!((search.status, cancels), (504, (404, 200)), "{}", search.body);
-        }
-        assert!(cancels == (404, 404) && tries < 5, "{cancels:?} in try {tries}");
-    }
+        eventually("the search to begin", has_begun).await;
+        (cancel(&theirs).await, cancel(&mine).await)
+    };
+    let (search, cancels) =
+        tokio::join!(secure.send_to(0, &mine, "POST /v1/collections/notes/search", &body), cancels);
+    assert_eq!((search.status, cancels), (504, (404, 200)), "{}", search.body);
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! What these tests share: starting clusters, waiting for conditions, and retrying requests.
 
+pub mod endless;
 mod record;
 mod serve;
 
