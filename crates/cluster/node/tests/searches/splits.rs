@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tideline_model::{ErrorCode, NodeId};
+use tideline_search::Options;
 use tideline_transport::Service;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::{CASES, Cluster, Delivery};
+use crate::cluster::{CASES, Cluster, Delivery, Packet};
 
 impl Cluster {
     async fn shards(&self) -> u32 {
@@ -66,6 +67,23 @@ async fn the_old_shards_last_as_long_as_requests_from_before_the_switch_read_the
     }
     sleep(Duration::from_secs(60)).await;
     assert_eq!(ask().await.unwrap_err().code, ErrorCode::ShardUnavailable);
+}
+
+/// The search is not polled meanwhile, as if its coordinator had been paused.
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_search_that_was_paused_across_a_switch_is_answered_by_the_new_shards() {
+    let mut cluster = Cluster::with_shards(3, 3, 2, 1).await;
+    let (node, search) = (cluster.nodes[0].clone(), cluster.vector_search());
+    let patient = Options { timeout: Duration::from_secs(600), ..Options::default() };
+    let mut paused = Box::pin(node.searcher.search(CASES, search, patient));
+    cluster.tamper(|_| Vec::new());
+    assert!(timeout(Duration::from_millis(200), &mut paused).await.is_err());
+    cluster.tamper(Packet::pass);
+    node.split(CASES, 6).await.unwrap();
+    cluster.work_until(6).await;
+    sleep(Duration::from_secs(100)).await;
+    paused.await.expect("a known issue: see docs/known-issues.md");
 }
 
 #[tokio::test(start_paused = true)]

@@ -26,6 +26,7 @@ const LEAD_IN: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Run {
+    seed: u64,
     coordinators: usize,
     spread: f64,
     /// The rate at which one search in a hundred is late, if none is refused.
@@ -100,7 +101,7 @@ impl World {
         Self {
             run,
             start,
-            rng: SeededRng::new(&[1]),
+            rng: SeededRng::new(&[run.seed]),
             policies: (0..run.coordinators).map(policy).collect(),
             unadmitted: BTreeSet::new(),
             given: 0.0,
@@ -255,8 +256,9 @@ fn play(run: Run) -> World {
     world
 }
 
-fn at_highest_rate((spread, delay): (f64, f64), cheap: f64) -> Run {
+fn at_highest_rate((spread, delay): (f64, f64), cheap: f64, seed: u64) -> Run {
     let run = Run {
+        seed,
         coordinators: 1,
         spread,
         highest: 0.0,
@@ -284,14 +286,14 @@ fn at_highest_rate((spread, delay): (f64, f64), cheap: f64) -> Run {
 /// the highest rate.
 fn worst(change: impl Fn(Run) -> Run) -> (f64, f64) {
     static AT_HIGHEST_RATE: LazyLock<[Run; 4]> =
-        LazyLock::new(|| CLUSTERS.map(|cluster| at_highest_rate(cluster, 0.0)));
+        LazyLock::new(|| CLUSTERS.map(|cluster| at_highest_rate(cluster, 0.0, 1)));
     worst_of(AT_HIGHEST_RATE.map(change))
 }
 
 /// The same for a load of which half is cheap. The other half then waits twice as long as the mean search.
 fn worst_when_mixed(change: impl Fn(Run) -> Run) -> (f64, f64) {
     static AT_HIGHEST_RATE: LazyLock<[Run; 4]> =
-        LazyLock::new(|| CLUSTERS.map(|cluster| at_highest_rate(cluster, 0.5)));
+        LazyLock::new(|| CLUSTERS.map(|cluster| at_highest_rate(cluster, 0.5, 1)));
     worst_of(AT_HIGHEST_RATE.map(change))
 }
 
@@ -391,5 +393,53 @@ fn refusals_end_with_the_overload() {
 fn searches_that_wait_for_a_lost_shard_are_in_nobodys_way() {
     for stuck in [0.05, 0.5] {
         assert_eq!(worst(|run| Run { load: 0.5, stuck, ..run }).0, 0.0);
+    }
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn no_coordinator_refuses_searches_by_chance_below_the_highest_rate() {
+    let run = Run { coordinators: 100, load: 0.9, ..at_highest_rate(CLUSTERS[3], 0.0, 3) };
+    for (lead_in, quiet) in [(0.7, LEAD_IN), (2.0, 3.0)] {
+        assert_eq!(play(Run { lead_in, quiet, ..run }).refused, 0, "a known issue: see docs/known-issues.md");
+    }
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn a_slight_overload_gets_refusals_and_not_late_answers() {
+    let World { counted, refused, in_time, .. } =
+        play(Run { load: 1.1, ..at_highest_rate(CLUSTERS[0], 0.5, 5) });
+    assert!((in_time + refused) * 100 >= counted * 95, "a known issue: see docs/known-issues.md");
+}
+
+/// During a measured split at half of the highest rate, a coordinator got 50 writes a second, and syncs took up to 0.4 s.
+#[test]
+#[should_panic = "a known issue"]
+fn small_writes_that_a_split_has_slowed_are_not_refused() {
+    let (start, gap, write_time) = (Instant::now(), Duration::from_millis(20), Duration::from_millis(400));
+    let (mut policy, mut running, mut waiting) = (Policy::new(GOAL, start), VecDeque::new(), VecDeque::new());
+    for number in 0..2000 {
+        let now = start + gap * number;
+        policy.note_wait(Duration::from_millis(if number == 0 { 0 } else { 175 }), now);
+        while let Some((_, ended)) = running.pop_front_if(|(end, _)| *end <= now) {
+            policy.end(ended);
+        }
+        let write = Request {
+            account: Account::default(),
+            demand: Demand::Write { bytes: 1000 },
+            number: number.into(),
+        };
+        // Twenty searches are always running, so their waits are taken for queueing.
+        policy.begin(Request { demand: Demand::Read, number: u64::MAX - write.number, ..write }, now);
+        policy.end(u64::MAX - write.number.saturating_sub(20));
+        policy.enqueue(write, write.number, now);
+        waiting.push_back(now);
+        while let Some(admitted) = policy.admit_next(now) {
+            waiting.pop_front();
+            running.push_back((now + write_time, admitted));
+        }
+        let is_in_time = |&since: &Instant| now - since < policy.queue_timeout(write, now);
+        assert!(waiting.front().is_none_or(is_in_time), "a known issue: see docs/known-issues.md");
     }
 }
