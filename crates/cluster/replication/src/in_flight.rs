@@ -9,7 +9,7 @@ use tideline_runtime::{ByteAccount, Charge};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What each request counts besides its own bytes, so that the number of small requests is bounded too.
-const OVERHEAD_BYTES: u64 = 64 << 10;
+pub(crate) const OVERHEAD_BYTES: u64 = 64 << 10;
 /// What any peer may have in flight, however much the others hold.
 const LEAST_SHARE_BYTES: u64 = 16 * OVERHEAD_BYTES;
 
@@ -31,8 +31,28 @@ pub(crate) struct PeerLimits {
 /// Limits the bytes on their way to each peer, for requests that can't be refused and so wait for their turn.
 /// A peer that has stopped answering holds up only its own.
 pub(crate) struct PeerTurns {
-    for_one_bytes: u32,
-    each: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+    for_one_bytes: u64,
+    each: Mutex<BTreeMap<NodeId, Turns>>,
+}
+
+/// Limits the total size of the requests in progress. The others wait for their turn.
+#[derive(Clone)]
+pub(crate) struct Turns {
+    limit_bytes: u32,
+    free: Arc<Semaphore>,
+}
+
+impl Turns {
+    pub fn new(limit_bytes: u64) -> Self {
+        let limit_bytes = limit_bytes.try_into().unwrap_or(u32::MAX);
+        Self { limit_bytes, free: Arc::new(Semaphore::new(limit_bytes as usize)) }
+    }
+
+    /// Waits until a request of `bytes` fits. One that is larger than the limit goes alone.
+    pub async fn acquire(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let bytes = bytes.min(self.limit_bytes.into()) as u32;
+        self.free.clone().acquire_many_owned(bytes).await.expect("it is never closed")
+    }
 }
 
 impl InFlightLimit {
@@ -64,15 +84,13 @@ impl PeerLimits {
 
 impl PeerTurns {
     pub fn new(for_one_bytes: u64) -> Self {
-        Self { for_one_bytes: for_one_bytes.try_into().unwrap_or(u32::MAX), each: Mutex::default() }
+        Self { for_one_bytes, each: Mutex::default() }
     }
 
     /// Waits until a request of `bytes` to `peer` fits. One that is larger than the limit goes alone.
     pub async fn acquire(&self, peer: NodeId, bytes: u64) -> OwnedSemaphorePermit {
-        let unused = || Arc::new(Semaphore::new(self.for_one_bytes as usize));
-        let free = self.each.lock().entry(peer).or_insert_with(unused).clone();
-        let bytes = bytes.min(self.for_one_bytes.into()) as u32;
-        free.acquire_many_owned(bytes).await.expect("it is never closed")
+        let turns = self.each.lock().entry(peer).or_insert_with(|| Turns::new(self.for_one_bytes)).clone();
+        turns.acquire(bytes).await
     }
 }
 

@@ -77,7 +77,7 @@ use tokio::sync::watch;
 use exports::Exports;
 use followed::FollowedFile;
 pub use history::backups::BackupPage;
-use in_flight::InFlightLimit;
+use in_flight::{InFlightLimit, Turns};
 use indexing::prepared::PreparedCache;
 use indexing::removals::RemovalAccounts;
 pub use inventory::Inventory;
@@ -122,6 +122,8 @@ pub struct Replication {
     writer: Writer,
     /// Limits the bytes of the parts that this node is storing for coordinators.
     storing: InFlightLimit,
+    /// Limits the bytes of the commit notes likewise.
+    noting: Turns,
     work_limits: WorkLimits,
     space: SpaceReservations,
     merges: AtomicU64,
@@ -149,6 +151,7 @@ impl Replication {
             followed: FollowedFile::default(),
             writer,
             storing: InFlightLimit::new(settings.memory_bytes),
+            noting: Turns::new(settings.memory_bytes / 4),
             work_limits: WorkLimits::new(&settings),
             merges: AtomicU64::new(0),
             settings,

@@ -14,12 +14,13 @@ use futures::stream::FuturesUnordered;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Lineage, NodeId, Result, ShardId, Snapshot};
 use tideline_runtime::joined;
 use tideline_state::{ClusterState, Collection, Incarnation, ShardRef};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::calls::Call;
+use super::calls::{Call, Errand};
 use super::group::Group;
 use super::quorum::QuorumTracker;
 use crate::Replication;
+use crate::in_flight::OVERHEAD_BYTES;
 use crate::messages::{NoteRun, Notes};
 use crate::parts::{Lease, LogPlace, Note, Part};
 
@@ -122,10 +123,18 @@ impl Replication {
             Ok(incarnation) => incarnation,
             Err(error) => return vec![Err(error); writes.len()],
         };
+        // Without this, the calls of coordinators that have given up would pile up behind a disk that hangs.
+        let bytes = writes.iter().map(Errand::bytes).sum();
+        let Ok(turn) =
+            timeout(self.settings.timeout_for(bytes), self.noting.acquire(bytes + OVERHEAD_BYTES)).await
+        else {
+            return vec![Err(Error::new(ErrorCode::Overloaded, "its disk doesn't keep up")); writes.len()];
+        };
         let (records, mut outcomes) = self.notes_to_add(&writes);
         if let Err(error) = self.parts().put_notes(records).await {
             outcomes.fill(Err(error));
         }
+        drop(turn);
         let confirm = |(runs, outcome): (Notes, Result<()>)| async move {
             outcome?;
             for run in &runs {

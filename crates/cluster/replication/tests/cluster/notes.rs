@@ -241,3 +241,25 @@ async fn notes_go_with_their_parts_and_restarts_keep_neither() {
     assert!(disks(&cluster).iter().all(|disk| disk.list("parts").unwrap().is_empty()));
     assert!(cluster.node(VOTER).log.cluster_state().nodes().all(|node| !node.keeps_unexplained));
 }
+
+/// Each call that is being answered has a task, and holds its notes in memory.
+#[tokio::test(start_paused = true)]
+async fn notes_do_not_pile_up_behind_a_disk_that_hangs() {
+    let mut cluster = Cluster::with(Settings { memory_bytes: 1 << 20, ..Settings::small() }, 3).await;
+    let tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    cluster.write(1).await;
+    cluster.node(1).env.take_threads(true);
+    // Every write then waits for the notes of node 1, and sends it all that it lacks.
+    cluster.lose_notes_for([2]);
+    let mut counts = Vec::new();
+    for _ in 0..100 {
+        assert_eq!(cluster.try_write(one("a"), None).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        cluster.history.insert(cluster.collection("cases").last_write, one("a"));
+        counts.push(tasks());
+    }
+    assert!(counts[99] < counts[20] + 20, "{} tasks have become {}", counts[20], counts[99]);
+    cluster.lose_notes_for([]);
+    cluster.node(1).env.take_threads(false);
+    sleep(Duration::from_secs(30)).await;
+    cluster.check().await;
+}
