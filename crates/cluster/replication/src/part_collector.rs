@@ -28,14 +28,20 @@ impl Replication {
     /// straggler is down, has no use for them, or takes too long.
     pub(crate) async fn keep_trimming_purges(self: Arc<Self>) {
         let mut changes = self.log.changes();
-        let mut kept_since = BTreeMap::<ShardRef, Instant>::new();
+        // Each wait lasts until its own purge is trimmed, or later purges could put that off for ever.
+        let mut waits = BTreeMap::<ShardRef, (Snapshot, Instant)>::new();
         loop {
             let cluster_state = changes.borrow_and_update().clone();
             let held = self.replica_table.borrow().replicas.keys().copied().collect::<Vec<_>>().into_iter();
-            let keeping =
-                held.filter(|&it| cluster_state.shard(it).is_some_and(|it| self.keeps_only_for_others(it)));
-            kept_since =
-                keeping.map(|it| (it, kept_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+            let wait_of = |shard_ref| {
+                let shard = cluster_state.shard(shard_ref)?;
+                let earlier =
+                    waits.get(&shard_ref).copied().filter(|&(purge, _)| shard.trimmed.number < purge);
+                let new = || self.keeps_only_for_others(shard).then(|| (shard.last_purge, Instant::now()));
+                Some((shard_ref, earlier.or_else(new)?))
+            };
+            waits = held.filter_map(wait_of).collect();
+            let kept_since = BTreeMap::from_iter(waits.iter().map(|(&shard, &(_, since))| (shard, since)));
             let overdue = kept_since.iter().filter(|(_, since)| since.elapsed() > ASK_STRAGGLERS_AFTER);
             let excused =
                 self.stragglers_past_purges(&cluster_state, overdue.map(|it| *it.0).collect()).await;

@@ -24,56 +24,78 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 /// Emptying costs the shard a replica for a while, so a disk that is full only for a moment is waited for.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// A replica that has no room to erase a purge. Later purges change neither field, or they could put it off for ever.
+#[derive(Clone, Copy)]
+struct Stuck {
+    purge: Snapshot,
+    /// Since when it has been worth emptying.
+    since: Option<Instant>,
+}
+
 impl Replication {
     /// Tells the replica that has been stuck the longest to empty itself, unless the leader can move it.
     pub(crate) async fn keep_emptying_stuck_replicas(self: Arc<Self>) {
-        let mut stuck_since = BTreeMap::<ShardRef, Instant>::new();
+        let mut stuck = BTreeMap::<ShardRef, Stuck>::new();
         loop {
             sleep(LOOK_INTERVAL).await;
             let replicas = self.replicas();
-            let stuck = replicas.iter().filter(|it| self.is_worth_emptying(it)).map(|it| it.shard_ref);
-            stuck_since =
-                stuck.map(|it| (it, stuck_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
-            let longest = stuck_since.iter().map(|(&shard_ref, &since)| (since, shard_ref)).min();
-            let Some((_, shard_ref)) = longest.filter(|(since, _)| since.elapsed() >= PATIENCE) else {
+            let look = |it: &Arc<Replica>| {
+                Some((it.shard_ref, self.look_at(it, stuck.get(&it.shard_ref).copied())?))
+            };
+            stuck = replicas.iter().filter_map(look).collect();
+            let longest =
+                stuck.iter().filter_map(|(&shard_ref, it)| Some((it.since?, shard_ref, it.purge))).min();
+            let Some((_, shard_ref, purge)) = longest.filter(|(since, ..)| since.elapsed() >= PATIENCE)
+            else {
                 continue;
             };
             // A job that is running may yet make room.
-            if self.space.is_in_use() || replicas.iter().any(|it| it.state.borrow().is_emptying) {
+            if self.space.is_in_use() || replicas.iter().any(|it| it.state.borrow().emptying_for.is_some()) {
                 continue;
             }
-            stuck_since.remove(&shard_ref);
+            stuck.remove(&shard_ref);
             let spare_room = self.spare_room_everywhere().await;
             if !can_move_to_erase(&self.log.cluster_state(), &spare_room, shard_ref, self.me())
                 && let Some(replica) = self.replica(shard_ref)
             {
-                replica.state.send_modify(|state| state.is_emptying = true);
+                replica.state.send_modify(|state| state.emptying_for = Some(purge));
                 replica.goal.send_modify(|_| {});
             }
         }
     }
 
-    /// Whether only a full disk keeps the replica from erasing the last purge, which enough live peers have erased.
-    fn is_worth_emptying(&self, replica: &Replica) -> bool {
-        if !replica.lacks_disk_to_erase() || self.quarantine.holds(replica.shard_ref) {
+    /// Returns on which purge the replica is stuck, if any. `earlier` is the result of the last look.
+    fn look_at(&self, replica: &Replica, earlier: Option<Stuck>) -> Option<Stuck> {
+        let newest = Stuck { purge: replica.goal()?.shard.last_purge, since: None };
+        let Stuck { purge, since } =
+            earlier.into_iter().chain([newest]).find(|it| replica.lacks_disk_to_erase(it.purge))?;
+        let since = self.is_worth_emptying(replica, purge).then(|| since.unwrap_or_else(Instant::now));
+        Some(Stuck { purge, since })
+    }
+
+    /// Whether only a full disk keeps the replica from erasing the purge, which enough live peers have erased.
+    fn is_worth_emptying(&self, replica: &Replica, purge: Snapshot) -> bool {
+        if !replica.lacks_disk_to_erase(purge) || self.quarantine.holds(replica.shard_ref) {
             return false;
         }
         let (state, me) = (self.log.cluster_state(), self.me());
         let Some(shard) = state.shard(replica.shard_ref) else { return false };
         state.version() >= Version::V5
-            && !shard.has_purged_parts()
-            && shard.holder(me).is_some_and(|it| it.may_keep_purged(shard))
-            && state.may_empty(replica.shard_ref, me, shard.last_purge)
-            && shard.is_saved_without(me, shard.last_purge, |peer| self.log.seems_alive(peer))
+            && shard.trimmed.number >= purge
+            && state.may_empty(replica.shard_ref, me, purge)
+            && shard.is_saved_without(me, purge, |peer| self.log.seems_alive(peer))
     }
 }
 
 impl Replica {
-    /// Whether the next step towards erasing the last purge has failed with `disk_full`. The steps are to catch up
+    /// Whether the next step towards erasing the purge has failed with `disk_full`. The steps are to catch up
     /// with the purge, to save it, and to rewrite the files.
-    fn lacks_disk_to_erase(&self) -> bool {
-        let last_purge = self.goal.borrow().as_ref().map(|goal| goal.shard.last_purge);
-        let has_saved_purge = self.serving_index().map(|index| Some(index.durable()) >= last_purge);
+    fn lacks_disk_to_erase(&self, purge: Snapshot) -> bool {
+        let holder = self.goal.borrow().as_ref().and_then(|goal| goal.shard.holder(self.me).copied());
+        if holder.is_none_or(|it| it.emptied_through.max(it.durable.unwrap_or_default()) >= purge) {
+            return false;
+        }
+        let has_saved_purge = self.serving_index().map(|index| index.durable() >= purge);
         let state = self.state.borrow();
         let failure = match has_saved_purge {
             Some(true) => state.erasure_failure,
@@ -87,12 +109,10 @@ impl Replica {
 impl ReplicaDriver {
     /// Makes one attempt if the replica has been told to. After a failure it opens whatever files it still has.
     pub(super) async fn empty_if_told(&mut self) -> Result<()> {
-        if !self.replica.state.borrow().is_emptying {
-            return Ok(());
-        }
-        let is_needed = self.node.is_worth_emptying(&self.replica);
+        let Some(purge) = self.replica.state.borrow().emptying_for else { return Ok(()) };
+        let is_needed = self.node.is_worth_emptying(&self.replica, purge);
         let outcome = if is_needed { Box::pin(self.empty()).await } else { Ok(()) };
-        self.replica.state.send_modify(|state| state.is_emptying = false);
+        self.replica.state.send_modify(|state| state.emptying_for = None);
         outcome.map_err(|error| {
             Error::new(ErrorCode::ShardRejoining, format!("emptying the replica, to erase a purge: {error}"))
         })

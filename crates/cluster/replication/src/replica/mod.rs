@@ -99,8 +99,8 @@ struct State {
     erasure_failure: Option<ErrorCode>,
     /// Whether the disk or the memory is too full, if that has kept the replica from copying or replaying for some seconds.
     lack_of_room: Option<ErrorCode>,
-    /// The replica has been told to empty itself, and that attempt has yet to end.
-    is_emptying: bool,
+    /// The purge for which the replica has been told to empty itself, until that attempt has ended.
+    emptying_for: Option<Snapshot>,
     /// The writes whose parts the replica has asked its peers for, and has not received yet.
     sought: BTreeSet<Snapshot>,
     /// The last write that the replica took without having its part on the disk, and that may count on this node.
@@ -135,7 +135,7 @@ impl Replica {
             disk_error: None,
             erasure_failure: None,
             lack_of_room: None,
-            is_emptying: false,
+            emptying_for: None,
             sought: BTreeSet::new(),
             unstored: Snapshot(0),
         };

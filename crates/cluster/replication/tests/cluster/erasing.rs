@@ -138,6 +138,25 @@ async fn assert_has_every_write(cluster: &Cluster, node: u32, shard: u32) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn later_purges_put_off_no_emptying() {
+    for pause in [1, 4, 40].map(Duration::from_secs) {
+        let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+        let mut later = (100..).map(purge).filter(|it| it.changes[0].id().shard(2).0 == shard);
+        let (began, disk) = (tokio::time::Instant::now(), cluster.node(3).disk.clone());
+        let folder = format!("shards/{}-{shard}/", cluster.collection("cases").id);
+        let first =
+            disk.files().into_iter().filter(|it| it.0.starts_with(&folder)).max_by_key(|it| it.1).unwrap();
+        while disk.files().contains(&first) {
+            assert!(began.elapsed() < Duration::from_secs(110), "with a purge every {pause:?}");
+            cluster.try_write(later.next().unwrap(), None).await.unwrap();
+            sleep(pause).await;
+        }
+        assert!(began.elapsed() > Duration::from_secs(60), "it had room after all");
+        await_erasure(&cluster).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_when_it_has_room() {
     let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
     await_erasure(&cluster).await;
