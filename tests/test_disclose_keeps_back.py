@@ -42,6 +42,7 @@ def mark(firm, id):
         ["--match=price", "--where=custodian!=counsel", "--families=family"],
         ["--match=price", "--filter", json.dumps({"or": [NOT_COUNSEL]})],
         ["--match=price AND NOT opinion*"],
+        ["--match=price NOT W/5 opinion*"],
         ["--match=listw* OR (price AND NOT opinion*)", "--families=family"],
     ],
 )
@@ -73,7 +74,8 @@ def test_whole_families_are_still_withheld_after_a_purge(small):
         small, "hits.csv", "--match=price", "--families=family", "--withhold-families=custodian=counsel"
     )
     small.cluster.run("purge", small.name, "e", "--yes")
-    package = small.disclose(receipts)
+    assert "relatives of purged documents" in small.cluster.refuse(*small.disclosing(receipts, "--accept")[1])
+    package = small.disclose(receipts, "--accept-contents")
     assert words_in(package) == ["list"]
     assert_verdict(package, 4, "with 3 withheld", ["--export", "hits.csv"])
 
@@ -110,6 +112,7 @@ OPINION = document("opinion", "acme", word="opinionword", custodian="counsel", p
         ("search", {"filter": {"similar": {"vector": OPINION["vector"], "gte": 0.5}}}, "the vector of the"),
         ("search", {"sort": {"by": "custodian", "descending": True}}, "withheld hits are sorted"),
         ("search", {"facets": {"custodian": {"top": 9}}}, 'only withheld documents have: ["counsel"]'),
+        ("search", {"text": OPINION["text"]}, 'text of the withheld "opinion"'),
         ("explain", {"match": "opi*"}, "words or values that only withheld documents have"),
     ],
 )
@@ -134,3 +137,22 @@ def test_the_receipt_that_confirms_a_retired_key_is_among_what_a_package_reveals
     own_cluster.run("signers", "--rotate")
     said = own_cluster.refuse(*firm.disclosing(receipts)[1])
     assert "in the scope up to now, and the name of your key" in said
+
+
+def test_the_attachments_of_a_purged_message_are_withheld(small):
+    mark(small, "c")
+    receipts = export(small, "hits.csv", "--match=list")
+    small.cluster.run("purge", small.name, "c", "--yes")
+    assert words_in(small.disclose(receipts)) == ["list", "lunch"]
+
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+
+
+@pytest.mark.parametrize("words", [{}, pytest.param({"text": "price"}, marks=OPEN)])
+def test_accept_alone_hands_over_no_vector_of_a_purged_document(cluster, words):
+    firm = Firm(cluster).fill()
+    firm.write(upsert=[OPINION])
+    receipts = firm.receipts([("search", {"vector": OPINION["vector"], "filter": NOT_COUNSEL} | words)])
+    cluster.run("purge", firm.name, "opinion", "--yes")
+    assert "that of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])

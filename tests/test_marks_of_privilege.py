@@ -118,8 +118,9 @@ def test_asking_for_one_mark_waives_no_other(cluster):
     assert "a has come under a mark of privilege" in refusal(cluster, cases, *before)
 
 
-def test_saying_what_tags_are_waives_no_tag_that_mentions_privilege(cluster):
-    cases = column(cluster, "tags", "keywords", ["hot"], ["privileged"])
+@pytest.mark.parametrize("tag", ["privileged", "ExcludePrivileged"])
+def test_saying_what_tags_are_waives_no_tag_that_mentions_privilege(cluster, tag):
+    cases = column(cluster, "tags", "keywords", ["deprived"], [tag])
     assert "such as b" in refusal(cluster, cases, "--not-privileged=tags")
     assert exported(cluster, cases, "--not-privileged=tags~*") == "ab"
 
@@ -148,14 +149,14 @@ def test_a_sample_is_not_exported_if_one_of_it_is_hidden_between_two_pages(clust
 
 
 def test_families_are_not_withheld_by_a_key_that_cannot_see_the_marked_members(visit, cluster):  # noqa: F811
-    kinds = {"family": "keyword", "privileged": "boolean"}
-    cases = collection_of(
-        cluster, kinds, {"family": "f", "privileged": True}, {"family": "f"}, {"family": "g"}
-    )
-    flags = ["--families=family", "--withhold-families=privileged=true"]
-    assert exported(cluster, cases, *flags, new_key(cluster, filter={"exists": "family"})) == "c"
-    key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
-    assert "can hide a document from this key" in refusal(cluster, cases, *flags, key)
+    kinds = {"family": "keyword", "privileged": "boolean", "matter": "keyword"}
+    records = [{"family": "f", "privileged": True}, {"family": "f"}, {"family": "g"}]
+    cases = collection_of(cluster, kinds, *(it | {"matter": "acme"} for it in records), cluster_by="matter")
+    flags = ["--scope=acme", "--families=family", "--withhold-families=privileged=true"]
+    assert exported(cluster, cases, *flags, new_key(cluster, scopes=["acme"])) == "c"
+    for hidden in [{"_id": "a"}, {"privileged": True}]:
+        key = new_key(cluster, filter={"not": {"eq": hidden}})
+        assert "can hide a document from this key" in refusal(cluster, cases, *flags, key)
     page = visit(cluster, cases, key.split("=", 1)[1])
     page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&withhold_families=privileged")
     expect(page.locator("#chips")).to_contain_text("privileged")

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 from pathlib import Path
 
 import numpy as np
@@ -120,7 +121,7 @@ def test_no_cell_of_a_csv_is_a_formula(cluster):
     )
     cluster.run("export", "hostile", "--all-attributes", "-o", "out.csv")
     for row, text in zip(rows("out.csv"), sorted(hostile + ['a",=1\n=2']), strict=True):
-        safe = "'" + text if text in hostile else text
+        safe = re.sub("([\t\r\n])=", r"\1'=", "'" + text if text in hostile else text)
         assert [row["id"], row["text"], row["'=cmd"], row["attributes.id"]] == [safe, safe, safe, "-5"]
 
 

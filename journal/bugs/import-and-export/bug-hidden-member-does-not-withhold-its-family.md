@@ -6,7 +6,7 @@
 
 **Cause.** A key's filter applies before `related`, so that a search tells nothing of hidden documents.
 
-**Fix.** That has to stay. So `export` and the console refuse to withhold families if the key's filter names an attribute that isn't metadata. A filter on a matter or a custodian shows families whole, and is accepted.
+**Fix.** That has to stay. So `export` and the console refuse to withhold families if the key has a filter. A first fix let filters on metadata pass, and a model that tested it got past with `doc_type=Privileged`. A key that is only confined to scopes is accepted.
 
 **Test.** `test_families_are_not_withheld_by_a_key_that_cannot_see_the_marked_members`.
 

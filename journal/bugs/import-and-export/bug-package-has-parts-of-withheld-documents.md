@@ -1,6 +1,6 @@
 # A package gave away parts and relatives of withheld documents
 
-**How it showed.** With `--accept`, which nearly every package needs, it had a privileged document's vector after `--like`, and its values in sorts and facets. The attachments of a marked message were disclosed.
+**How it showed.** With `--accept`, which nearly every package needs, it had a privileged document's vector after `--like`, and its values in sorts and facets. A model that tested the fix found its first words too, which **More like this** sends if there is no vector. The attachments of a marked message were disclosed.
 
 **Found by** a model that read the guides and the journal for admitted limits.
 

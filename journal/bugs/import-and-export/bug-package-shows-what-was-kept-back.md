@@ -6,7 +6,7 @@
 
 **Cause.** `disclose` looked for a `not` only through `and`, and `--families` puts the conditions inside `related`.
 
-**Fix.** It follows `and`, `or`, `related` and the operators of a Boolean search. What one alternative excludes and another finds is disclosed.
+**Fix.** It follows `and`, `or`, `related` and the operators of a Boolean search, also `NOT W/n`, which a model that tested the fix found missing. What one alternative excludes and another finds is disclosed.
 
 **Test.** `test_a_package_withholds_what_any_negation_kept_back`.
 

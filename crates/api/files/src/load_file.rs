@@ -33,7 +33,7 @@ pub fn split_list(cell: &str, separator: char) -> Vec<String> {
 }
 
 fn needs_quotes(word: &str, separator: char) -> bool {
-    word.contains(separator) || word.starts_with('"')
+    word.contains(separator) || word.trim_start().starts_with('"')
 }
 
 /// The first keyword and what follows it, if it has quotes because it needs them.
@@ -54,7 +54,8 @@ mod tests {
 
     #[test]
     fn a_list_comes_back_as_it_was_joined() {
-        let words = ["a;b", r"DOMAIN\lay", r"ends\", "\"hot\"", "\"open", "shut\"", "c"].map(str::to_owned);
+        let words =
+            ["a;b", r"DOMAIN\lay", r"ends\", "\"hot\"", "\"open", "shut\"", " \"c", "d\""].map(str::to_owned);
         assert_eq!(split_list(&join_list(&words), ';'), words);
         assert_eq!(join_list(&words[..3]), r#""a;b";DOMAIN\lay;ends\"#);
         assert_eq!(split_list(r#""hot";"a" b"#, ';'), [r#""hot""#, r#""a" b"#]);

@@ -18,13 +18,15 @@ export function askToExport(result, { run, onWithhold }) {
   const dialog = byId("export-dialog");
   dialog.querySelector("h2").textContent = result.total === undefined ? "Export" : `Export ${plural(result.total, "document")}`;
   offerFields(result.layout);
+  byId("export-changes").checked = false;
   const warned = warnOfPrivilege(result, onWithhold);
   for (const format of Object.keys(FORMATS)) {
     byId(`export-${format}`).disabled = Boolean(result.isFirstSyntax);
     byId(`export-${format}`).onclick = () => {
       dialog.close();
       const names = [...byId("export-fields").querySelectorAll(":checked")].map(({ value }) => value);
-      run(async (signal) => exportAll(result, format, { names, hasText: byId("export-text").checked }, await warned, signal));
+      const content = { names, hasText: byId("export-text").checked, mayChange: byId("export-changes").checked };
+      run(async (signal) => exportAll(result, format, content, await warned, signal));
     };
   }
   byId("save-receipt").onclick = () => {
@@ -149,9 +151,7 @@ async function refuseMarkedFamilies({ collection, request: { scope }, withholdin
   for (const { filter, familiesOf } of withholdings.filter(({ familiesOf }) => familiesOf)) {
     // A receipt's request has the filter that the key forces.
     const { receipt } = await post(collection, "search", { scope, k: 1 }, signal);
-    const forced = toJson(fromJson(receipt.request).filter ?? null);
-    const hiding = Object.keys(layout.kinds).find((name) => !isMetadata(name, layout.scope) && forced.includes(toJson(name)));
-    if (hiding) throw new Error(`Nothing was exported, because ${hiding} can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.`);
+    if (fromJson(receipt.request).filter) throw new Error(`Nothing was exported, because a filter can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.`);
     for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
       const exported = { in: { _id: hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id) } };
       const [hit] = (await post(collection, "search", { filter: { and: [exported, filter.not] }, scope, k: 1 }, signal)).hits;
@@ -235,28 +235,37 @@ function rowsOf(hits, content) {
 
 // A Concordance load file, as `tideline export` writes one. A browser can't save a folder, so the text is a column.
 function loadFile(hits, content) {
-  const field = (value) => {
+  const rows = documentRows(hits, content);
+  const field = (value, column, [id]) => {
     const text = Array.isArray(value) ? joined(value) : String(value);
+    if (!content.mayChange && /[®\x14]/.test(text)) {
+      throw new Error(`Nothing was exported, because the ${rows[0][column]} of ${id} has ® or the byte 0x14, which a load file can't hold. Choose another format, or let the load file change them.`);
+    }
     // The format has no escapes, so a separator within a value becomes a blank.
     return `þ${text.replace(/\r\n?|\n/g, "®").replaceAll("\x14", " ")}þ`;
   };
-  return ["\ufeff", ...documentRows(hits, content).map((cells) => `${cells.map(field).join("\x14")}\r\n`)];
+  return ["\ufeff", ...rows.map((cells) => `${cells.map(field).join("\x14")}\r\n`)];
 }
 
 // Review tools know no escapes, so only a keyword that would be misread gets quotes. The command does the same.
-const joined = (words) => words.map((word) => (/^"|;/.test(word) ? `"${word.replaceAll('"', '""')}"` : word)).join(";");
+const joined = (words) => words.map((word) => (/^\p{White_Space}*"|;/u.test(word) ? `"${word.replaceAll('"', '""')}"` : word)).join(";");
 
 export function csv(rows) {
   // Without the byte order mark, spreadsheets don't read UTF-8.
   return ["\ufeff", ...rows.map((cells) => `${cells.map(cell).join(",")}\r\n`)];
 }
 
-// A spreadsheet runs a cell that begins like a formula, quoted or not. An apostrophe makes it text.
-// `tideline export` has the same rule.
+const SKIPPED = "\\s\\p{Cc}\\u00ad\\u200b-\\u200f\\u202a-\\u202e\\u2060-\\u206f";
+const SIGNS = "=+\\-@＝＋－＠";
+const FIRST_FORMULA = new RegExp(`^[${SKIPPED}]*[${SIGNS}']`, "u");
+const LATER_FORMULA = new RegExp(`^'*[${SKIPPED}"]*[${SIGNS}]`, "u");
+
+// A spreadsheet runs a cell that begins like a formula, quoted or not. An apostrophe makes it text. One that expects another
+// separator also begins a cell after each semicolon, tab and line break. `tideline export` has the same rule.
 function cell(value) {
   if (Array.isArray(value)) return cell(joined(value));
   if (typeof value !== "string") return String(value);
-  const formula = /^[\s\p{Cc}\u00ad\u200b-\u200f\u202a-\u202e\u2060-\u206f]*[=+\-@＝＋－＠']/u;
-  const inert = formula.test(value) ? `'${value}` : value;
+  const inner = value.replace(/(?<=[;\t\r\n])[^;\t\r\n]+/g, (piece) => (LATER_FORMULA.test(piece) ? `'${piece}` : piece));
+  const inert = FIRST_FORMULA.test(inner) ? `'${inner}` : inner;
   return `"${inert.replaceAll('"', '""')}"`;
 }

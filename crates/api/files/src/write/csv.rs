@@ -1,17 +1,12 @@
 //! RFC 4180 in UTF-8, for spreadsheets: with a byte order mark, and with no cell that is a formula.
 
-use std::borrow::Cow;
 use std::io::Write;
 
 use anyhow::Result;
 use csv::{QuoteStyle, Terminator, WriterBuilder};
 
 use super::Cell;
-
-/// A cell that begins with one of these gets an apostrophe before it, which makes it text. The fullwidth
-/// characters start a formula in East Asian editions of spreadsheets. The apostrophe itself is listed so
-/// that removing one leading apostrophe from any cell always gives back the original.
-const ESCAPED_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
+use super::formulas::escape_formula;
 
 pub struct SafeCsv<W: Write>(csv::Writer<W>);
 
@@ -46,23 +41,4 @@ impl<W: Write> SafeCsv<W> {
     pub fn finish(self) -> Result<W> {
         Ok(self.0.into_inner().map_err(|fault| fault.into_error())?)
     }
-}
-
-/// Some spreadsheets skip blanks and invisible characters before they look for a formula.
-fn escape_formula(text: &str) -> Cow<'_, str> {
-    let is_skipped = |c: char| c.is_whitespace() || c.is_control() || has_no_width(c);
-    match text.trim_start_matches(is_skipped).starts_with(ESCAPED_STARTS) {
-        true => format!("'{text}").into(),
-        false => text.into(),
-    }
-}
-
-/// Undoes [`escape_formula`].
-pub(crate) fn unescape_formula(cell: &str) -> Cow<'_, str> {
-    cell.strip_prefix('\'').filter(|text| escape_formula(text) == cell).unwrap_or(cell).into()
-}
-
-/// The soft hyphen, the spaces and joiners of no width, the marks of direction, and the byte order mark.
-fn has_no_width(c: char) -> bool {
-    matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}' | '\u{feff}')
 }

@@ -13,12 +13,15 @@ use crate::load_file::{NEWLINE, QUOTE, SEPARATOR, TEXT_PATH};
 
 const TEXTS_PER_FOLDER: u64 = 1000;
 const RANK_COLUMN: usize = 0;
+const ID_COLUMN: usize = 1;
 const SCORE_COLUMN: usize = 2;
 
 pub struct Table {
     file: BufWriter<File>,
     pub texts: Option<Texts>,
     is_ranked: bool,
+    /// The names of the columns, unless the user accepts that values are changed.
+    exact: Vec<String>,
 }
 
 /// The folder of text files. It has a temporary name until all of them have been written.
@@ -35,7 +38,9 @@ impl Table {
         if let Some(last) = names.last_mut().filter(|_| columns.text) {
             *last = TEXT_PATH.to_owned();
         }
-        let mut table = Self { file: BufWriter::new(file), texts, is_ranked: columns.is_ranked };
+        let exact = if columns.may_change { Vec::new() } else { names.clone() };
+        let mut table = Self { file: BufWriter::new(file), texts, is_ranked: columns.is_ranked, exact };
+        table.check(&names, "the heading")?;
         table.file.write_all("\u{feff}".as_bytes())?;
         table.write_line(names)?;
         Ok(table)
@@ -47,7 +52,20 @@ impl Table {
         if let Some((texts, text)) = self.texts.as_mut().zip(fields.last_mut()) {
             *text = texts.add(text)?;
         }
+        self.check(&fields, &format!("{:?}", fields[ID_COLUMN]))?;
         self.write_line(fields)
+    }
+
+    fn check(&self, fields: &[String], row: &str) -> Result<()> {
+        for (name, field) in self.exact.iter().zip(fields) {
+            ensure!(
+                !field.contains([NEWLINE, SEPARATOR]),
+                "nothing was exported, because a load file can't hold the {name:?} of {row}: {NEWLINE} is read as a \
+                 line break, and the byte 0x14 becomes a blank.\n\
+                 Choose another format, leave the attribute out with --omit, or add --accept-changes"
+            );
+        }
+        Ok(())
     }
 
     pub fn finish(self) -> Result<File> {

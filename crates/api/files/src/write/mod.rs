@@ -1,5 +1,6 @@
 mod csv;
 mod dat;
+mod formulas;
 mod parquet;
 mod parquet_vectors;
 mod read_back;
@@ -11,7 +12,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use csv::SafeCsv;
-pub(crate) use csv::unescape_formula;
+pub(crate) use formulas::unescape_formula;
 pub use read_back::{ExportedRow, read_export, refuse_other_texts};
 use tideline_api::{Attribute, HitBody, Vector};
 use tideline_model::AttributeKind;
@@ -31,6 +32,8 @@ pub struct Columns {
     pub vectors: bool,
     /// Whether the hits have scores. If not, a load file has no `rank` and no `score`.
     pub is_ranked: bool,
+    /// Whether a load file may change the values that it can't hold.
+    pub may_change: bool,
 }
 
 /// Writes the hits of a search to a file, page by page.

@@ -1,5 +1,6 @@
 //! Reads the ids and texts of an export exactly as they were written. An import would tidy them up.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -12,26 +13,43 @@ use tideline_api::HitBody;
 use walkdir::WalkDir;
 
 use super::dat::as_written;
+use super::formulas::{unescape_formula, without_first_guard};
 use crate::Format;
 use crate::load_file::{QUOTE, SEPARATOR, TEXT_PATH};
 
 /// One document of an export.
 pub struct ExportedRow {
     id: String,
-    /// Whether the format changes the line breaks and separators within an id.
-    is_in_load_file: bool,
-    pub text: Option<String>,
+    format: Format,
+    text: Option<String>,
     /// Where a load file has the text, relative to its own folder.
     pub text_file: Option<PathBuf>,
 }
 
 impl ExportedRow {
     pub fn has_id(&self, id: &str) -> bool {
-        if self.is_in_load_file { self.id == as_written(id) } else { self.id == id }
+        match self.format {
+            Format::Dat => self.id == as_written(id),
+            _ => self.readings(&self.id).iter().any(|it| it == id),
+        }
     }
 
-    fn new(id: Option<String>, text: Option<String>) -> Result<Self> {
-        Ok(Self { id: id.context("a row has no id")?, is_in_load_file: false, text, text_file: None })
+    /// Fails unless `check` accepts a reading of the text.
+    pub fn check_text(&self, check: impl Fn(Option<&str>) -> Result<()>) -> Result<()> {
+        let Some([one, other]) = self.text.as_deref().map(|it| self.readings(it)) else { return check(None) };
+        check(Some(&one)).or_else(|_| check(Some(&other)))
+    }
+
+    /// A CSV file doesn't say which release has guarded its cells.
+    fn readings<'a>(&self, cell: &'a str) -> [Cow<'a, str>; 2] {
+        match self.format {
+            Format::Csv => [unescape_formula(cell), without_first_guard(cell).into()],
+            _ => [cell.into(), cell.into()],
+        }
+    }
+
+    fn new(format: Format, id: Option<String>, text: Option<String>) -> Result<Self> {
+        Ok(Self { id: id.context("a row has no id")?, format, text, text_file: None })
     }
 }
 
@@ -45,7 +63,7 @@ pub fn read_export(path: &Path) -> Result<Rows<'_>> {
         Format::Parquet => parquet_rows(file),
         Format::Jsonl => Ok(Box::new(BufReader::new(file).lines().map(|line| {
             let hit: HitBody = serde_json::from_str(&line?)?;
-            ExportedRow::new(Some(hit.id.to_string()), hit.text)
+            ExportedRow::new(Format::Jsonl, Some(hit.id.to_string()), hit.text)
         }))),
         Format::Mail => bail!("mail is never exported"),
     }
@@ -57,9 +75,8 @@ fn csv_rows(file: File) -> Result<Rows<'static>> {
     let columns = ["id", "text"].map(|name| heading.iter().position(|column| column == name));
     Ok(Box::new(reader.into_records().map(move |record| {
         let record = record?;
-        let [id, text] = columns
-            .map(|column| record.get(column?).map(|it| it.strip_prefix('\'').unwrap_or(it).to_owned()));
-        ExportedRow::new(id, text)
+        let [id, text] = columns.map(|column| record.get(column?).map(str::to_owned));
+        ExportedRow::new(Format::Csv, id, text)
     })))
 }
 
@@ -71,7 +88,7 @@ fn parquet_rows(file: File) -> Result<Rows<'static>> {
                 Some((_, Field::Str(text))) => Some(text.clone()),
                 _ => None,
             });
-        ExportedRow::new(id, text)
+        ExportedRow::new(Format::Parquet, id, text)
     })))
 }
 
@@ -87,11 +104,7 @@ fn load_file_rows(file: File, folder: &Path) -> Result<Rows<'_>> {
         let [id, path] = columns.map(|column| line.split(SEPARATOR).nth(column?).and_then(unquoted));
         let path = path.map(|path| path.replace('\\', "/"));
         let text = path.as_ref().map(|path| read_text(folder, path).context(path.clone())).transpose()?;
-        Ok(ExportedRow {
-            is_in_load_file: true,
-            text_file: path.map(PathBuf::from),
-            ..ExportedRow::new(id, text)?
-        })
+        Ok(ExportedRow { text_file: path.map(PathBuf::from), ..ExportedRow::new(Format::Dat, id, text)? })
     })))
 }
 

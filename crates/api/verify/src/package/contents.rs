@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use tideline_api::Receipt;
+use tideline_api::{Receipt, SearchRequest};
 use tideline_model::{DocId, Document, Facet, Filter, Subject, Value};
 
 /// How far the components of two vectors of length 1 may be apart, if one was computed from the other.
 const ROUNDING: f64 = 1e-5;
+/// Words of this length that a document has too were copied from it, and not thought up.
+const QUOTATION_BYTES: usize = 60;
 
 /// What the receipts might give away, and which documents have it.
 pub(super) struct Contents {
     /// The direction of each vector in a request, with the place of its receipt.
     vectors: Vec<(usize, Vec<f64>)>,
+    /// Likewise the words that each search ranks by.
+    texts: Vec<(usize, String)>,
     /// The attributes whose most frequent values some search lists.
     facets: BTreeSet<String>,
     seen: Mutex<Seen>,
@@ -20,21 +24,45 @@ pub(super) struct Contents {
 
 #[derive(Default)]
 struct Seen {
-    /// By their indexes in `vectors`, those that a shown version has.
-    shown_vectors: BTreeSet<usize>,
-    /// Likewise those that any other version has.
-    owners: BTreeMap<usize, DocId>,
+    purged: Option<DocId>,
+    vectors: Owners,
+    texts: Owners,
     /// For each of the `facets`, the values that shown documents have.
     shown_values: BTreeMap<String, BTreeSet<Value>>,
 }
 
+/// Which documents have the items of a list, by their indexes.
+#[derive(Default)]
+struct Owners {
+    shown: BTreeSet<usize>,
+    others: BTreeMap<usize, DocId>,
+}
+
+impl Owners {
+    fn note(&mut self, index: usize, version: &Document, is_shown: bool) {
+        match is_shown {
+            true => _ = self.shown.insert(index),
+            false => _ = self.others.insert(index, version.id.clone()),
+        }
+    }
+
+    /// The owners of those items of the receipt at this place that no shown version has.
+    fn of_secrets<T>(&self, items: &[(usize, T)], place: usize) -> BTreeSet<DocId> {
+        let is_secret = |index: &usize| items[*index].0 == place && !self.shown.contains(index);
+        self.others.iter().filter(|(index, _)| is_secret(index)).map(|(_, id)| id.clone()).collect()
+    }
+}
+
 impl Contents {
     pub fn of(receipts: &[Receipt]) -> Self {
-        let (mut vectors, mut facets) = (Vec::new(), BTreeSet::new());
+        let (mut vectors, mut texts, mut facets) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (place, receipt) in receipts.iter().enumerate() {
             let filter = match (receipt.search(), receipt.report().map(|it| it.1.subject)) {
                 (Ok(search), _) => {
                     vectors.extend(search.query.vector().map(|vector| (place, direction([vector]))));
+                    let asked =
+                        serde_json::from_str::<SearchRequest>(&receipt.request).ok().and_then(|it| it.text);
+                    texts.extend(asked.map(|text| (place, text.trim().to_owned())));
                     facets.extend(
                         search.facets.into_iter().filter(|it| matches!(it.1, Facet::Top(_))).map(|it| it.0),
                     );
@@ -48,11 +76,20 @@ impl Contents {
                 vectors.push((place, direction([&similar.vector[..]])));
             }
         }
-        Self { vectors, facets, seen: Mutex::default() }
+        texts.retain(|(_, text)| !text.is_empty());
+        Self { vectors, texts, facets, seen: Mutex::default() }
     }
 
-    /// A search for documents like this one has its vector, or one of its passages', or their mean.
-    pub fn note_vectors(&self, version: &Document, is_shown: bool) {
+    /// A search for documents like this one has its vector, or one of its passages', or their mean, or else its text.
+    pub fn note_version(&self, version: &Document, is_shown: bool) {
+        for (index, (_, asked)) in self.texts.iter().enumerate() {
+            // The console may have cut the last character in two.
+            let is_quoted =
+                asked.len() >= QUOTATION_BYTES && version.text.contains(asked.trim_end_matches('\u{fffd}'));
+            if is_quoted || version.text.trim() == asked || is_shown && version.text.contains(asked) {
+                self.seen.lock().texts.note(index, version, is_shown);
+            }
+        }
         if self.vectors.is_empty() {
             return;
         }
@@ -60,12 +97,13 @@ impl Contents {
         for own in version.vectors().map(|vector| direction([vector])).chain(mean) {
             let is_own = |asked: &[f64]| own.iter().zip(asked).all(|(a, b)| (a - b).abs() < ROUNDING);
             for index in (0..self.vectors.len()).filter(|&index| is_own(&self.vectors[index].1)) {
-                match is_shown {
-                    true => _ = self.seen.lock().shown_vectors.insert(index),
-                    false => _ = self.seen.lock().owners.insert(index, version.id.clone()),
-                }
+                self.seen.lock().vectors.note(index, version, is_shown);
             }
         }
+    }
+
+    pub fn note_purged(&self, id: &DocId) {
+        self.seen.lock().purged = Some(id.clone());
     }
 
     pub fn note_values(&self, shown: &Document) {
@@ -82,9 +120,20 @@ impl Contents {
 
     /// The documents that are not shown, and whose vector the receipt at this place has.
     pub fn owners_of_vectors(&self, place: usize) -> BTreeSet<DocId> {
-        let Seen { shown_vectors, owners, .. } = &*self.seen.lock();
-        let is_secret = |index: &usize| self.vectors[*index].0 == place && !shown_vectors.contains(index);
-        owners.iter().filter(|(index, _)| is_secret(index)).map(|(_, id)| id.clone()).collect()
+        self.seen.lock().vectors.of_secrets(&self.vectors, place)
+    }
+
+    /// Some purged document, if the receipt searches without words by a vector that no remaining document has.
+    pub fn purged_owner_of_vector(&self, place: usize) -> Option<DocId> {
+        let Seen { purged, vectors: Owners { shown, others }, .. } = &*self.seen.lock();
+        let mut own = (0..self.vectors.len()).filter(|&index| self.vectors[index].0 == place);
+        let is_ownerless = own.any(|index| !shown.contains(&index) && !others.contains_key(&index));
+        purged.clone().filter(|_| is_ownerless && self.texts.iter().all(|it| it.0 != place))
+    }
+
+    /// The documents that are not shown, and whose text it has.
+    pub fn owners_of_texts(&self, place: usize) -> BTreeSet<DocId> {
+        self.seen.lock().texts.of_secrets(&self.texts, place)
     }
 
     /// Whether a facet's value is one that no shown document has.

@@ -129,7 +129,10 @@ impl Packer {
         }
         events.sort_by_key(|event| (event.number, event.content.chain()));
         for ((_, change), &is_shown) in history.iter().zip(&shown) {
-            change.document().into_iter().for_each(|version| self.contents.note_vectors(version, is_shown));
+            change.document().into_iter().for_each(|version| self.contents.note_version(version, is_shown));
+        }
+        if self.screen.states.is_purged(history) {
+            self.contents.note_purged(id);
         }
         if shown.contains(&true) {
             self.screen.note_shown(history, &self.contents);
@@ -353,6 +356,10 @@ impl Packed {
     pub fn withheld_groups(&self, id: &DocId, snapshot: Snapshot) -> Option<&BTreeMap<String, Value>> {
         let mut stretches = self.hidden.get(id)?.stretches.iter();
         stretches.find(|(stretch, _)| stretch.contains(&self.index_of(snapshot))).map(|(_, values)| values)
+    }
+
+    pub(super) fn purged_of_unknown_family(&self) -> &BTreeSet<DocId> {
+        &self.packer.screen.of_unknown_family
     }
 
     pub(super) fn contents(&self) -> &Contents {

@@ -37,6 +37,8 @@ pub(super) struct Screen {
     pub policy: Policy,
     pub states: States,
     withheld_families: Keys,
+    /// Purged documents that may have been in any of the families.
+    pub of_unknown_family: BTreeSet<DocId>,
     /// The relatives that are not withheld for their families' sake.
     pub spared: BTreeSet<DocId>,
 }
@@ -49,14 +51,22 @@ pub(super) struct States {
 }
 
 impl Screen {
-    /// Reads the histories once for each `related`, and once more if there are families.
+    /// Reads the histories once for each `related`, and twice more if there are families.
     pub fn new(mut policy: Policy, states: States, histories: &dyn Histories) -> Result<Self> {
         while let Some(related) = policy.filter.next_uncollected() {
             let keys = states.keys(histories, &[related.by.clone()].into(), &|it| meets(&related.to, it))?;
             related.values = Some(Arc::new(keys.into_iter().map(|(_, key)| (key, 1)).collect()));
         }
-        let withheld_families = states.keys(histories, &policy.families, &|it| policy.withholds(it))?;
-        Ok(Self { policy, states, withheld_families, spared: BTreeSet::new() })
+        let mut withheld_families = states.keys(histories, &policy.families, &|it| policy.withholds(it))?;
+        // A purge erases a document's marks and its family. Its id is left, which most families are named after.
+        let (mut of_unknown_family, all) = states.purged_and_families(histories, &policy.families)?;
+        of_unknown_family.retain(|id| {
+            let keys = policy.families.iter().map(|name| (name.clone(), Value::key_of_keyword(id.as_str())));
+            let own = Vec::from_iter(keys.filter(|key| all.contains(key)));
+            withheld_families.extend(own.iter().cloned());
+            own.is_empty() && !all.is_empty()
+        });
+        Ok(Self { policy, states, withheld_families, of_unknown_family, spared: BTreeSet::new() })
     }
 
     pub fn withholds(&self, history: &History) -> bool {
@@ -121,6 +131,38 @@ impl States {
         Ok(all.into_inner())
     }
 
+    /// The purged documents, and all values of these attributes.
+    fn purged_and_families(
+        &self,
+        histories: &dyn Histories,
+        names: &BTreeSet<String>,
+    ) -> Result<(BTreeSet<DocId>, Keys)> {
+        let (purged, all) = (Mutex::new(BTreeSet::new()), Mutex::new(Keys::new()));
+        if !names.is_empty() {
+            histories.read(&|histories| {
+                for history in histories {
+                    if self.is_purged(history) {
+                        purged.lock().insert(history[0].1.id().clone());
+                    }
+                    self.for_each(history, |state| all.lock().extend(keys_of(&state.document, names)));
+                }
+                Ok(())
+            })?;
+        }
+        Ok((purged.into_inner(), all.into_inner()))
+    }
+
+    /// Whether a version that was there at the first snapshot, or later, has been purged.
+    pub fn is_purged(&self, history: &History) -> bool {
+        self.versions(history).any(|changes| matches!(changes[0].1, Change::Erased { .. }))
+    }
+
+    fn versions<'a>(&self, history: &'a History) -> impl Iterator<Item = &'a History> {
+        changes_by_version(history)
+            .filter(|(_, end)| end.is_none_or(|end| self.snapshots[0] < end))
+            .map(|it| it.0)
+    }
+
     fn for_each(&self, history: &History, mut visit: impl FnMut(&Analyzed)) {
         self.any(history, |state| {
             visit(state);
@@ -129,25 +171,19 @@ impl States {
     }
 
     fn any(&self, history: &History, mut test: impl FnMut(&mut Analyzed) -> bool) -> bool {
-        changes_by_version(history).filter(|(_, end)| end.is_none_or(|end| self.snapshots[0] < end)).any(
-            |(changes, _)| {
-                let [(written, Change::Upsert(document)), patches @ ..] = changes else { return false };
-                let mut state =
-                    Analyzed { written: *written, ..Analyzed::unread(document.clone(), self.rule) };
-                let mut since = *written;
-                for (number, patch) in patches {
-                    let next_snapshot = self.snapshots.get(self.snapshots.partition_point(|&at| at < since));
-                    if next_snapshot.is_some_and(|at| at < number) && test(&mut state) {
-                        return true;
-                    }
-                    patch
-                        .patch()
-                        .into_iter()
-                        .for_each(|patch| patch.edit.apply(&mut state.document.attributes));
-                    since = *number;
+        self.versions(history).any(|changes| {
+            let [(written, Change::Upsert(document)), patches @ ..] = changes else { return false };
+            let mut state = Analyzed { written: *written, ..Analyzed::unread(document.clone(), self.rule) };
+            let mut since = *written;
+            for (number, patch) in patches {
+                let next_snapshot = self.snapshots.get(self.snapshots.partition_point(|&at| at < since));
+                if next_snapshot.is_some_and(|at| at < number) && test(&mut state) {
+                    return true;
                 }
-                test(&mut state)
-            },
-        )
+                patch.patch().into_iter().for_each(|patch| patch.edit.apply(&mut state.document.attributes));
+                since = *number;
+            }
+            test(&mut state)
+        })
     }
 }

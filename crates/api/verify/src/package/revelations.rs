@@ -28,7 +28,17 @@ impl Revelations {
                 name.unwrap_or_default()
             ));
         }
-        Self { usual, contents: lines(packed, |place, entry| contents_of(packed, place, entry)) }
+        let mut contents = lines(packed, |place, entry| contents_of(packed, place, entry));
+        let purged = packed.purged_of_unknown_family();
+        contents.extend(purged.first().map(|id| {
+            format!(
+                "all receipts: perhaps the relatives of purged documents ({} in all, such as {:?}), whose families can't \
+                 be told any more. Name those in --withhold",
+                purged.len(),
+                id.as_str()
+            )
+        }));
+        Self { usual, contents }
     }
 }
 
@@ -83,6 +93,14 @@ fn contents_of(packed: &Packed, place: usize, Entry { receipt, withheld: part, .
     let mut all = Vec::from_iter(packed.contents().owners_of_vectors(place).iter().map(|id| {
         format!("the vector of the withheld {:?}, from which much of its text can be recovered", id.as_str())
     }));
+    let purged = packed.contents().purged_owner_of_vector(place);
+    all.extend(
+        purged.map(|id| format!("a vector that may be that of a purged document, such as {:?}", id.as_str())),
+    );
+    let quoted = packed.contents().owners_of_texts(place);
+    all.extend(
+        quoted.iter().map(|id| format!("text of the withheld {:?}, as its search words", id.as_str())),
+    );
     let has_sort_value = receipt.search().is_ok_and(|search| search.after_sort.is_some());
     if let Some(after) = withheld_start(packed, receipt).filter(|_| has_sort_value) {
         all.push(format!("the value that the withheld {:?} is sorted by", after.as_str()));
@@ -140,7 +158,7 @@ fn of_request(receipt: &Receipt) -> Vec<String> {
     if request.get("vector").is_some() {
         all.push(
             "its vector, from which much of a text can be recovered. With --like it is that of a document, which \
-             may be of another scope"
+             may be purged or of another scope"
                 .to_owned(),
         );
     }

@@ -122,7 +122,7 @@ fn check_export(path: &Path, trusted: Option<&SignerList>) -> Result<Production>
         let row = row.with_context(|| {
             format!("row {number} should be {:?}, by the signed list", listed.id.as_str())
         })?;
-        Production::check_text(listed, row.text.as_deref())?;
+        row.check_text(|text| Production::check_text(listed, text))?;
         text_files.extend(row.text_file);
     }
     ensure!(rows.next().is_none(), "the export has more rows than its signed list");

@@ -62,13 +62,16 @@ fn excluded_by(filter: &Filter) -> Vec<Filter> {
 }
 
 /// The expression with its outermost `AND`, `OR` or `NOT` as a filter's, if it has one. `place` puts a part back into
-/// the field that it is about.
+/// the field that it is about. Of `NOT W/n` it gives only the negation: what has the left side, and yet doesn't match.
 fn unfolded(expression: &Match, place: &dyn Fn(Match) -> Match) -> Option<Filter> {
     let part = |it: &Match| Filter::Match(place(it.clone()));
     match expression {
         Match::And(parts) => Some(Filter::And(parts.iter().map(part).collect())),
         Match::Or(parts) => Some(Filter::Or(parts.iter().map(part).collect())),
         Match::Not(inner) => Some(Filter::Not(part(inner).into())),
+        Match::NotNear { left, .. } => {
+            Some(Filter::Not(Filter::And(vec![part(left), Filter::Not(part(expression).into())]).into()))
+        }
         Match::Field { attribute, expression, position } => unfolded(expression, &|inner| Match::Field {
             attribute: attribute.clone(),
             expression: inner.into(),

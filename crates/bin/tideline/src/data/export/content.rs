@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::Included;
+use tideline_files::Columns;
 use tideline_model::{AttributeKind, Schema};
 
 use crate::data::condition::unknown_attribute;
@@ -26,6 +27,11 @@ pub struct Content {
     /// Add each document's vector or passages to a .jsonl or .parquet file
     #[arg(long)]
     pub with_vectors: bool,
+    // Gains: a load file of any documents; there is nothing to measure. Off because its reader gets other values. Turn it
+    // on if both sides accept that. See journal/bugs/import-and-export/bug-load-file-changes-values.md.
+    /// Write a .dat file even if a value has ®, which is read as a line break, or the byte 0x14, which becomes a blank
+    #[arg(long)]
+    accept_changes: bool,
 }
 
 /// The attributes of an export.
@@ -36,6 +42,11 @@ pub struct Chosen {
 }
 
 impl Content {
+    pub fn columns(&self, attributes: Vec<(String, AttributeKind)>, is_ranked: bool) -> Columns {
+        let (text, vectors, may_change) = (!self.no_text, self.with_vectors, self.accept_changes);
+        Columns { attributes, text, vectors, is_ranked, may_change }
+    }
+
     /// The parts of each document to fetch. Its marks may be in any attribute, so all of those are needed.
     pub fn included(&self) -> Vec<Included> {
         let parts = [

@@ -116,7 +116,7 @@ pub async fn run(
     cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
 
     let is_ranked = request.text.is_some() || request.vector.is_some();
-    let columns = Columns { attributes, text: !content.no_text, vectors: content.with_vectors, is_ranked };
+    let columns = content.columns(attributes, is_ranked);
     request.include = content.included();
     request.vector_encoding = content.with_vectors.then_some(VectorEncoding::Base64);
     let scope = request.scope.clone();

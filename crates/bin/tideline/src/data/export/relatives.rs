@@ -5,7 +5,6 @@ use tideline_api::{FilterBody, SearchRequest};
 
 use crate::data::Remote;
 use crate::data::condition::{Condition, Operator, all_of, written};
-use crate::data::vocabulary::is_metadata;
 
 /// Counts the documents of `request` that `found` doesn't pass, and fails if any has a value that
 /// one of the `conditions` excludes with `!=`. It fixes the request's snapshot, so that the export reads what was checked.
@@ -34,19 +33,15 @@ pub async fn check(
     Ok(added)
 }
 
-/// Fails if coding can hide a document from the key. No search then finds that document, so its family is not withheld.
+/// Fails if a filter can hide a document from the key. No search then finds that document, so its family is not withheld.
 pub async fn require_sight_of_all(remote: &Remote, export: &SearchRequest) -> Result<()> {
     let probe = SearchRequest { scope: export.scope.clone(), k: Some(1), ..Default::default() };
     // A receipt's request has the filter that the key forces.
-    let asked: serde_json::Value = serde_json::from_str(&remote.search(&probe).await?.receipt.request)?;
-    let forced = asked["filter"].to_string();
-    for name in remote.schema.attributes.keys().filter(|name| !is_metadata(name, &remote.schema)) {
-        ensure!(
-            !forced.contains(&serde_json::to_string(name)?),
-            "nothing was exported, because `{name}` can hide a document from this key, and --withhold-families \
-             would miss its family. Use a key that sees all documents"
-        );
-    }
+    ensure!(
+        remote.search(&probe).await?.receipt.search()?.filter.is_none(),
+        "nothing was exported, because its filter can hide a document from this key, and --withhold-families would \
+         miss that document's family. Use a key without a filter"
+    );
     Ok(())
 }
 
