@@ -320,7 +320,7 @@ impl Store {
         let must_remap = open.is_none() && records.iter().any(mapped::is_in_file);
         let write = move || {
             let mut journal = match open {
-                Some(open) => open.append(&records)?,
+                Some(open) => open.append(&*disk, &records)?,
                 None => Journal::replace(&*disk, &records)?,
             };
             // The note is only evidence, so the log doesn't stop for want of it.
@@ -390,9 +390,16 @@ impl Journal {
         Ok(Self { file: disk.reopen(JOURNAL, bytes)?, frames, bytes, spared_bytes: 0 })
     }
 
-    fn append(mut self, records: &[JournalRecord]) -> io::Result<Self> {
+    fn append(mut self, disk: &dyn Disk, records: &[JournalRecord]) -> io::Result<Self> {
         let frame = frame::seal(self.frames, &encode(&records));
-        self.file.append(&frame)?;
+        while let Err(error) = self.file.append(&frame) {
+            if error.kind() != io::ErrorKind::StorageFull
+                || !spare::lend(disk, self.bytes, frame.len() as u64)
+            {
+                return Err(error);
+            }
+            self.file = disk.reopen(JOURNAL, self.bytes)?;
+        }
         self.file.sync()?;
         self.frames += 1;
         self.bytes += frame.len() as u64;

@@ -64,3 +64,47 @@ async fn a_voter_on_a_slow_link_catches_up_with_a_busy_leader_whose_disk_is_tigh
     assert!(journal_bytes > 256 << 10, "it gets nothing but snapshots");
     assert!(cluster.disks[&leader].length("log/journal").unwrap() < 4 << 20, "the leader keeps too much");
 }
+
+#[tokio::test(start_paused = true)]
+async fn voters_whose_disks_are_filled_take_some_more_commands_and_can_still_restart() {
+    let mut cluster = with_full_disks(&[1, 2, 3]).await;
+    cluster.create_many(1, "late", 60).await;
+    cluster.crash_all(1..=3);
+    cluster.disks.values().for_each(|disk| disk.set_capacity(Some(disk.used_bytes())));
+    cluster.start_all(1..=3);
+    cluster.expect_collections(60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_restarts_beside_one_whose_disk_is_full() {
+    restart_beside_a_full_disk(1).await;
+}
+
+/// A known issue: see docs/known-issues.md. A recovery needs each of three voters to save its vote.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two voters have room, and commit nothing")]
+async fn a_voter_restarts_beside_one_that_has_used_up_its_spare_room() {
+    restart_beside_a_full_disk(20 << 10).await;
+}
+
+async fn with_full_disks(nodes: &[u32]) -> Cluster {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.settings = Settings::default();
+    cluster.start_all(1..=3);
+    cluster.wait_ready().await;
+    sleep(Duration::from_secs(3)).await;
+    nodes.iter().map(|node| &cluster.disks[node]).for_each(|disk| disk.set_capacity(Some(disk.used_bytes())));
+    cluster
+}
+
+async fn restart_beside_a_full_disk(name_bytes: usize) {
+    let mut cluster = with_full_disks(&[]).await;
+    let leader = cluster.leader();
+    let full = &cluster.disks[&(leader % 3 + 1)];
+    full.set_capacity(Some(full.used_bytes()));
+    cluster.create_many(leader, &"x".repeat(name_bytes), 100).await;
+    cluster.crash(leader);
+    cluster.start(leader);
+    sleep(Duration::from_secs(60)).await;
+    assert!(cluster.create(leader, "later").await.is_ok(), "two voters have room, and commit nothing");
+}
