@@ -1,7 +1,10 @@
 """A cluster is founded once, and not again by a machine that replaces its seed."""
 
+import re
 import shutil
 import subprocess
+
+import pytest
 
 from support import Cluster, eventually
 
@@ -72,3 +75,36 @@ def test_a_lone_voter_needs_no_operator_after_an_upgrade_or_the_loss_of_its_setu
                 (cluster.folder / "n1" / name).unlink()
             cluster.start(0)
             cluster.wait_until_ready()
+
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("has_record", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_a_node_refuses_the_folders_of_another_cluster_that_its_configuration_founded(tmp_path, has_record):
+    with Cluster(tmp_path / "own", nodes=1) as cluster:
+        home = cluster.folder / "n1"
+        cluster.client().create_collection("foreign")
+        cluster.stop(0)
+        for name in "data", "marks":
+            shutil.move(home / name, tmp_path / name)
+            (home / name).mkdir()
+        (home / "marks/may-found").touch()
+        (home / "cluster-id").unlink(missing_ok=True)
+        cluster.start(0)
+        eventually("the request", lambda: "tideline cluster found" in cluster.run("status"))
+        cluster.run("cluster", "found")
+        eventually("the record", (home / "cluster-id").exists)
+        cluster.stop(0)
+        for name in "data", "marks":
+            shutil.rmtree(home / name)
+            shutil.move(tmp_path / name, home / name)
+        if not has_record:
+            # A configuration that is read-only never gets it.
+            (home / "cluster-id").unlink()
+        cluster.start(0)
+        refusal = "under another configuration"
+        eventually("the verdict", lambda: re.search(f"foreign|{refusal}", cluster.run("status")))
+        assert refusal in cluster.run("status")

@@ -8,6 +8,8 @@
 //! - Its certificate authority, which even a read-only configuration has. An operator may replace it, so it can show
 //!   that the marks are the node's own, but not that they are foreign.
 //!
+//! Two clusters may be founded from one configuration, so that also records the cluster which its node has joined.
+//!
 //! Each record has a text, and then a line with its digest. A damaged one counts as absent, like any other mark.
 
 use std::path::{Path, PathBuf};
@@ -19,6 +21,7 @@ use crate::durable::{ANYONE_READS, replace};
 use crate::node_file::read;
 
 pub(crate) const SETUP_ID: &str = "setup-id";
+const CLUSTER_ID: &str = "cluster-id";
 const AUTHORITY: &str = "authority-digest";
 
 pub(crate) fn draw() -> String {
@@ -87,6 +90,17 @@ impl Setup {
             Some(id) => write_record(&self.marks.join(SETUP_ID), id.trim()),
             None => Ok(()),
         }
+    }
+
+    /// Whether the node was last in another cluster than this one.
+    pub fn was_in_other_than(&self, cluster: u64) -> bool {
+        read_record(&self.home.join(CLUSTER_ID)).is_some_and(|joined| joined != cluster.to_string())
+    }
+
+    /// Records the node's cluster beside its configuration.
+    pub fn record_cluster(&self, cluster: u64) -> Result<()> {
+        let (path, cluster) = (self.home.join(CLUSTER_ID), cluster.to_string());
+        if read_record(&path).as_ref() == Some(&cluster) { Ok(()) } else { write_record(&path, &cluster) }
     }
 
     fn has_same_authority(&self) -> bool {

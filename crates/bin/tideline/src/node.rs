@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
 use tideline_launcher::{Access, MAY_FOUND, Member, NodeFile, Setup, read_peers, sync_name};
 use tideline_migration::NodeFolders;
-use tideline_node::{Config, Node, has_joined_no_cluster};
+use tideline_node::{Config, Node, cluster_of, has_joined_no_cluster};
 use tideline_runtime::RealDisk;
 use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
@@ -53,8 +53,10 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     let marks = Arc::new(RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?);
     let (id, name) = (file.node.id, file.node.name.clone());
     migrate::require_done(&NodeFolders { id, name, data: env.disk.clone(), marks: marks.clone() })?;
+    let is_foreign =
+        matches!(cluster_of(&*env.disk), Ok(Some(cluster)) if setup.was_in_other_than(cluster.0));
     // Marks that name no cluster yet can't be another's.
-    let vouches_for_marks = setup.vouches_for_marks() || has_joined_no_cluster(&*marks);
+    let vouches_for_marks = setup.vouches_for_marks() && !is_foreign || has_joined_no_cluster(&*marks);
     if vouches_for_marks {
         record(&setup);
     }
@@ -81,9 +83,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     tokio::spawn(keep_charging_recent_ids(node.clone()));
     network.serve(node.clone(), node.env.memory.limit_bytes())?;
     tokio::spawn(use_up(permission, node.clone()));
-    if !vouches_for_marks {
-        tokio::spawn(record_once_joined(setup, node.clone()));
-    }
+    tokio::spawn(record_once_joined(setup, vouches_for_marks, node.clone()));
     tideline_server::serve(http, name, node, models, stop).await;
     Ok(())
 }
@@ -96,9 +96,18 @@ fn record(setup: &Setup) {
 }
 
 /// A node gets a cluster state only once other nodes or an operator have vouched for its marks.
-async fn record_once_joined(setup: Setup, node: Arc<Node>) {
+async fn record_once_joined(setup: Setup, are_marks_tied: bool, node: Arc<Node>) {
     await_cluster(&node).await;
-    node.env.blocking(move || record(&setup)).await;
+    let cluster = node.log.cluster_state().cluster_id();
+    let record_all = move || {
+        if let Some(Err(error)) = cluster.map(|cluster| setup.record_cluster(cluster.0)) {
+            tracing::info!("can't record the cluster beside the configuration: {error:#}");
+        }
+        if !are_marks_tied {
+            record(&setup);
+        }
+    };
+    node.env.blocking(record_all).await;
 }
 
 async fn await_cluster(node: &Node) {
