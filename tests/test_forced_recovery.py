@@ -58,7 +58,6 @@ def test_a_force_lets_no_revoked_key_in_and_no_held_document_be_destroyed(own_cl
             search_as("leaver", url)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_snapshot_that_a_force_has_lost_shows_no_other_documents(own_cluster):
     cases, _ = load(own_cluster)
     lost = force_without(own_cluster, lambda: cases.write([{"id": "lost"}]))
@@ -67,7 +66,7 @@ def test_a_snapshot_that_a_force_has_lost_shows_no_other_documents(own_cluster):
     answer = own_cluster.http.post(
         f"{own_cluster.urls[0]}/v1/collections/cases/search", json={"snapshot": lost}
     )
-    assert answer.status_code != 200
+    assert answer.status_code == 409 and "another history" in answer.text
 
 
 def test_a_force_that_loses_a_finished_split_keeps_the_history(tmp_path, monkeypatch):

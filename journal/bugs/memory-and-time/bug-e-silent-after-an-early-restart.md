@@ -9,3 +9,5 @@ A caller gives up a connection after 3 s without a handshake, or after 7 s of si
 passed on no close, and accepted connections for a node that was down. In 40 runs of `bcd56c1` and 38 of 0.3.0, every node was ready, took a write and answered a search within 7.4 s of the restart.
 
 **Nothing was changed.** A proxy that stops accepting once the node behind it has refused a connection would look just like this, but that is a guess.
+
+**A later try.** Behind such proxies, we killed a node twelve times within half a second of its restart, and started it again. Each time it took a write within 6.5 s.

@@ -17,3 +17,6 @@ None of 6,936 writes failed with `bcd56c1`, and none of 6,965 with 0.3.0. These 
 **What is likely.** Two nodes that share shards hold about a twentieth of them in common, or less. At 200 writes a second, both being out for one or two faults would give about that many failures. The faults were
 only 4 s apart, and a node stays out for longer than its fault: it has to register, to work off a backlog, or to wait for [a stuck connection](bug-e-store-after-a-healed-cut.md). That last cause is real and is
 mended. That any of them was the cause here is not shown.
+
+**A later try.** Seven nodes with 28 shards took single writes, while two of them were killed for 3 s each, twice. With 4 s between the faults, none of 1,207 writes failed. When the faults overlapped by a second,
+47 of 785 got `shard_unavailable`. So a few seconds of overlap would explain the 143, and such a refusal is right. That the faults did overlap is still not shown.

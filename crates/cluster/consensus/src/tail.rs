@@ -57,7 +57,7 @@ impl LogUpdate {
     fn moment_by(&self, position: Snapshot) -> Option<Moment> {
         let known = self.commands.iter().take_while(|(at, _)| *at <= position);
         Some(known.fold(self.from?, |before, (at, command)| match **command {
-            Command::BeginLeaderEpoch(leader_epoch) => {
+            Command::BeginLeaderEpoch(leader_epoch) | Command::BeginLineage(leader_epoch, _) => {
                 Moment { position: *at, leader_epoch: Some(leader_epoch) }
             }
             _ => Moment { position: *at, ..before },

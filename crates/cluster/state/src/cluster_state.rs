@@ -55,6 +55,9 @@ pub struct ClusterState {
     /// The latest lineage in which each was confirmed. It is empty before version 6.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) confirmed: BTreeMap<Safeguard, Lineage>,
+    /// The positions that each forced recovery has skipped, because the lost stretch may have used them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) given_up: Arc<BTreeMap<Lineage, crate::SnapshotRange>>,
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,
@@ -233,6 +236,11 @@ impl ClusterState {
         if collection.origin.as_ref().is_some_and(|origin| (origin.created..=origin.through).contains(&asked))
         {
             return Ok(asked);
+        }
+        if self.given_up.values().any(|&(first, last)| (first..=last).contains(&asked)) {
+            let message =
+                format!("snapshot {asked} is of another history, which a forced recovery has given up");
+            return Err(Error::new(ErrorCode::Conflict, message));
         }
         if asked > self.position {
             return Err(Error::invalid(format!("snapshot {asked} doesn't exist yet")));

@@ -238,6 +238,8 @@ pub enum Command {
         replica: Emptying,
         through: Snapshot,
     },
+    /// Takes the place of the first `BeginLeaderEpoch` after a forced recovery. This needs version 6.
+    BeginLineage(LeaderEpoch, tideline_model::Lineage),
     /// Says that what the forced recoveries up to this lineage have lost was made again. This needs version 6.
     Confirm(crate::Safeguard, tideline_model::Lineage),
     /// Like `AddSigner`, for a key from before the node's start, which a lost log may have retired. This needs version 6.

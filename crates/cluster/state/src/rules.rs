@@ -106,6 +106,9 @@ impl ClusterState {
             Command::AddSavedSigner { key, node, seen, is_retired } => {
                 self.add_saved_signer(at, *key, *node, *seen, *is_retired)
             }
+            Command::BeginLineage(leader_epoch, lineage) => {
+                Ok(self.begin_lineage(at, *leader_epoch, *lineage))
+            }
             Command::Confirm(safeguard, lineage) => Ok(self.confirm(at, *safeguard, *lineage)),
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
             Command::CreateKey(key) => self.create_api_key(at, key),

@@ -1,9 +1,15 @@
 //! What stays suspended after a forced recovery. The log may have lost holds, revocations and purges, and can't know
-//! which. So an admin makes them again, and then confirms each kind for the new lineage.
+//! which. So an admin makes them again, and then confirms each kind for the new lineage. It may also have given
+//! out snapshots, so their numbers are skipped.
+
+use std::sync::Arc;
 
 use tideline_model::{Lineage, Snapshot, Version};
 
-use crate::{ClusterState, Safeguard};
+use crate::{ClusterState, Command, LeaderEpoch, Safeguard};
+
+/// No lost stretch is this long, and 256 of these still fit the integers of JavaScript.
+const SKIPPED_BY_A_FORCE: u64 = 1_000_000_000_000;
 
 impl ClusterState {
     /// Whether a recovery has been forced since the last confirmation. `lineage` is that of this state's log.
@@ -17,6 +23,35 @@ impl ClusterState {
         Safeguard::ALL
             .into_iter()
             .filter(|it| self.version >= Version::V6 && !self.confirmed.contains_key(it))
+    }
+
+    /// The command with which a leader of this lineage begins.
+    pub fn opening(&self, leader_epoch: LeaderEpoch, lineage: Lineage) -> Command {
+        match self.awaits_confirmation(Safeguard::Access, lineage) && self.last_begun() < lineage {
+            true => Command::BeginLineage(leader_epoch, lineage),
+            false => Command::BeginLeaderEpoch(leader_epoch),
+        }
+    }
+
+    /// The lost stretch may have had forces of its own, so this skips once for each lineage since the last.
+    pub(crate) fn begin_lineage(
+        &mut self,
+        at: Snapshot,
+        leader_epoch: LeaderEpoch,
+        lineage: Lineage,
+    ) -> Snapshot {
+        let (first, forces) = (Snapshot(self.position.0 + 1), lineage.0.saturating_sub(self.last_begun().0));
+        let effective = self.begin_leader_epoch(at, leader_epoch);
+        if effective == at && forces > 0 {
+            let last = Snapshot(at.0 + u64::from(forces) * SKIPPED_BY_A_FORCE);
+            Arc::make_mut(&mut self.given_up).insert(lineage, (first, last));
+            self.skip_past(at, last);
+        }
+        effective
+    }
+
+    fn last_begun(&self) -> Lineage {
+        self.given_up.keys().next_back().copied().unwrap_or_default()
     }
 
     pub(crate) fn confirm(&mut self, at: Snapshot, safeguard: Safeguard, lineage: Lineage) -> Snapshot {

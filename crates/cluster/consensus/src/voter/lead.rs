@@ -152,8 +152,9 @@ impl Voter {
     /// The command that must come before any other of this leader's, unless it has taken effect already.
     fn opening(&self, raft: &Raft) -> Option<Command> {
         let leader_epoch = self.leader_epoch_in(raft.metrics().borrow_watched().current_term);
-        (self.context.tail.cluster_state().moment().leader_epoch != Some(leader_epoch))
-            .then_some(Command::BeginLeaderEpoch(leader_epoch))
+        let (lineage, cluster_state) = self.context.tail.whole();
+        (cluster_state.moment().leader_epoch != Some(leader_epoch))
+            .then(|| cluster_state.opening(leader_epoch, lineage))
     }
 
     fn leader_epoch_in(&self, term: u64) -> LeaderEpoch {

@@ -437,15 +437,17 @@ async fn a_repeated_write_counts_although_the_last_saved_one_is_repeated_after_i
 /// Loses a collection of two shards from the log, and makes one of four that gets the same number. Unless
 /// `is_saved`, the lost one has had no checkpoint.
 async fn with_a_number_used_twice(is_saved: bool) -> Cluster {
-    let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
+    let (mut cluster, old_log, lost) = with_a_young_collection(Version::V5, is_saved).await;
     go_on_with_log(&cluster, old_log).await;
     use_number_again(&mut cluster, lost, 4).await;
     cluster
 }
 
 /// Also returns the voter's disk from before the collection was made, and the collection's number.
-async fn with_a_young_collection(is_saved: bool) -> (Cluster, MemoryDisk, CollectionId) {
-    let mut cluster = cluster().await;
+/// A force lets that number be used again only below version 6.
+async fn with_a_young_collection(newest: Version, is_saved: bool) -> (Cluster, MemoryDisk, CollectionId) {
+    let versions = VersionRange { newest, ..VersionRange::SUPPORTED };
+    let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
     cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
     sleep(CHECKPOINT_AGE).await;
     let old_log = cluster.node(VOTER).disk.copy();
@@ -511,7 +513,7 @@ async fn a_new_collection_does_not_pass_for_a_lost_one_of_which_only_parts_are_l
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_whose_writes_it_has_been_sent() {
-    let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
+    let (mut cluster, old_log, lost) = with_a_young_collection(Version::V5, false).await;
     go_on_with_log(&cluster, old_log).await;
     use_number_again(&mut cluster, lost, 2).await;
     write(&mut cluster, twenty("lost")).await;
@@ -528,7 +530,7 @@ async fn a_new_collection_does_not_pass_for_a_lost_one_after_it_has_lost_a_write
 
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_on_a_node_that_returns_after_it_was_made() {
-    let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
+    let (mut cluster, old_log, lost) = with_a_young_collection(Version::V6, false).await;
     let found = cluster.node(1).disk.copy();
     (1..=VOTER).for_each(|node| _ = cluster.kill(node));
     (1..VOTER).for_each(|node| cluster.start(node, MemoryDisk::default()));
@@ -546,7 +548,7 @@ async fn a_new_collection_does_not_pass_for_a_lost_one_on_a_node_that_returns_af
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_from_before_the_force() {
     for is_saved in [false, true] {
-        let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
+        let (mut cluster, old_log, lost) = with_a_young_collection(Version::V5, is_saved).await;
         let found = disks(&cluster);
         cluster.kill(VOTER);
         cluster.start(VOTER, old_log);
@@ -639,7 +641,7 @@ async fn a_lost_write_that_repeats_a_saved_one_is_not_hidden_by_later_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_document_comes_out_although_a_new_collection_has_been_sent_it_and_deleted_it() {
-    let (mut cluster, old_log, lost) = with_a_young_collection(false).await;
+    let (mut cluster, old_log, lost) = with_a_young_collection(Version::V5, false).await;
     go_on_with_log(&cluster, old_log).await;
     use_number_again(&mut cluster, lost, 2).await;
     write(&mut cluster, twenty("lost").chain([Change::Delete("lost3".into())])).await;
@@ -891,7 +893,7 @@ async fn go_on_without_the_disks(
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_that_show_no_force() {
     for (is_saved, lacks_followed) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut cluster, old_log, lost) = with_a_young_collection(is_saved).await;
+        let (mut cluster, old_log, lost) = with_a_young_collection(Version::V5, is_saved).await;
         let found = disks(&cluster);
         found.iter().filter(|_| lacks_followed).for_each(|disk| disk.remove("followed").unwrap());
         go_on_without_the_disks(&mut cluster, old_log, lost, 4).await;
