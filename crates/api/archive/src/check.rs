@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 
 use crate::manifest::{KEYS, ListedFile};
 use crate::plan::Progress;
-use crate::reader::Reader;
+use crate::reader::{Reader, Unchecked};
 use crate::store::Archive;
 
 const FILES_AT_ONCE: usize = 16;
@@ -18,10 +18,6 @@ const FILES_AT_ONCE: usize = 16;
 /// The error for files that are not those which the seal signs. It says what is wrong with each.
 #[derive(Debug)]
 pub struct Damaged(pub Vec<anyhow::Error>);
-
-/// The context of an error that says nothing about the archive's soundness.
-#[derive(Debug)]
-pub struct Unchecked;
 
 /// What a check has found sound so far. A backup that ends meanwhile keeps most files, which need no second reading.
 #[derive(Default)]
@@ -35,12 +31,6 @@ struct Sound {
 impl Display for Damaged {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{} files are missing or damaged; `tideline backup --mend` replaces them", self.0.len())
-    }
-}
-
-impl Display for Unchecked {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        f.write_str("the archive could not be read")
     }
 }
 

@@ -14,7 +14,6 @@ use tideline_model::{Schema, Snapshot, Write};
 use tokio::task::spawn_blocking;
 
 use crate::block::{Block, ChainHead, EncodedBlocks, WriteHeads};
-use crate::check::Unchecked;
 use crate::earlier::{ArchiveManifest, head_of};
 use crate::encryption::Recipients;
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, SCOPE_CHAINS};
@@ -60,6 +59,16 @@ pub(crate) struct BadKeys;
 impl std::fmt::Display for BadKeys {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("the idempotency keys can't be read")
+    }
+}
+
+/// The context of an error that says nothing about the archive's soundness.
+#[derive(Debug)]
+pub struct Unchecked;
+
+impl std::fmt::Display for Unchecked {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the archive could not be read")
     }
 }
 
