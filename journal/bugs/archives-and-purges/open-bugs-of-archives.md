@@ -1,0 +1,28 @@
+# Bugs of archives and receipts that stay open
+
+A model that read the journal listed these. Those with a test were then staged on real processes. The tests are in `tests/test_archive_known_issues.py`, and are expected to fail.
+
+## No fix is possible
+
+**A late upload brings purged text back.** A store may show the upload of a killed backup after the next backup has ended. That one can neither see nor cancel it.
+It could overwrite the name first if it knew it, but the name has a digest of the purged content, and the later put would win. No manifest lists the file, and the backup after it deletes it.
+
+**A seal from before version 4 doesn't say which snapshots an earlier restore lost.** After its restore, those are answered from the history that it has. The seal and the writes are
+the same as those of a collection that was idle at those numbers. So any rule that refused them would also refuse true receipts, and no test could pass.
+
+**`verify` can't decide some receipts of retired keys.** With an archive that lacks the keys' ends, or a list from before a forgotten rotation, a forgery and a true receipt
+have the same evidence. The verdict is `VERIFIED ONLY IF`, which names its condition and has an exit code of its own. It is true of both.
+
+## No fix has been tried
+
+**An honest backup of a dropped collection is `undecided`** with a list from after a rotation and the drop. That verdict is true too. To decide it, the log would have to keep the seals,
+settings and scope keys of dropped collections for good, and every list would tell of them. The list from before the drop decides it.
+
+**A backup can use up its 64 seals.** It needs a seal with the purge for each erasure that it has copied. If every seal has a new write that is purged before the backup can read it, there is none,
+unless purges wait for backups. A proxy stages that. Six backups beside 1, 4 and 16 clients that purged each document as soon as it was written all ended, within five seconds each.
+
+**A small node may refuse the rerun of a search that it has answered.** Under a limit of 256 MiB, a search of 36 MB whose ids were all quotes gave a receipt above the 64 MiB that a rerun may have there.
+One of 23 MB reran. A node with a higher limit reruns the larger one, so to refuse the search would take away an answer that can be proved.
+
+**A scope beyond 131,072 chains gets no root,** so its receipts can't go into a package. The chains are in the cluster state, which must stay bounded. To refuse the write would
+stop collections that have many scopes and disclose none. A cure would keep the chains on the shards.
