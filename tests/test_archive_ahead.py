@@ -111,3 +111,22 @@ def test_a_backup_replaces_no_manifest_that_has_what_the_cluster_has_lost(case, 
         other.write("a")
     assert f"only the archive has the {lost}" in cluster.refuse("backup", case.name, "--archive", "archive")
     assert (case.folder / "manifest.json").read_bytes() == manifest
+
+
+def test_no_new_cluster_uses_a_number_that_was_given_out_after_the_backup(case, tmp_path):
+    kept = case.write("kept")
+    case.backup()
+    lost = [case.write(f"lost-{number}") for number in range(20)]
+    for name in ("second", "third"):
+        with Cluster(tmp_path / name, nodes=1) as cluster:
+            cluster.run("restore", "--archive", "archive")
+            copy = Case(cluster, case.name)
+            new = [copy.write(f"{name}-{number}") for number in range(30)]
+            assert [copy.found(snapshot) for snapshot in lost] == ["snapshot_purged"] * len(lost)
+            restart(cluster, lambda: None)
+            assert [copy.found(kept), copy.found(new[0])] == [
+                ["first", "kept"],
+                ["first", "kept", f"{name}-0"],
+            ]
+            assert max(lost) < new[0] < 2**53
+            lost += new

@@ -33,6 +33,48 @@ def test_a_purge_under_a_number_that_the_archive_has_sealed_is_erased(lone_node)
     assert "secret" not in case.archived_text()
 
 
+@pytest.mark.parametrize("has_manifest", [True, False])
+def test_backups_fail_while_a_dropped_collection_has_purged_content(lone_node, has_manifest):  # noqa: F811
+    backup = ["backup", "--archive", "archive"]
+    late, timely, live = cases = [Case(lone_node) for _ in range(3)]
+    for case in cases:
+        case.write("a", "secret")
+    timely.purge("a")
+    lone_node.run(*backup)
+    late.purge("a")
+    timely.write("b")
+    for case in (late, timely):
+        case.ok("DELETE", "")
+    if not has_manifest:
+        (late.folder / "manifest.json").unlink()
+    live.write("b", "news")
+    assert lone_node.refuse(*backup).strip().endswith(f"dropped ones: {late.name}")
+    assert "news" in live.archived_text()
+
+    if has_manifest:
+        lone_node.run("restore", late.name, "--archive", "archive")
+        late.purge("a")
+        late.backup()
+        late.ok("DELETE", "")
+    else:
+        shutil.rmtree(late.folder)
+    lone_node.run(*backup)
+    assert "secret" not in late.archived_text()
+
+
+def test_a_restore_keeps_the_number_of_the_last_purge(cluster):
+    case = Case(cluster, shards=2)
+    case.write("a")
+    case.purge("a")
+    for name in "bcde":
+        case.write(name)
+    purged_at = case.ok("GET", "")["last_purge"]
+    case.backup()
+    case.drop_and_restore()
+    assert case.ok("GET", "")["last_purge"] == purged_at
+    assert case.ok("POST", "/purge", {"ids": ["b"]})["snapshot"] == case.ok("GET", "")["last_purge"]
+
+
 def allow_no_deletion(request, forward):
     return refusal(403, "AccessDenied") if request.command in ("POST", "DELETE") else forward()
 

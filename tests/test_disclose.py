@@ -260,7 +260,7 @@ def forgeries(honest):
     package.records.append(record | {"id": (bytes(16), b"invented")})
     yield "a document is added", package
     package, record = forged()
-    package.records.append({"id": (bytes(16), b"later"), "events": [record["events"][0] | {"number": 10**9}]})
+    package.records.append({"id": (bytes(16), b"later"), "events": [record["events"][0] | {"number": 2**52}]})
     yield "a document is added after all that the root covers", package
     package, record = forged()
     package.records.append({"id": digest_of(record["id"]), "events": [record["events"].pop()]})
@@ -271,7 +271,7 @@ def forgeries(honest):
     )
     record["events"][-1]["place"] = honest.place("thread")
     yield "a patch is added in a chain that the root lacks", package
-    for setting, value in [("metric", "dot"), ("since", 10**6), ("model", "other")]:
+    for setting, value in [("metric", "dot"), ("since", 2**52), ("model", "other")]:
         package, _ = forged()
         package.manifest["settings"][setting] = value
         yield f"its {setting} is changed", package

@@ -136,7 +136,7 @@ def signed_with_a_stolen_key(package, entry):
     """A copy of the entry whose root covers the whole package. Its key is then listed as retired."""
     key, entry = Ed25519PrivateKey.generate(), copy.deepcopy(entry)
     receipt, root = entry["receipt"], entry["receipt"]["scope_root"]
-    receipt["signer"], root["as_of"] = key.public_key().public_bytes_raw().hex(), 10**9
+    receipt["signer"], root["as_of"] = key.public_key().public_bytes_raw().hex(), 2**52
     root["root"] = package.root(entry)
     fields = [str(receipt[it]) for it in ("version", "collection", "request", "snapshot", "chain", "scoring")]
     fields += [
@@ -160,7 +160,7 @@ def signed_with_a_stolen_key(package, entry):
 def test_a_retired_key_cannot_vouch_for_a_document_after_the_honest_root(firm):
     package = Package(firm.disclose(firm.receipts([("search", {"vector": VECTOR})])))
     [honest], version = package.manifest["receipts"], package.record("A001")["events"][0]
-    package.records.append({"id": (bytes(16), b"planted"), "events": [version | {"number": 10**9}]})
+    package.records.append({"id": (bytes(16), b"planted"), "events": [version | {"number": 2**52}]})
     forged = signed_with_a_stolen_key(package, honest)
     package.manifest |= {"receipts": [honest], "seal": forged}
     assert_verdict(package.write(Path("as the seal")), 1, "its key is retired")

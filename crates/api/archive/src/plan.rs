@@ -68,6 +68,6 @@ pub async fn ask_with_retries(
 }
 
 pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
-    let request = PlanRequest { location: archive.address()? };
+    let request = PlanRequest { location: archive.address()?, dropped: None };
     Ok(serde_json::from_slice(&ask_with_retries(nodes, collection, "plan", &request).await?)?)
 }

@@ -22,6 +22,19 @@ pub const JOB_LEASE: Duration = Duration::from_secs(10);
 pub struct PlanRequest {
     /// The archive, as an absolute path or a URL.
     pub location: String,
+    /// With this, the reply is `conflict` if the collection was dropped with a purge that the archive lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped: Option<Dropped>,
+}
+
+/// What an archive has of a collection that the cluster doesn't.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dropped {
+    /// It is unknown if there is no manifest.
+    pub created: Option<Snapshot>,
+    /// No file holds anything that a purge up to this write erases.
+    pub erased_through: Snapshot,
 }
 
 /// What a command must know of the cluster to divide its work.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::scope_chain::ScopeChains;
@@ -23,6 +23,16 @@ use crate::writes::as_write_error;
 
 const NOTE_SEAL_WITHIN: Duration = Duration::from_secs(3);
 const NEW_KEYS_WITHIN: Duration = Duration::from_secs(5);
+/// No log takes commands faster than this.
+const TIME_PER_POSITION: Duration = Duration::from_micros(10);
+/// However wrong a clock is, numbers stay well within those that JavaScript and an archive's names can hold.
+const MAX_SKIPPED_POSITION: u128 = 1 << 52;
+
+/// A position that no cluster has reached, even one that skipped to the result of an earlier call.
+fn position_beyond_every_log(now: SystemTime) -> Snapshot {
+    let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Snapshot((time.as_micros() / TIME_PER_POSITION.as_micros()).min(MAX_SKIPPED_POSITION) as u64)
+}
 
 impl Node {
     /// Deletes the documents, and at once hides all their old versions too. Replicas erase them from their
@@ -141,6 +151,7 @@ impl Node {
         origin: Origin,
         key_ends: Arc<KeyEnds>,
         scope_chains: Option<ScopeChains>,
+        now: SystemTime,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         if scope_chains.is_some() {
@@ -150,10 +161,20 @@ impl Node {
         let mut cluster_state = self.log.read_index().await?;
         let existing = cluster_state.collection(&spec.name).ok().cloned();
         let extended = existing.as_ref().filter(|it| it.can_go_on_to(&origin));
+        let is_new = existing.is_none() || extended.is_some();
         // The key may have been retired because it was stolen, and must not sign for the archive's snapshots.
-        if (existing.is_none() || extended.is_some()) && cluster_state.has_lost_a_rotation(&key_ends) {
+        if is_new && cluster_state.has_lost_a_rotation(&key_ends) {
             self.rotate_signers().await?;
             cluster_state = self.log.read_index().await?;
+        }
+        // The restore then counts every number that its source may have given out since the backup as lost.
+        let unused = position_beyond_every_log(now);
+        if is_new
+            && cluster_state.version() >= Version::V6
+            && !cluster_state.has_made(&origin)
+            && unused > cluster_state.position()
+        {
+            self.commit(Command::SkipPast(unused)).await?;
         }
         let seen = cluster_state.position();
         let begin = |spec| Command::BeginRestore {

@@ -85,6 +85,9 @@ pub struct Collection {
     /// Drops that were sent before this position are void. It is set from version 6 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_at: Option<Snapshot>,
+    /// The last purge among the writes of its archive, if that was restored under version 6 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_purge: Option<Snapshot>,
 }
 
 impl Collection {
@@ -198,4 +201,7 @@ pub(crate) struct Namesakes {
     pub(crate) first_created: Snapshot,
     /// Those whose keys are still needed, each up to its drop, and each with its own ancestors.
     pub(crate) recent: Vec<(Ancestor, Vec<Ancestor>)>,
+    /// The last purge of each that had one and was dropped from version 6 on, by the snapshot of its creation.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) last_purges: BTreeMap<Snapshot, Snapshot>,
 }

@@ -205,6 +205,8 @@ pub enum Command {
         #[serde(default, skip_serializing_if = "KeyEnds::is_empty")]
         key_ends: Arc<KeyEnds>,
     },
+    /// Makes every later position greater than this one.
+    SkipPast(Snapshot),
     /// Commits a write that purges documents. See [`Command::commit`].
     Purge(Commit),
     /// From now on, every commit whose `expires` is at most this position is refused. The parts of those
@@ -336,6 +338,9 @@ pub struct RestoreBatch {
     pub head: ChainLink,
     /// For each part of the commit, its shard's hash chain after these writes.
     pub shard_heads: Vec<ChainLink>,
+    /// The last of these writes that purges. It is left out below version 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_purge: Option<Snapshot>,
 }
 
 /// Says that a replica's checkpoint holds every write to its shard up to `durable`, and that its files hold

@@ -72,6 +72,12 @@ impl ClusterState {
         Ok(at)
     }
 
+    /// The last purge of the dropped collection that had this name and was `created` then, or else of any with the name.
+    pub fn last_purge_of_dropped(&self, name: &str, created: Option<Snapshot>) -> Option<Snapshot> {
+        let purges = &self.namesakes.get(name)?.last_purges;
+        created.map_or_else(|| purges.values().max(), |created| purges.get(&created)).copied()
+    }
+
     /// Remembers a collection that is being dropped, before its name is marked as dropped.
     pub(crate) fn remember_namesake(&mut self, at: Snapshot, collection: &Collection) {
         if self.version < Version::V4 {
@@ -84,7 +90,11 @@ impl ClusterState {
         let ticks = self.ticks;
         let is_recent = |ancestor: &Ancestor| ticks < ancestor.keys_end_at_tick;
         let namesakes = Arc::make_mut(&mut self.namesakes).entry(name);
-        let namesakes = namesakes.or_insert(Namesakes { first_created, recent: Vec::new() });
+        let namesakes = namesakes.or_insert(Namesakes { first_created, ..Namesakes::default() });
+        if self.version >= Version::V6 && collection.last_purge() > Snapshot(0) {
+            let last_purge = namesakes.last_purges.entry(created).or_default();
+            *last_purge = collection.last_purge().max(*last_purge);
+        }
         namesakes.first_created = namesakes.first_created.min(created);
         namesakes.recent.retain(|(dropped, _)| is_recent(dropped));
         let dropped = Ancestor { id: collection.id, through: at, keys_end_at_tick: ticks + TICKS_KEPT };

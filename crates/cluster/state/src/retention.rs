@@ -29,6 +29,13 @@ impl Collection {
         owing.map(|replica| replica.node).chain(former).chain(self.holders_beyond_purges()).collect()
     }
 
+    /// The number of the last write that purged, or 0. Of a restored purge, a shard knows only the end of its batch.
+    pub fn last_purge(&self) -> Snapshot {
+        let by_shards = self.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
+        let is_restored = self.origin.as_ref().is_some_and(|origin| by_shards <= origin.last_write);
+        self.restored_purge.filter(|_| is_restored).unwrap_or(by_shards)
+    }
+
     /// Whether the collection is being restored from an earlier backup of the history that `later` describes.
     pub fn can_go_on_to(&self, later: &Origin) -> bool {
         let Some(begun) = self.origin.as_deref().filter(|_| self.is_restoring) else { return false };
@@ -149,6 +156,11 @@ impl ClusterState {
         }
     }
 
+    /// Whether this log has made the archive, and so has passed every number that was given out since.
+    pub fn has_made(&self, origin: &Origin) -> bool {
+        origin.through <= self.position && origin.signers.iter().all(|key| self.signers.contains_key(key))
+    }
+
     /// Makes every position after `at` greater than `position`, so that new writes don't reuse the numbers of
     /// restored ones.
     pub(crate) fn skip_past(&mut self, at: Snapshot, position: Snapshot) {
@@ -212,7 +224,7 @@ impl ClusterState {
     /// Appends a batch of archived writes, if it continues the collection's hash chain. A duplicate of the
     /// last batch changes nothing.
     pub(crate) fn restore(&mut self, at: Snapshot, restore: &RestoreBatch) -> Outcome {
-        let RestoreBatch { commit, after, head, shard_heads } = restore;
+        let RestoreBatch { commit, after, head, shard_heads, last_purge } = restore;
         let collection = self.collection_by_id(commit.collection)?;
         if collection.chain == head.chain {
             return Ok(self.position);
@@ -225,6 +237,9 @@ impl ClusterState {
         let collection = self.collection_mut(commit.collection);
         collection.last_write = head.number;
         collection.chain = head.chain;
+        if commit.purges {
+            collection.restored_purge = *last_purge;
+        }
         for (part, &link) in commit.parts.iter().zip(shard_heads) {
             let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
             shard.append(link, head.chain, part, commit);

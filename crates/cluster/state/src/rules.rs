@@ -93,6 +93,10 @@ impl ClusterState {
             }
             Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
             Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
+            Command::SkipPast(position) => {
+                self.skip_past(at, *position);
+                Ok(at)
+            }
             Command::Restore(restore) => self.restore(at, restore),
             Command::RestoreKeys { collection, salts, .. } => self.restore_salts(at, *collection, salts),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label, None),
@@ -268,6 +272,7 @@ impl ClusterState {
             sealed: Arc::default(),
             upgraded_after: None,
             kept_at: None,
+            restored_purge: None,
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));

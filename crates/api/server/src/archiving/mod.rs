@@ -15,7 +15,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_archive::AllowedArchives;
-use tideline_archive::wire::{CopiedRun, PageRequest, Plan, RunRequest};
+use tideline_archive::wire::{CopiedRun, PageRequest, Plan, PlanRequest, RunRequest};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Version};
 use tideline_node::Node;
 use tideline_scheduler::{Account, RequestContext};
@@ -94,14 +94,22 @@ impl Archiving {
         archiving
     }
 
-    pub async fn plan(&self, name: &str, location: &str) -> Result<Plan> {
+    pub async fn plan(&self, name: &str, PlanRequest { location, dropped }: &PlanRequest) -> Result<Plan> {
         let cluster_state = self.node.log.read_index().await?;
+        if let Some(dropped) = dropped
+            && let Some(purge) = cluster_state.last_purge_of_dropped(name, dropped.created)
+            && purge > dropped.erased_through
+        {
+            let message =
+                format!("it was dropped before its purge at write {purge} had reached this archive");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         let collection = cluster_state.collection(name)?;
         let is_allowed = self.archives.allows(location) && cluster_state.version() >= Version::V5;
         Ok(Plan {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
-            last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
+            last_purge: collection.last_purge(),
             nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
             streams: self.stream_count,
             run_bytes: self.run_bytes,

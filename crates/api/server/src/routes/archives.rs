@@ -6,7 +6,6 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use tideline_api::{MAX_RESTORE_BYTES, parse};
-use tideline_archive::wire::PlanRequest;
 
 use super::Shared;
 use crate::auth::Caller;
@@ -25,9 +24,9 @@ pub async fn plan_backup(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (PlanRequest { location }, _share) = app.other_bodies.read(body, parse).await?;
+    let (request, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    Ok(json(&app.archiving.plan(&name, &location).await?))
+    Ok(json(&app.archiving.plan(&name, &request).await?))
 }
 
 /// Read blocks for a backup

@@ -205,7 +205,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
             .iter()
             .map(|(label, it)| (label.clone(), it.clone().into()))
             .collect(),
-        last_purge: collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default(),
+        last_purge: collection.last_purge(),
         erasing: erasing.into_iter().filter_map(name_of).collect(),
         restoring: collection.is_restoring,
         splitting: collection.splitting_into().is_some(),

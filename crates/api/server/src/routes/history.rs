@@ -163,7 +163,10 @@ pub async fn begin_restore(
     let (origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, key_ends, scope_chains).await?)))
+    Ok(json(&described(
+        &app,
+        &*app.node.begin_restore(spec, origin, key_ends, scope_chains, SystemTime::now()).await?,
+    )))
 }
 
 /// Restore writes

@@ -8,7 +8,7 @@ use tideline_archive::{
     Archive, BackupOptions, BackupSummary, Damaged, Identities, KeyCounts, NotErased, Recipients,
     RestoreOptions, RestoreSummary, Trust, Unchecked,
 };
-use tideline_client::Failure;
+use tideline_client::{Failover, Failure};
 use tideline_model::ErrorCode;
 
 use super::{backups_made, progress};
@@ -94,7 +94,7 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
         let all = nodes.with_retries(|node| async move { node.collections().await }).await?;
         collections = all.into_iter().map(|collection| collection.name).collect();
     }
-    for name in collections {
+    for name in collections.clone() {
         let options = BackupOptions {
             recipients: recipients.clone(),
             is_one_of_all,
@@ -114,6 +114,9 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
         }
     }
     ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
+    if is_one_of_all {
+        require_purges_of_others(&nodes, &archive, &collections).await?;
+    }
     if recipients.is_empty() {
         return Ok(());
     }
@@ -128,6 +131,24 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
     if !left.is_empty() {
         eprintln!("The archive also holds {left}, which are not encrypted for these recipients");
     }
+    Ok(())
+}
+
+/// Fails if one of the archive's collections, besides those that were `backed_up`, has missed a purge.
+async fn require_purges_of_others(nodes: &Failover, archive: &Archive, backed_up: &[String]) -> Result<()> {
+    let names = archive.collections().await?.into_iter().chain(archive.without_manifest().await?.into_keys());
+    let mut unerased = Vec::new();
+    for name in names.filter(|name| !backed_up.contains(name)) {
+        if let Err(error) = tideline_archive::require_purges_of_dropped(nodes, &name, archive).await {
+            eprintln!("{name}: {error:#}");
+            unerased.push(name);
+        }
+    }
+    ensure!(
+        unerased.is_empty(),
+        "every collection is backed up, but the archive may hold purged content of dropped ones: {}",
+        unerased.join(", ")
+    );
     Ok(())
 }
 

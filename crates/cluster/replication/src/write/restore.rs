@@ -44,6 +44,7 @@ struct BatchSummary {
     shares: Vec<(ShardId, ShareDigests)>,
     /// Only the archive's last batch has these.
     erasures: Option<Erasures>,
+    last_purge: Option<Snapshot>,
 }
 
 /// A batch whose parts are on their replicas. Any node can commit it.
@@ -176,8 +177,9 @@ impl Replication {
         let (salt, is_last, restored) = (self.salt(), chain == origin.chain, collection.clone());
         let divide = move || {
             let erasures = is_last.then(|| Erasures::of(&writes, restored.shard_count()));
+            let last_purge = writes.iter().rfind(|(_, write)| write.purges()).map(|(number, _)| *number);
             let (split, head, shares) = ArchivedWrites::new(&restored, after, writes)?.split(&restored, salt);
-            Ok::<_, Error>((split, BatchSummary { after, head, shares, erasures }))
+            Ok::<_, Error>((split, BatchSummary { after, head, shares, erasures, last_purge }))
         };
         let (split, summary) = self.env.compute_in(Lane::Long, divide).await?;
         if summary.head.chain != chain {
@@ -193,7 +195,7 @@ impl Replication {
         collection: &Collection,
         summary: BatchSummary,
     ) -> Result<impl Fn(Commit) -> Command + use<>> {
-        let BatchSummary { after, head, shares, erasures } = summary;
+        let BatchSummary { after, head, shares, erasures, last_purge } = summary;
         if after.chain != collection.chain {
             return Err(discontinuity());
         }
@@ -208,12 +210,14 @@ impl Replication {
             shares.into_iter().fold(collection.shards[shard.index() as usize].head(), extend)
         };
         let shard_heads = Vec::from_iter(shares.into_iter().map(new_head));
+        let last_purge = last_purge.filter(|_| self.log.cluster_state().version() >= Version::V6);
         Ok(move |commit| {
             Command::Restore(RestoreBatch {
                 commit,
                 after: after.chain,
                 head,
                 shard_heads: shard_heads.clone(),
+                last_purge,
             })
         })
     }

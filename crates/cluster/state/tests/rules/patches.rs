@@ -78,6 +78,7 @@ fn a_commands_rough_size_grows_with_its_parts() {
             after: Digest::default(),
             head: ChainLink::default(),
             shard_heads,
+            last_purge: None,
         }),
         Command::Report { node, incarnation, progress: vec![progress[0]; 100], keep },
         Command::AddNodes(vec![NodeSpec::default(); 100]),

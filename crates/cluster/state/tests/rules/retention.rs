@@ -134,6 +134,7 @@ fn a_restore_takes_its_runs_once_and_in_turn_and_opens_with_the_last() {
             after: after.chain,
             head,
             shard_heads: vec![head],
+            last_purge: None,
         }))
     };
     assert_eq!(run(&mut story, link(101), link(103)), Err(Refusal::Outdated));

@@ -116,7 +116,11 @@ async fn a_restore_that_is_cut_short_stays_closed_and_can_be_resumed() {
     // The two clusters now diverge. Neither may be accepted as the other.
     let fork = work(&mut record, &mut adversary, std::slice::from_ref(&new.client), 1).await;
     operate("backup", &new.url).await.unwrap();
-    while old.client.write("cases", &adversary.write(), None).await.unwrap() < fork[0].snapshot {}
+    // The old cluster gets past the new one's numbers by a restore of its own.
+    new.ok("PUT /v1/collections/other", serde_json::json!({})).await;
+    operate("backup other", &new.url).await.unwrap();
+    operate("restore other", &old.url).await.unwrap();
+    assert!(old.client.write("cases", &adversary.write(), None).await.unwrap() > fork[0].snapshot);
     assert!(operate("backup", &old.url).await.unwrap_err().contains("another history"));
     assert!(with_retries(|| old.client.rerun(&fork[0].receipt)).await.is_err());
 }

@@ -1,0 +1,41 @@
+//! Finds the purges that never reached an archive, because their collection was dropped before the next backup.
+//!
+//! No backup can erase those, since the cluster keeps neither the purged ids nor a history to sign.
+
+use anyhow::{Result, bail};
+use tideline_client::Failover;
+use tideline_model::{ErrorCode, Snapshot};
+
+use crate::names::last_write_in;
+use crate::plan::{ask, repeat};
+use crate::store::Archive;
+use crate::wire::{Dropped, PlanRequest};
+
+/// Fails if the archive may hold content that was purged from a collection which the cluster has since dropped.
+pub async fn require_purges_of_dropped(nodes: &Failover, collection: &str, archive: &Archive) -> Result<()> {
+    let request =
+        PlanRequest { location: archive.address()?, dropped: Some(describe(archive, collection).await?) };
+    let Err(failure) = repeat(nodes, |node| ask(node, collection, "plan", &request)).await else {
+        return Ok(());
+    };
+    match failure.code() {
+        Some(ErrorCode::Conflict) => bail!(
+            "{failure}. Restore it, purge those documents again, back it up and drop it. Or move its folder out of the archive"
+        ),
+        // The key may be for other collections, and a node from before version 6 doesn't know the question.
+        Some(ErrorCode::NotFound | ErrorCode::Forbidden | ErrorCode::InvalidRequest) => Ok(()),
+        _ => Err(failure.into()),
+    }
+}
+
+async fn describe(archive: &Archive, collection: &str) -> Result<Dropped> {
+    let Ok(reader) = archive.reader(collection).await else {
+        return Ok(Dropped { created: None, erased_through: Snapshot(0) });
+    };
+    let mut leftovers = archive.files(collection).await?;
+    reader.files().iter().for_each(|(name, _)| _ = leftovers.remove(name));
+    let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
+    let listed = if owes_erasure { Snapshot(0) } else { reader.seal().last_write };
+    let erased_through = leftovers.keys().filter_map(|name| last_write_in(name)).fold(listed, Snapshot::min);
+    Ok(Dropped { created: Some(reader.seal().created), erased_through })
+}

@@ -1,0 +1,14 @@
+# A purge just before a drop never reached the archive
+
+**How it showed.** After a backup, a purge and a drop, the next backup succeeded without a word. The archive kept the text, and a restore served it.
+
+**Found by** a model that tested the operator's tools.
+
+**Cause.** A backup visited only the cluster's collections, and a drop forgot the purge.
+
+**Fix.** From version 6 on, the log remembers the number of a dropped collection's last purge. A backup of all collections compares it with each folder that it has not visited, and fails until the operator has restored and purged that collection, or taken the folder away.
+It can't erase by itself. The archive's hash chain must explain each erasure by a purge, and the writes that lead to that purge went with the drop. To refuse the drop would not help, since the cluster doesn't know its archives.
+
+**Test.** `test_backups_fail_while_a_dropped_collection_has_purged_content`.
+
+**Cost.** Two numbers in the cluster state for each such drop. The backup fails too if the purged documents were newer than the archive. Earlier drops, and those of another cluster, are not known.
