@@ -11,7 +11,7 @@ from test_import_keeps_tags import mail, marked, texts  # noqa: F401
 from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
 from test_import_ordinary_files import save
 from test_import_removed_mail import LAY
-from test_load_files import documents, kinds
+from test_load_files import documents, kinds, rejects
 
 
 def message(word, flags=b""):
@@ -96,7 +96,13 @@ def test_a_message_is_known_after_it_has_been_read(cluster, reviewed, before, af
 )
 def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback", b"X-Keywords: todo\n")))
-    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback", b"Status: RO\n")), 1)
+    check_repeat(
+        cluster,
+        cases,
+        save("Inbox.mbox", mailbox(b"advice clawback", b"Status: RO\n")),
+        1,
+        "--rejects=rejects.jsonl",
+    )
 
 
 def test_a_message_is_known_after_it_has_moved_within_its_maildir(cluster, reviewed):
@@ -117,3 +123,43 @@ def test_a_mailbox_is_known_when_its_folder_is_given(cluster, reviewed):
 def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch lunch advice clawback")))
     check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4)
+
+
+def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
+    cases.write([{"id": "M-" + digit * 24, "source": "Inbox.mbox#3", "custodian": "lay"} for digit in "01"])
+    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback")), 3)
+
+
+def test_the_same_mailbox_is_new_to_another_matter(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
+    cluster.run(
+        "import", cases.name, "Inbox.mbox", LAY, "--create", "--set=matter=2", "--kind=matter=integer"
+    )
+    assert len(texts(cases, filter={"eq": {"matter": 2}})) == 4
+
+
+def test_a_message_that_only_resembles_a_document_is_imported_or_named(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
+    save("Inbox.mbox", mailbox(b"advice").replace(b"filename=memo", b"filename=other"))
+    cluster.run("import", cases.name, "Inbox.mbox", LAY, "--rejects=rejects.jsonl")
+    assert len(texts(cases)) + len(rejects()) == 4
+
+
+def test_another_custodians_mailbox_of_the_same_name_holds_no_copy_back(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, save("Inbox.mbox", mailbox(b"memo")), "--create")
+    save("ken/Inbox.mbox", mailbox(b"golf memo"))
+    assert "--set custodian=" in cluster.refuse("import", mail.name, "ken", "--repeat")
+    for words in [b"golf", b"golf memo"]:
+        save("ken/Inbox.mbox", mailbox(words))
+        cluster.run("import", mail.name, "ken", "--repeat")
+    assert len(texts(mail)) == 6
+
+
+def test_an_attached_message_that_was_purged_as_a_document_of_its_own_stays_out(cluster, mail):  # noqa: F811
+    inner = b"Content-Type: message/rfc822\n\n" + ENVELOPE + HEADERS + b"\nSecret"
+    save("Inbox.mbox", ENVELOPE + HEADERS + multipart(b"mixed", b"\nSee this.", inner))
+    mail.write([{"id": numbered_id("Inbox.mbox#2")}])
+    cluster.run("purge", mail.name, *texts(mail), "--yes")
+    cluster.run("import", mail.name, "Inbox.mbox", LAY, "--create", "--replace", "--rejects=rejects.jsonl")
+    assert not texts(mail) and "a message within it" in rejects()[0]["reason"]

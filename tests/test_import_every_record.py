@@ -29,13 +29,14 @@ def test_a_row_may_spell_the_names_of_columns(into):
 
 
 def test_every_table_in_a_folder_is_read(into):
-    for file in ["a.jsonl", "_b.jsonl", "_late/c.jsonl"]:
+    for file in ["a.jsonl", "_b.jsonl", "late/c.jsonl"]:
         save(f"set/{file}", jsonl({"id": file}))
-    save("set/_SUCCESS", "")
+    for file in ["_SUCCESS", "_README.txt", ".~lock.a.csv#"]:
+        save(f"set/{file}", "x")
     assert len(into.read("set")) == 3
 
 
-@pytest.mark.parametrize("folder", [".old", "_temporary", "a/_delta_log"])
+@pytest.mark.parametrize("folder", [".old", "_old", "_temporary", "a/_delta_log"])
 def test_a_table_that_may_be_stale_is_named(into, folder):
     for file in ["a.jsonl", f"{folder}/b.jsonl"]:
         save(f"set/{file}", jsonl({"id": file}))
@@ -59,7 +60,31 @@ def test_an_envelope_within_an_attachment_begins_no_message(into):
 def test_an_envelope_within_the_announced_length_begins_no_message(into):
     body = b"See this.\n\n" + ENVELOPE + SECOND
     first = ENVELOPE + HEADERS + b"Content-Length: %d\n\n%s\n" % (len(body), body)
-    assert len(into.read("in.mbox", first + messages([1]))) == 2
+    assert len(into.read("in.mbox", first + first)) == 2
+
+
+@pytest.mark.parametrize("header", [b"", b"Content-Length: 3\n"])
+def test_a_stale_length_swallows_no_message(into, header):
+    other = ENVELOPE + HEADERS + header + b"\nHi\n\n"
+    first = ENVELOPE + HEADERS + b"Content-Length: %d\n\nHi\n\n" % (3 + len(other))
+    assert len(into.read("in.mbox", first + other + other)) == 3
+
+
+@pytest.mark.parametrize("sign", [b' = "B"', b'=\n\t"B"'])
+def test_a_message_that_was_cut_off_swallows_no_others(into, sign):
+    cut, whole = (ENVELOPE + HEADERS + multipart(b"mixed", b"\nHi", is_closed=it) for it in (False, True))
+    assert len(into.read("in.mbox", (cut + messages([1]) + whole).replace(b"=B", sign))) == 3
+
+
+@pytest.mark.parametrize("heading", ["EM_From", "Author"])
+def test_a_person_is_reduced_to_an_address_in_any_usual_form(into, heading):
+    cells = ["Bob Roe [bob@x.com]", "Bob (bob@x.com)", "bob@x.com (Bob)", "'bob@x.com'"]
+    assert into.column(heading, cells) == ("keyword", ["bob@x.com"] * 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_mail_that_is_pasted_with_its_envelope_splits_no_plain_message(into):
+    assert len(into.read("in.mbox", ENVELOPE + HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND)) == 1
 
 
 @pytest.mark.parametrize("start", [b"\x01\x01\x01\x01\n", b"Saved by Ann\n", b"\n", b"X-Saved: yes\n"])

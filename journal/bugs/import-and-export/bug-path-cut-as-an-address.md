@@ -6,8 +6,6 @@
 
 **Cause.** Whatever had a full stop after an `@` passed for an address, and the rest of its cell for a name.
 
-**Fix.** A domain has only the characters of a host. A column of files or folders holds no addresses. Unless a column is named just like a header, only an entry in the form of a person is reduced.
+**Fix.** A column of files or folders holds no addresses. Unless a column is named just like a header, only an entry in the form of a person is reduced.
 
 **Test.** `test_a_path_with_an_at_sign_is_no_address`.
-
-**Cost.** `bob@firm.com (Bob)` stays whole in a column that isn't named like a header.

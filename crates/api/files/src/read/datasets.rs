@@ -34,6 +34,7 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
             Ok(Format::Csv) if entry.metadata()?.len() == 0 => {}
             Ok(Format::Parquet | Format::Jsonl | Format::Csv) => files.push(entry.into_path()),
             _ if entry.path().extension().is_some_and(|it| it == "json") => files.push(entry.into_path()),
+            _ if entry.path().strip_prefix(path).is_ok_and(is_hidden) || name.starts_with('_') => {}
             _ => return Ok(vec![path.to_owned()]),
         }
     }
@@ -61,7 +62,9 @@ fn is_marker(name: &str) -> bool {
 }
 
 fn is_hidden(path: &Path) -> bool {
+    let is_set_aside = |folder: &[u8]| folder.starts_with(b"_") && !folder.contains(&b'=');
     path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."))
+        || path.iter().rev().skip(1).any(|folder| is_set_aside(folder.as_encoded_bytes()))
 }
 
 /// The columns in the names of the folders right above a file, and of any others in its path as it was given. A missing value is empty.

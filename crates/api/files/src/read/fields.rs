@@ -117,7 +117,7 @@ impl Fields {
             .flatten()
             .filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
         let fields: Vec<_> = record.into_iter().chain(nested).collect();
-        let zone = fields.iter().filter(|_| !is_exact).find_map(|(name, value)| zone_in(name, value));
+        let zone = fields.iter().find_map(|(name, value)| zone_in(name, value));
         Ok(Untyped {
             id,
             text,
@@ -130,12 +130,13 @@ impl Fields {
     }
 
     fn attributes(&self, fields: Vec<(String, Value)>, is_exact: bool) -> Vec<Given> {
-        let times: Vec<_> =
-            fields.iter().filter(|_| !is_exact).filter_map(|(name, value)| time_in(name, value)).collect();
+        let times: Vec<_> = fields.iter().filter_map(|(name, value)| time_in(name, value)).collect();
         let given = fields.into_iter().filter_map(|(field, value)| {
             let may_be_date =
                 value.as_str().is_none_or(|it| it.len() <= MAX_TYPED_BYTES && it.contains(char::is_numeric));
-            let time = (may_be_date && !times.is_empty()).then(|| time_for(&field, &times)).flatten();
+            let is_stored = is_exact && value.as_str().is_some_and(|it| it.ends_with('Z'));
+            let time =
+                (may_be_date && !is_stored && !times.is_empty()).then(|| time_for(&field, &times)).flatten();
             let name = self.attribute_of(&field).to_owned();
             Some(Given { raw: self.raw(&name, value, is_exact)?, name, field, time })
         });

@@ -101,6 +101,8 @@ pub struct Identity {
     among_others: Option<Hashed>,
     /// Its exact bytes, and then those that it may have had with other neighbours or flags.
     exact: Vec<Hashed>,
+    /// The messages within it that stored collections have as documents of their own.
+    pub split_off: Vec<Identity>,
     /// How many messages before it would have had the same id.
     copy: u32,
 }
@@ -131,6 +133,7 @@ impl Identity {
             alone: Some(Hashed::of(kept)),
             among_others: has_envelope.then(|| Hashed::of(&without_layout(message))),
             exact: with_earlier_flags(message).map(|form| Hashed::of(&form)).collect(),
+            split_off: Vec::new(),
             copy: 0,
         }
     }
@@ -157,6 +160,7 @@ impl Identity {
             alone: None,
             among_others: Some(Hashed::of(&without_layout(message))),
             exact: with_earlier_flags(exact).flat_map(with_each_end).collect(),
+            split_off: Vec::new(),
             copy: 0,
         }
     }

@@ -131,7 +131,12 @@ impl Messages {
             Identity::in_mailbox(self.file.clone(), Place { piece, ..place }, bytes, exact, message.is_last)
         };
         let length = message.joints.first().map_or(message.bytes.len(), |joint| joint.start);
-        let identity = identify(1, &message.bytes[..length], &message.bytes[..message.id_length]);
+        let mut identity = identify(1, &message.bytes[..length], &message.bytes[..message.id_length]);
+        identity.split_off.extend(message.own_envelopes.iter().map(|&(number, start)| {
+            let rest = &message.bytes[start..];
+            let exact = &rest[..memchr::memmem::find(rest, b"\nFrom ").map_or(rest.len(), |end| end + 1)];
+            Identity::in_mailbox(self.file.clone(), Place { number, piece: 1 }, exact, exact, message.is_last)
+        }));
         let later = message.pieces().zip(1..).skip(1);
         self.joined = later.map(|(bytes, piece)| (identify(piece, bytes, bytes), bytes.to_vec())).collect();
         if !self.joined.is_empty() {

@@ -45,6 +45,8 @@ pub struct Mailbox {
     from_lines: u64,
     /// Whether the first envelope has a date. If it lacks one, the others may too.
     has_dates: bool,
+    /// Whether every message so far has announced its true length.
+    has_lengths: bool,
 }
 
 /// Its number counts every line that begins with "From ", and a numbered id is of its bytes up to the first such line.
@@ -59,6 +61,8 @@ pub struct Message {
     pub doubtful_line: Option<String>,
     /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
     pub joints: Vec<Range<usize>>,
+    /// The number of each envelope that is a line of its own, and where that ends. Stored collections have it split there.
+    pub own_envelopes: Vec<(u64, usize)>,
 }
 
 impl Message {
@@ -89,6 +93,7 @@ impl Mailbox {
             later_lines: VecDeque::new(),
             from_lines: 1,
             has_dates: true,
+            has_lengths: true,
         };
         mailbox.read_line()?;
         mailbox.has_dates = is_dated(&mailbox.read_line()?);
@@ -99,7 +104,17 @@ impl Mailbox {
         if self.next_line.is_empty() {
             return Ok(None);
         }
-        let number = self.from_lines;
+        let mut message = self.read_message()?;
+        let Message { bytes, doubtful_line, joints, .. } = &mut message;
+        // A colon may announce mail that is pasted after it, but a mailbox can end in one too.
+        if let Some(joint) = joints.iter().find(|joint| bytes[..joint.start].ends_with(COLON)) {
+            doubtful_line.get_or_insert_with(|| excerpt(&bytes[joint.clone()]));
+        }
+        Ok(Some(message))
+    }
+
+    fn read_message(&mut self) -> Result<Message> {
+        let (number, mut own_envelopes) = (self.from_lines, Vec::new());
         let (mut bytes, mut id_length, mut doubtful_line) = (Vec::new(), None, None);
         let (mut joints, mut is_in_body) = (Vec::new(), false);
         let (mut quoted, mut own_headers, mut body_length) = (Vec::new(), BTreeSet::new(), 0);
@@ -129,7 +144,9 @@ impl Mailbox {
                 let more = self.lines_to_announced_end(&bytes, body_length + length_in_body)?;
                 own_lines = more.map_or(0, |count| count + 1);
             }
+            let end = bytes.len() + text.len();
             match verdicts {
+                (FromLine::Envelope, _) if own_lines > 0 => own_envelopes.push((self.from_lines, end)),
                 _ if own_lines > 0 => {}
                 // The last line of a mailbox may itself begin with "From ", and its words must not be lost.
                 (FromLine::Envelope, (_, start)) if start > ENVELOPE_START.len() => {
@@ -142,13 +159,11 @@ impl Mailbox {
                 }
                 (FromLine::Envelope, _) => break,
                 (_, (FromLine::Envelope, start)) => {
-                    joints.push(bytes.len() + start..bytes.len() + text.len());
+                    joints.push(bytes.len() + start..end);
                     is_in_body = false;
                     own_headers.clear();
                 }
-                (FromLine::Text, (FromLine::Quoted, start)) => {
-                    quoted.push(bytes.len() + start..bytes.len() + text.len());
-                }
+                (FromLine::Text, (FromLine::Quoted, start)) => quoted.push(bytes.len() + start..end),
                 (FromLine::Text, (FromLine::Text, _)) => {}
                 _ if doubtful_line.is_some() => {}
                 (_, (_, start)) => doubtful_line = Some(excerpt(&text[start..])),
@@ -159,38 +174,44 @@ impl Mailbox {
         drop_joints_within_parts(&bytes, &mut joints);
         drop_joints_within_parts(&bytes, &mut quoted);
         let unexplained = quoted.first().filter(|it| !ends_as_announced(&bytes, it.start, body_length));
-        // A colon may announce mail that is pasted after it, but a mailbox can end in one too.
-        let announced = joints.iter().find(|joint| bytes[..joint.start].ends_with(COLON));
-        let doubtful_line =
-            doubtful_line.or_else(|| announced.or(unexplained).map(|it| excerpt(&bytes[it.clone()])));
+        let doubtful_line = doubtful_line.or_else(|| unexplained.map(|it| excerpt(&bytes[it.clone()])));
+        self.has_lengths = self.has_lengths && has_true_length(&mime::Part::parse(&bytes), body_length);
         let (id_length, is_last) = (id_length.unwrap_or(bytes.len()), self.next_line.is_empty());
-        Ok(Some(Message { number, id_length, is_last, bytes, doubtful_line, joints }))
+        Ok(Message { number, id_length, is_last, bytes, doubtful_line, joints, own_envelopes })
     }
 
     /// How many of the next lines belong to the message that begins with `bytes`, if its headers show that it goes
     /// on. They do so by a length that ends right before an envelope, or by parts that are yet to be closed.
+    ///
+    /// A stale length may end before some envelope by chance. So one counts only in a mailbox whose writer gives each
+    /// message a true one, and only over an envelope that has none.
     fn lines_to_announced_end(&mut self, bytes: &[u8], body_length: usize) -> Result<Option<usize>> {
         let part = mime::Part::parse(bytes);
         let rest = announced_length(&part).and_then(|length| length.checked_sub(body_length));
         if let Some(rest) = rest.filter(|&rest| rest > 0 && rest < MAX_LOOKAHEAD_BYTES)
+            && self.has_lengths
+            && !self.announces_length(0)?
             && let Some(count) = self.lines_of_last(rest)?
         {
             return Ok(Some(count));
         }
         let Some(end) = part.missing_end() else { return Ok(None) };
-        let (mut count, mut length) = (0, 0);
-        while length < MAX_LOOKAHEAD_BYTES {
+        let (mut count, mut passed) = (0, Vec::new());
+        while passed.len() < MAX_LOOKAHEAD_BYTES && !self.peek(count)?.is_empty() {
             let line = self.peek(count)?;
-            (count, length) = (count + 1, length + line.len());
+            count += 1;
             if line.trim_ascii() == end.as_bytes() {
-                return Ok(Some(count));
+                // Some programs give every message the same boundary.
+                return Ok(Some(count).filter(|_| !opens_parts(&passed, &end)));
             }
-            // Some programs give every message the same boundary.
-            if line.is_empty() || (line.contains(&b'=') && opens_parts(line, &end)) {
-                break;
-            }
+            passed.extend(line);
         }
         Ok(None)
+    }
+
+    /// Whether the headers that begin so many lines ahead have a length.
+    fn announces_length(&mut self, start: usize) -> Result<bool> {
+        Ok(self.headers_at(start)?.iter().any(|name| name == "content-length"))
     }
 
     /// How many lines the next `length` bytes are, if only an envelope or the end of the file follows them.
@@ -202,9 +223,10 @@ impl Mailbox {
         }
         let blank_lines = usize::from(self.peek(count)?.trim_ascii().is_empty());
         let next = self.peek(count + blank_lines)?;
-        Ok((passed == length
-            && (next.is_empty() || has_usual_form(next) && next.starts_with(ENVELOPE_START)))
-        .then_some(count))
+        let (is_last, is_envelope) =
+            (next.is_empty(), has_usual_form(next) && next.starts_with(ENVELOPE_START));
+        let is_end = is_last || (is_envelope && self.announces_length(count + blank_lines + 1)?);
+        Ok((passed == length && is_end).then_some(count))
     }
 
     fn read_line(&mut self) -> Result<Vec<u8>> {
@@ -230,7 +252,7 @@ impl Mailbox {
         if mime::header_name(line).is_some() {
             return Ok(FromLine::Text);
         }
-        let names = self.next_headers()?;
+        let names = self.headers_at(0)?;
         let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
         let may_be_mail = count(&["from"]) > 0 || count(&VISIBLE_HEADERS) > 1;
         Ok(match may_be_mail {
@@ -263,7 +285,7 @@ impl Mailbox {
         if !is_like_envelope && !is_one_word(end) && before.is_empty() {
             return Ok(TEXT);
         }
-        let names = self.next_headers()?;
+        let names = self.headers_at(0)?;
         // A subject may end in any words, also a forwarded one. But then no second subject follows it.
         let own_name = mime::header_name(before);
         let is_repeated =
@@ -305,11 +327,11 @@ impl Mailbox {
         })
     }
 
-    /// The names of the headers with which the next lines begin.
-    fn next_headers(&mut self) -> Result<Vec<String>> {
+    /// The names of the headers that begin so many lines ahead.
+    fn headers_at(&mut self, start: usize) -> Result<Vec<String>> {
         let mut names = Vec::new();
         for distance in 0..MAX_HEADER_LINES {
-            let line = self.peek(distance)?;
+            let line = self.peek(start + distance)?;
             match mime::header_name(line) {
                 Some(name) => names.push(name),
                 None if distance > 0 && (line.starts_with(b" ") || line.starts_with(b"\t")) => {}
@@ -353,7 +375,10 @@ fn drop_joints_within_parts(bytes: &[u8], joints: &mut Vec<Range<usize>>) {
 /// Whether the bytes name the boundary of which `end` is the closing line.
 fn opens_parts(bytes: &[u8], end: &str) -> bool {
     let (text, end) = (String::from_utf8_lossy(bytes).to_ascii_lowercase(), end.to_ascii_lowercase());
-    let values = text.split("boundary=").skip(1);
+    let values = text.split("boundary").skip(1);
+    let values = values
+        .filter_map(|it| it.trim_start_matches(['*', '0']).trim_start().strip_prefix('='))
+        .map(str::trim_start);
     let mut boundaries = values.filter_map(|it| it.trim_start_matches('"').split(['"', ';', '\n']).next());
     boundaries.any(|boundary| format!("--{}--", boundary.trim()) == end)
 }
@@ -363,15 +388,18 @@ fn opens_parts(bytes: &[u8], end: &str) -> bool {
 fn ends_as_announced(bytes: &[u8], place: usize, body_length: usize) -> bool {
     let part = mime::Part::parse(&bytes[..place]);
     let headers = part.headers();
-    let length = announced_length(&part);
-    // The blank line before the next envelope isn't counted.
-    let has_length = length.is_some_and(|length| matches!(body_length.checked_sub(length), Some(0 | 1)));
+    let has_length = has_true_length(&part, body_length);
     let rest = String::from_utf8_lossy(&bytes[place..]);
     let footer = rest.trim_end().lines().next_back().filter(|line| line.starts_with("http"));
     let list = footer.and_then(|line| line.rfind("/listinfo/").map(|start| format!("{}>", &line[start..])));
     let own_list = headers.header_raw("List-Subscribe").unwrap_or_default();
     // A later message from the same list would name it too.
     has_length || list.is_some_and(|list| own_list.contains(&list) && !rest.contains(&list))
+}
+
+/// The blank line before the next envelope isn't counted.
+fn has_true_length(part: &mime::Part, body_length: usize) -> bool {
+    announced_length(part).is_some_and(|length| matches!(body_length.checked_sub(length), Some(0 | 1)))
 }
 
 fn announced_length(part: &mime::Part) -> Option<usize> {

@@ -14,14 +14,17 @@ struct Piece {
 
 /// The same header with each such parameter as one plain value.
 pub fn joined(header: &str) -> Text {
-    if !header.contains('*') {
+    let is_folded = |value: &str| value.starts_with(['\r', '\n']) && value.trim_start().starts_with('"');
+    if !header.contains('*') && !header.split('=').any(is_folded) {
         return Text { text: header.to_owned(), is_damaged: false };
     }
     let (mut plain, mut all_pieces) = (Vec::new(), BTreeMap::<_, BTreeMap<usize, _>>::new());
     for parameter in split(header.trim_end()) {
         let (name, value) = parameter.split_once('=').unwrap_or_default();
         let name = name.trim().to_lowercase();
-        let Some((name, rest)) = name.split_once('*').filter(|it| !it.0.contains(':')) else {
+        // The library misreads a quoted value that begins its own line.
+        let whole = is_folded(value).then_some((&*name, "0"));
+        let Some((name, rest)) = name.split_once('*').or(whole).filter(|it| !it.0.contains(':')) else {
             plain.push((name, parameter.trim_end()));
             continue;
         };

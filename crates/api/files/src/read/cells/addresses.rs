@@ -68,11 +68,17 @@ pub fn is_address_list(text: &str) -> bool {
 
 /// Whether each address stands alone, or ends its part of the entry as in `Bob <bob@firm.com>`.
 fn is_people(entry: &str) -> bool {
-    let is_address = |text: &str| spans(text).next() == Some(text) && !text.contains('/');
+    let is_address = |text: &str| {
+        let text = text.trim_matches(['\'', '"']);
+        spans(text).next() == Some(text)
+            && !text.contains('/')
+            && text.rsplit('@').next().is_some_and(is_host)
+    };
     let is_person = |part: &str| {
-        let in_angles = || Some(part.strip_suffix('>')?.rsplit_once('<')?.1);
-        let after_scheme = || Some(part.strip_suffix(']')?.rsplit_once('[')?.1.split_once(':')?.1);
-        is_address(in_angles().or_else(after_scheme).unwrap_or(part))
+        let enclosed = part.strip_suffix(['>', ']', ')']).and_then(|it| it.rsplit_once(['<', '[', '(']));
+        let Some((before, inside)) = enclosed else { return is_address(part) };
+        let may_be_path = part.ends_with(')') && part.contains(['/', '\\']);
+        !may_be_path && (is_address(before.trim()) || inside.rsplit(':').next().is_some_and(is_address))
     };
     let mut parts = entry.trim_end_matches([',', ' ']).split(',').map(str::trim);
     // A part without an address is the beginning of a name, as in `Roe, Bob <bob@firm.com>`.
@@ -108,7 +114,7 @@ fn spans(entry: &str) -> impl Iterator<Item = &str> {
     let searched = if entry.contains('@') { entry } else { "" };
     let words = searched.split(is_outside).map(|word| word.trim_matches(['\'', '.']));
     words.filter(|word| {
-        word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && is_host(domain))
+        word.rsplit_once('@').is_some_and(|(local, domain)| !local.is_empty() && domain.contains('.'))
     })
 }
 
@@ -151,12 +157,19 @@ mod tests {
     #[test]
     fn a_mention_of_an_address_is_no_list() {
         assert!(
-            ["a@x.com", "Bob <b@x.com>;", "a@x.com, Roe, Bob [mailto:b@x.com]"]
-                .into_iter()
-                .all(is_address_list)
+            [
+                "a@x.com",
+                "Bob <b@x.com>;",
+                "b@x.com (Bob)",
+                "Bob [b@x.com]",
+                "'b@x.com'",
+                "a@x.com, Roe, Bob [mailto:b@x.com]"
+            ]
+            .into_iter()
+            .all(is_address_list)
         );
         assert!(
-            !["Mail from Bob <b@x.com>.msg", "Write to b@x.com", "Bob", "Legal (b@x.com)", "Top/b@x.com"]
+            !["Mail from Bob <b@x.com>.msg", "Write to b@x.com", "Bob", "Top/Legal (b@x.com)", "Top/b@x.com"]
                 .into_iter()
                 .any(is_address_list)
         );

@@ -148,7 +148,8 @@ pub fn is_only_address(name: &str) -> bool {
     let fits = |word| {
         ADDRESS_HEADERS.contains(&word) || OTHERS.contains(&word) || is_mail_header(word, &ADDRESS_HEADERS)
     };
-    is_address(name) && normalized(name).split('_').all(fits)
+    let is_prefixed = ends_in_word(name, &ADDRESS_HEADERS) && !normalized(name).contains("ed_");
+    is_address(name) && (is_prefixed || normalized(name).split('_').all(fits))
 }
 
 /// The name of a file such as `Logo@2x.png` has the form of an address.

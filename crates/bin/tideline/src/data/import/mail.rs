@@ -19,7 +19,7 @@ use tideline_api::{
 use tideline_files::{Fields, MailOrigin};
 use tideline_model::{DocId, Snapshot, Value};
 
-use super::recognition::{Known, Recognizer, names_custodian};
+use super::recognition::{Known, Recognizer, name_and_number, names_custodian};
 use super::records::{BATCH_BYTES, Held, Record, family_of};
 use super::standing::{RECORDS_A_LOOKUP, Standing, outline, standings};
 use crate::data::Remote;
@@ -30,6 +30,8 @@ pub const CUSTODIANS_HINT: &str = "import each custodian's mail with its own --s
 const MAX_NAMESAKES: u32 = 100_000;
 const READ_ANEW: &str = "to read it anew, note the tags of its family, delete that and import it again with \
                          --bring-back deleted";
+const IF_ANOTHER: &str =
+    "If it is another, import it with its own --set custodian=NAME, or save it as NAME.eml";
 const MAY_BE_PURGED: &str = "a mailbox of this name may once have been one document, and the collection has had a \
                              purge. If that was not of this mailbox, give --bring-back purged";
 const MAY_BE_DELETED: &str = "a mailbox of this name was in the collection as one document, which was deleted. \
@@ -99,7 +101,7 @@ impl<'a> MailCheck<'a> {
         for (own, known) in self.recognizer.recognize(&messages).await? {
             match known {
                 Known::As(held) => _ = held_ids.insert(own, held),
-                Known::Like(id) => _ = alike.insert(own, id),
+                Known::Perhaps(id) => _ = alike.insert(own, id),
             }
         }
         for record in &mut records {
@@ -109,7 +111,20 @@ impl<'a> MailCheck<'a> {
         let mut verdicts = Vec::new();
         for family in records.chunk_by(is_same_family) {
             let standings = Vec::from_iter(family.iter().map(|it| standings[&it.document.id]));
-            verdicts.extend(self.judge_family(family, &standings, alike.remove(&family[0].family())).await?);
+            let doubt = match alike.remove(&family[0].family()) {
+                Some(id) => Some(format!(
+                    "it may be the message that the collection has or had as {id}. {IF_ANOTHER}"
+                )),
+                None => self.split_off_document(&family[0]).await?.map(|id| {
+                    format!(
+                        "a message within it is or was the document {id}; {READ_ANEW}, and do so with both"
+                    )
+                }),
+            };
+            verdicts.extend(match doubt {
+                Some(reason) => vec![Some(Verdict::Doubtful(reason)); family.len()],
+                None => self.judge_family(family, &standings).await?,
+            });
         }
         let judged = own_ids.into_iter().zip(records).zip(verdicts);
         let verdicts = judged.filter_map(|((id, record), verdict)| Some((id, record, verdict?))).collect();
@@ -132,11 +147,9 @@ impl<'a> MailCheck<'a> {
         &mut self,
         family: &[Record],
         standings: &[Standing],
-        alike: Option<DocId>,
     ) -> Result<Vec<Option<Verdict>>> {
         let message = &family[0];
         let former = match standings[0] {
-            Standing::New if alike.is_some() => alike.clone(),
             Standing::New => self.former_document(message).await?,
             _ => None,
         };
@@ -144,9 +157,8 @@ impl<'a> MailCheck<'a> {
             self.first_known
                 .get_or_insert_with(|| format!("{}, {}", message.place.file, message.place.place));
         }
-        let is_held = standings[0] == Standing::Exists
-            || alike.is_some()
-            || former.as_ref().is_some_and(|it| is_host(message, it));
+        let is_held =
+            standings[0] == Standing::Exists || former.as_ref().is_some_and(|it| is_host(message, it));
         let mailbox_verdict = self.judge_mailbox(message, is_held).await?;
         if let Some(former) = former {
             return self.judge_former_family(family, &former).await;
@@ -167,6 +179,22 @@ impl<'a> MailCheck<'a> {
             _ => mailbox_verdict,
         };
         Ok(standings.iter().map(|&standing| verdict.clone().filter(|_| standing == Standing::New)).collect())
+    }
+
+    /// A document that was split off from this message. Its text must not come back, or be copied without its tags.
+    async fn split_off_document(&self, message: &Record) -> Result<Option<DocId>> {
+        let identity = &origin_of(message).identity;
+        let Some(own) = identity.place else { return Ok(None) };
+        let held = match message.document.attributes.get(self.fields.attribute_of("source")) {
+            Some(Value::Keyword(source)) => name_and_number(source),
+            _ => None,
+        };
+        let (name, number) = held.unwrap_or((&identity.file.names[0], own.number));
+        let ids = identity.split_off.iter().filter_map(|piece| {
+            Some(piece.numbered_ids(&format!("{name}#{}", number + piece.place?.number - own.number)))
+        });
+        let standings = self.standings(ids.flatten().map(|id| (message, id))).await?;
+        Ok(standings.into_iter().find(|it| it.1 != Standing::New).map(|it| it.0))
     }
 
     /// Whether a family that has new members also has an attachment that is in the collection with other content.

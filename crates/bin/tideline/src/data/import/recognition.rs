@@ -2,7 +2,7 @@
 //!
 //! Its file may have been given by another folder, or its document may have a numbered id, which depends on the place
 //! that the message had in its mailbox. Documents that are there show those places in their `source`. Nothing is left
-//! of a purged one but its id, so the message is tried at every number that no document has.
+//! of a purged one but its id, so the message is tried at the numbers that it is likeliest to have had.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -19,18 +19,19 @@ use crate::data::Remote;
 
 /// How many numbers are tried past the highest that is known to have had a document.
 const NUMBERS_PAST_THE_END: u64 = 300;
-/// If nothing shows that a mailbox has had numbered ids, only its first few new messages are tried at other numbers.
-const TRIES_WITHOUT_EVIDENCE: u32 = 5;
+/// New mail comes in runs. After so many unknown messages in a row, only a few numbers are tried for each.
+const THOROUGH_TRIES: u32 = 5;
+const FEW_NUMBERS: usize = 4;
 const HITS_A_PAGE: u32 = 5000;
 /// The attributes in which two copies of a message agree, even if a mail program has changed the flags of one.
-const CONTENT: [&str; 6] = ["message_id", "subject", "from", "to", "sent", "body_digest"];
+const CONTENT: [&str; 8] = ["message_id", "subject", "from", "to", "cc", "bcc", "sent", "body_digest"];
 
 /// How a collection has or had a message.
 pub enum Known {
     /// The id follows from the message's bytes.
     As(Held),
-    /// This document of the same mailbox has the same headers and body.
-    Like(DocId),
+    /// It may be this document, or as well another copy.
+    Perhaps(DocId),
 }
 
 pub struct Recognizer<'a> {
@@ -38,6 +39,8 @@ pub struct Recognizer<'a> {
     fields: &'a Fields,
     /// A document stands for only one message of the input.
     claimed: HashSet<DocId>,
+    /// The names of the files that the collection knows just so. Without a custodian, any other name is another's file.
+    known_files: HashSet<String>,
     mailbox: Mailbox,
 }
 
@@ -53,36 +56,68 @@ struct Mailbox {
     numbers: BTreeSet<u64>,
     /// The number that the last recognized message had.
     last_number: u64,
+    /// How many messages have been tried since.
     tries: u32,
 }
 
 impl<'a> Recognizer<'a> {
     pub fn new(remote: &'a Remote, fields: &'a Fields) -> Self {
-        Self { remote, fields, claimed: HashSet::new(), mailbox: Mailbox::default() }
+        Self {
+            remote,
+            fields,
+            claimed: HashSet::new(),
+            known_files: HashSet::new(),
+            mailbox: Mailbox::default(),
+        }
     }
 
     /// Returns, by their own ids, those of the messages that are known under another.
     pub async fn recognize(&mut self, messages: &[&Record]) -> Result<BTreeMap<DocId, Known>> {
         let own = self.look_up(messages.iter().map(|&it| (it, it.document.id.clone())).collect()).await?;
-        let new = Vec::from_iter(messages.iter().filter(|it| !own.contains(&it.document.id)));
+        let (held, new): (Vec<&Record>, Vec<_>) =
+            messages.iter().partition(|it| own.contains(&it.document.id));
         self.claimed.extend(own);
-        let in_place = Vec::from_iter(new.iter().map(|message| ids_in_place(identity_of(message))));
-        let asked =
-            new.iter().zip(&in_place).flat_map(|(&&it, ids)| ids.iter().map(move |id| (it, id.0.clone())));
+        let in_place = Vec::from_iter(new.iter().map(|it| ids_in_place(identity_of(it))));
+        let asked = new.iter().zip(&in_place);
+        let asked = asked.flat_map(|(&it, ids)| ids.iter().flatten().map(move |id| (it, id.0.clone())));
         let taken = self.look_up(asked.collect()).await?;
+        let numbered =
+            new.iter().zip(&in_place).filter(|(_, ids)| ids[0].iter().any(|it| taken.contains(&it.0)));
+        let held = held.iter().chain(numbered.map(|it| it.0));
+        if !self.has_custodian() {
+            self.known_files.extend(held.map(|it| identity_of(it).file.names[0].clone()));
+        }
         let mut known = BTreeMap::new();
-        for (message, ids) in new.into_iter().zip(in_place) {
+        for (message, mut ids) in new.into_iter().zip(in_place) {
             let file = &identity_of(message).file;
             if !Arc::ptr_eq(file, &self.mailbox.file) {
                 self.mailbox = Mailbox { file: file.clone(), ..Mailbox::default() };
             }
-            let found = match self.claim(ids, &taken) {
-                None => self.find_moved(message).await?,
-                found => found,
-            };
+            let mut found = self.claim(ids.remove(0), &taken);
+            if found.is_none() && !self.known_files.contains(&file.names[0]) {
+                found = self.claim(ids.concat(), &taken).map(|it| self.by_another_name(it));
+            }
+            if found.is_none() {
+                found = self.find_moved(message).await?;
+                if self.mailbox.name.as_ref() != file.names.first() {
+                    found = found.map(|it| self.by_another_name(it));
+                }
+            }
             known.extend(found.map(|found| (message.document.id.clone(), found)));
         }
         Ok(known)
+    }
+
+    fn has_custodian(&self) -> bool {
+        self.fields.constants.keys().any(|it| names_custodian(it))
+    }
+
+    /// `Inbox` and `skilling/Inbox` are one file for certain only if they are of one custodian.
+    fn by_another_name(&self, known: Known) -> Known {
+        match known {
+            Known::As(held) if !self.has_custodian() => Known::Perhaps(held.id),
+            known => known,
+        }
     }
 
     /// Those of the ids that the collection has or had.
@@ -101,7 +136,7 @@ impl<'a> Recognizer<'a> {
         };
         self.mailbox.name = Some(name.to_owned());
         self.mailbox.numbers.insert(number);
-        self.mailbox.last_number = number;
+        (self.mailbox.last_number, self.mailbox.tries) = (number, 0);
         Some(Known::As(Held { id, source: Some((self.fields.attribute_of("source").to_owned(), source)) }))
     }
 
@@ -123,23 +158,27 @@ impl<'a> Recognizer<'a> {
         }
         let alike =
             namesakes.into_iter().find(|it| !self.claimed.contains(&it.id) && self.is_alike(message, it));
-        Ok(alike.map(|hit| Known::Like(hit.id)))
+        Ok(alike.map(|hit| Known::Perhaps(hit.id)))
     }
 
     async fn try_free_numbers(&mut self, message: &Record, place: Place) -> Result<Option<Known>> {
         let mailbox = &mut self.mailbox;
         mailbox.tries += 1;
-        if mailbox.name.is_none() && mailbox.tries > TRIES_WITHOUT_EVIDENCE {
+        let is_thorough = mailbox.tries <= THOROUGH_TRIES;
+        if mailbox.name.is_none() && !is_thorough {
             return Ok(None);
         }
         let name = mailbox.name.as_ref().unwrap_or(&mailbox.file.names[0]).clone();
         let end = mailbox.numbers.last().unwrap_or(&0) + NUMBERS_PAST_THE_END;
+        // A document from an earlier state of the mailbox may have the same number.
+        let next = mailbox.last_number + 1..=mailbox.last_number + NUMBERS_PAST_THE_END;
         // A message that is joined to another has that one's number.
         let is_free = |number: &u64| match place.piece {
-            1 => !mailbox.numbers.contains(number),
+            1 => !mailbox.numbers.contains(number) || (is_thorough && next.contains(number)),
             _ => *number == mailbox.last_number,
         };
-        let free = Vec::from_iter((mailbox.last_number..=end).chain(1..mailbox.last_number).filter(is_free));
+        let free = (mailbox.last_number..=end).chain(1..mailbox.last_number).filter(is_free);
+        let free = Vec::from_iter(free.take(if is_thorough { usize::MAX } else { FEW_NUMBERS }));
         for numbers in free.chunks(NUMBERS_PAST_THE_END as usize) {
             let sources = numbers.iter().map(|&number| Place { number, ..place }.source(&name));
             let ids = numbered_ids(identity_of(message), sources);
@@ -183,7 +222,9 @@ impl<'a> Recognizer<'a> {
         }
         let in_file =
             |name| json!({"range": {source: {"gte": format!("{name}#0"), "lt": format!("{name}#:")}}});
-        let mut all = vec![json!({"or": Vec::from_iter(self.mailbox.file.names.iter().map(in_file))})];
+        let names = &self.mailbox.file.names[..];
+        let names = if self.known_files.contains(&names[0]) { &names[..1] } else { names };
+        let mut all = vec![json!({"or": Vec::from_iter(names.iter().map(in_file))})];
         all.extend(
             constants.into_iter().map(|(name, it)| json!({"eq": {name: Attribute::from(it.clone())}})),
         );
@@ -211,6 +252,7 @@ impl<'a> Recognizer<'a> {
 
     fn compared_attributes(&self) -> impl Iterator<Item = &str> {
         let custodians = self.remote.schema.attributes.keys().filter(|name| names_custodian(name));
+        let custodians = custodians.chain(self.fields.constants.keys());
         CONTENT.into_iter().map(|name| self.fields.attribute_of(name)).chain(custodians.map(String::as_str))
     }
 
@@ -259,13 +301,13 @@ fn identity_of(message: &Record) -> &Identity {
     &message.mail_origin.as_ref().expect("only mail is recognized").identity
 }
 
-/// The ids that a message may have without having moved, the likeliest first. A numbered one comes with its `source`.
-fn ids_in_place(identity: &Identity) -> Vec<(DocId, String)> {
+/// The ids that a message may have without having moved, for each name of its file. A numbered one comes with its `source`.
+fn ids_in_place(identity: &Identity) -> Vec<Vec<(DocId, String)>> {
     let by_name = |name: &String| {
         let ids = identity.ids_by(name).map(|id| (id, String::new()));
         Vec::from_iter(ids.chain(numbered_ids(identity, identity.sources_by(name))))
     };
-    identity.file.names.iter().flat_map(by_name).collect()
+    identity.file.names.iter().map(by_name).collect()
 }
 
 fn numbered_ids(identity: &Identity, sources: impl IntoIterator<Item = String>) -> Vec<(DocId, String)> {
@@ -274,7 +316,7 @@ fn numbered_ids(identity: &Identity, sources: impl IntoIterator<Item = String>) 
     sources.into_iter().flat_map(with_source).collect()
 }
 
-fn name_and_number(source: &str) -> Option<(&str, u64)> {
+pub fn name_and_number(source: &str) -> Option<(&str, u64)> {
     let (name, number) = source.rsplit_once('#')?;
     Some((name, number.parse().ok()?))
 }
