@@ -1,10 +1,10 @@
 //! What a shard says about the last version of an id, for the writes that depend on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Document, ErasedScope, Past, Value};
+use crate::{Digest, Document, ErasedScope, Value};
 
 /// Whether an id has changed since some snapshot, as far as a key with some access filter may be told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,27 @@ pub struct EarlierVersion {
 /// Each attribute that a version's patches have named, with the value that they have left it, if any.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Patches(pub BTreeMap<String, Option<Value>>);
+
+/// What the versions between an id's last purge and its last upsert mean for a load.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Past {
+    /// The attributes whose value in the last upsert, or lack of one, goes back to a patch of an earlier version.
+    pub inherited: BTreeSet<String>,
+    /// For each attribute that has ever been patched, the digests of the values with which they were upserted.
+    pub upserted: BTreeMap<String, BTreeSet<Digest>>,
+    /// Whether one of them fails the asker's filter, as it was upserted or after its patches.
+    pub was_hidden: bool,
+}
+
+impl Past {
+    pub fn digest(value: Option<&Value>) -> Digest {
+        Digest::of(&value.map(Value::tagged).unwrap_or_default())
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.upserted.iter().map(|(name, digests)| name.len() + digests.len() * size_of::<Digest>()).sum()
+    }
+}
 
 impl Patches {
     /// What they have made of the attributes with which their version was upserted.

@@ -67,10 +67,10 @@ pub use held::{Held, Reserved, Room};
 pub use hiding::{Hiding, LeftOut};
 pub use highlight::{highlights, highlights_in_steps};
 pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
-pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Patches, Standing};
+pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Past, Patches, Standing};
 pub use like::Like;
 pub use passage::{BestPassage, Passage};
-pub use past::{Past, PastQuery};
+pub use past::PastQuery;
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use query::{
     Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking,

@@ -6,22 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessFilter, Digest, DocId, Document, EarlierVersion, KeptVersion, Pacer, Result, Schema, Value,
+    AccessFilter, Digest, DocId, Document, EarlierVersion, KeptVersion, Pacer, Past, Result, Schema, Value,
 };
 
 /// A digest is in a set with room to spare, and then in a message.
 const DIGEST_BYTES: usize = 4 * size_of::<Digest>();
-
-/// What the versions between an id's last purge and its last upsert mean for a load.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Past {
-    /// The attributes whose value in the last upsert, or lack of one, goes back to a patch of an earlier version.
-    pub inherited: BTreeSet<String>,
-    /// For each attribute that has ever been patched, the digests of the values with which they were upserted.
-    pub upserted: BTreeMap<String, BTreeSet<Digest>>,
-    /// Whether one of them fails the asker's filter, as it was upserted or after its patches.
-    pub was_hidden: bool,
-}
 
 /// Asks for a [`Past`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,16 +60,6 @@ impl PastQuery {
             }
         }
         Ok(false)
-    }
-}
-
-impl Past {
-    pub fn digest(value: Option<&Value>) -> Digest {
-        Digest::of(&value.map(Value::tagged).unwrap_or_default())
-    }
-
-    pub(crate) fn bytes(&self) -> usize {
-        self.upserted.iter().map(|(name, digests)| name.len() + digests.len() * size_of::<Digest>()).sum()
     }
 }
 
