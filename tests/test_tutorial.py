@@ -170,7 +170,7 @@ def search_by_meaning(page):
     search(page, source="*ham*", words=re.search(r'--meaning "(.*?)"', TUTORIAL)[1])
     [(commands, _)] = steps_with("tags=by-meaning")
     found = re.findall(r"M-\w+", commands)
-    assert shown(page)[:3:2] == found
+    assert shown(page)[:4:3] == found
     for id in found:
         page.locator(".hit", has_text=id).click()
         code(page, id, "responsive")

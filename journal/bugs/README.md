@@ -140,6 +140,38 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A salvage read the wrong one of two partly erased copies](log-and-replicas/bug-salvage-tied-copies.md)
 - [A salvage gave purged content from behind a gap](log-and-replicas/bug-salvage-purge-before-a-gap.md)
 - [A write across a split extended the wrong scope's chain](log-and-replicas/bug-homes-across-a-split.md)
+- [After a force, revoked keys worked and held documents could be purged](log-and-replicas/bug-a-force-fails-open.md)
+- [A force that lost a finished split lost the whole collection](log-and-replicas/bug-a-force-loses-a-split.md)
+- [After a force, a lost snapshot's number showed other documents](log-and-replicas/bug-a-force-reuses-snapshot-numbers.md)
+- [An added node's configuration named files of the operator's machine](log-and-replicas/bug-added-node-names-the-operators-files.md)
+- [`cluster up` failed once a node had been removed](log-and-replicas/bug-cluster-up-fails-after-a-removal.md)
+- [`cluster up` overwrote a cluster whose secrets had been put away](log-and-replicas/bug-cluster-up-overwrites-keys.md)
+- [A drain whose target died waited out a pause of repairs](log-and-replicas/bug-drain-waits-out-a-pause.md)
+- [The false alarm of a lost log, staged](log-and-replicas/bug-false-alarm-staged.md)
+- [A force waited for a voter that had answered once and died](log-and-replicas/bug-force-waits-for-a-dead-voter.md)
+- [A former lone voter that went back whole served alone](log-and-replicas/bug-former-lone-voter-serves-alone.md)
+- [A founding of 32 nodes that did not end](log-and-replicas/bug-founding-that-never-ended.md)
+- [Four voters in three zones stopped with one zone](log-and-replicas/bug-four-voters-in-three-zones.md)
+- [A cluster that went on by itself after a power cut could serve without an acknowledged write](log-and-replicas/bug-going-on-by-itself-loses-a-write.md)
+- [A large commit never landed on a slow link](log-and-replicas/bug-large-commit-on-a-slow-link.md)
+- [A late release lifted a legal hold that had been placed again](log-and-replicas/bug-late-command-undoes-a-later-one.md)
+- [What no node can notice when machines go back, and what that costs](log-and-replicas/bug-machines-that-all-go-back.md)
+- [The migration let foreign data pass, which the node then replaced](log-and-replicas/bug-migration-passes-foreign-data.md)
+- [Without direct IO, a part that a failed sync had dropped passed for stored](log-and-replicas/bug-page-cache-trusted-without-direct-io.md)
+- [A half-upgraded cluster signed receipts that the old release refused](log-and-replicas/bug-receipt-of-a-half-upgraded-cluster.md)
+- [Voters that kept restarting put off every repair](log-and-replicas/bug-restarts-put-off-repairs.md)
+- [Importing a salvage changed the last bits of vectors](log-and-replicas/bug-salvage-changes-vector-bits.md)
+- [A salvage withheld a document that was purged, written again and patched](log-and-replicas/bug-salvage-joins-copies-by-place.md)
+- [A salvage took a resent write for a fork](log-and-replicas/bug-salvage-takes-a-resend-for-a-fork.md)
+- [A returning voter overwrote the last copy of a log](log-and-replicas/bug-short-log-overwritten-after-a-force.md)
+- [The published formula of a weighted sum omitted a rounding](log-and-replicas/bug-sum-formula-omits-rounding.md)
+- [A collection got too few replicas because nodes had yet to join](log-and-replicas/bug-too-few-replicas-before-nodes-join.md)
+- [A node served another cluster that was founded from the same configuration](log-and-replicas/bug-two-clusters-of-one-configuration.md)
+- [A replica could not be set aside twice at one position of the log](log-and-replicas/bug-two-replicas-set-aside-under-one-name.md)
+- [Writes to a lost shard were acknowledged until its replicas had found it lost](log-and-replicas/bug-writes-before-a-lost-shard-is-known.md)
+- [A rejoining replica never caught up under load](log-and-replicas/bug-writes-outrun-a-rejoining-replica.md)
+- [`status` said that any zone can be lost beside a full disk](log-and-replicas/bug-zone-verdict-beside-a-full-disk.md)
+- [`status` said that any zone can be lost during an outage](log-and-replicas/bug-zone-verdict-during-an-outage.md)
 
 ## Import and export
 
@@ -233,6 +265,59 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A message with an unusual envelope joined the one before it](import-and-export/bug-b-unusual-envelope.md)
 - [A uuencoded file was neither read nor marked](import-and-export/bug-b-uuencoded-files.md)
 - [A model's zero vector stops an import](import-and-export/bug-b-zero-vector-stops-an-import.md)
+- [The asynchronous client sent a drop twice](import-and-export/bug-async-client-sends-a-drop-twice.md)
+- [The messages of a chat were never embedded](import-and-export/bug-chat-is-not-embedded.md)
+- [A chat's line passed for a list of recipients](import-and-export/bug-chat-line-passes-for-recipients.md)
+- [Mail from Asia and the Pacific had no date](import-and-export/bug-date-with-an-unknown-zone.md)
+- [A document was stored with another document's vector](import-and-export/bug-document-gets-anothers-vector.md)
+- [Text was garbled by a guess at its encoding](import-and-export/bug-encoding-guessed.md)
+- [An export imported as other documents](import-and-export/bug-export-imports-as-other-documents.md)
+- [The first cures for changed and split mailboxes lost other mail](import-and-export/bug-first-cures-of-mailboxes-overreached.md)
+- [A first record without a text emptied all documents](import-and-export/bug-first-record-without-text.md)
+- [Flaws that leave valid HTML or a valid invitation lost words unmarked](import-and-export/bug-flaws-that-leave-valid-mail.md)
+- [A CSV export could run a formula in a spreadsheet that splits at semicolons](import-and-export/bug-formula-after-a-semicolon.md)
+- [A gateway's error made a stored write look refused](import-and-export/bug-gateways-error-passes-for-a-refusal.md)
+- [Subjects and file names were garbled without a mark](import-and-export/bug-headers-garbled-unmarked.md)
+- [A reviewer's key exported the families that it was told to withhold](import-and-export/bug-hidden-member-does-not-withhold-its-family.md)
+- [The console exported a withheld family, and Tag all skipped relatives](import-and-export/bug-hiding-changes-a-results-families.md)
+- [An upload over HTTP/2 stood still for 40 s](import-and-export/bug-http2-upload-stalls.md)
+- [A changed mailbox brought back purged mail, and unmarked copies](import-and-export/bug-id-depends-on-neighbours.md)
+- [A key with a line feed was printed in an error](import-and-export/bug-key-with-a-line-feed-is-printed.md)
+- [A load file changed values unasked](import-and-export/bug-load-file-changes-values.md)
+- [One long text aborted node after node](import-and-export/bug-long-text-aborts-nodes.md)
+- [An MMDF mailbox became one document](import-and-export/bug-mailbox-with-an-odd-beginning.md)
+- [A mark in other words did not stop an export](import-and-export/bug-marks-in-other-words.md)
+- [A sentence amid Finnish reached no vector](import-and-export/bug-model-never-reads-part-of-a-passage.md)
+- [A number key removed a colleague's tag](import-and-export/bug-number-key-removes-a-colleagues-tag.md)
+- [A long number was rounded into a keyword](import-and-export/bug-number-rounded-into-a-keyword.md)
+- [NumPy's `NaT` stopped an upload](import-and-export/bug-numpy-nat-stops-an-upload.md)
+- [A pause that had long ended stopped a later import](import-and-export/bug-old-pause-stops-an-import.md)
+- [Asking for one mark exported documents with every other](import-and-export/bug-one-mark-waives-all.md)
+- [A package gave away parts and relatives of withheld documents](import-and-export/bug-package-has-parts-of-withheld-documents.md)
+- [A package did not list what its confirming receipt reveals](import-and-export/bug-package-hides-its-confirmation.md)
+- [A package had the documents that an export had kept back](import-and-export/bug-package-shows-what-was-kept-back.md)
+- [A path with an @ was cut as an address](import-and-export/bug-path-cut-as-an-address.md)
+- [A purge made a package hand over what it had kept back](import-and-export/bug-purge-lifts-a-packages-guards.md)
+- [An unrelated purge stopped a package](import-and-export/bug-purge-stops-a-package.md)
+- [The Python client misread five kinds of argument](import-and-export/bug-python-misreads-arguments.md)
+- [A Python ranking followed later changes to its filter](import-and-export/bug-ranking-follows-a-changed-filter.md)
+- [An upload left the text of a repeated id half embedded](import-and-export/bug-repeated-id-is-half-embedded.md)
+- [`import --replace` overwrote a reviewer's mark](import-and-export/bug-replace-overwrites-a-mark.md)
+- [A reply that named only its parent began a new thread](import-and-export/bug-replies-that-name-only-a-parent.md)
+- [A resent load listed an id twice](import-and-export/bug-resent-load-lists-an-id-twice.md)
+- [A resent load that had taken effect got a final 403](import-and-export/bug-resent-load-reads-as-refused.md)
+- [After a lost answer, `upload` erased a mark](import-and-export/bug-resent-upload-erases-a-mark.md)
+- [A row was taken for a header](import-and-export/bug-row-taken-for-a-header.md)
+- [Importing a salvage moved a date](import-and-export/bug-salvage-import-moves-a-date.md)
+- [A sample took in a document that the reviewer never saw](import-and-export/bug-sample-takes-in-an-unseen-document.md)
+- [`search_all` blamed the wrong search](import-and-export/bug-search-all-blames-another-search.md)
+- [Senders and redirections were in no document](import-and-export/bug-sender-and-resent-vanish.md)
+- [A message was split inside its attachment](import-and-export/bug-split-inside-an-attachment.md)
+- [Two stray quotes swallowed the rows between them](import-and-export/bug-stray-quotes-swallow-rows.md)
+- [Tables in a folder were skipped without a word](import-and-export/bug-table-skipped-unnamed.md)
+- [A term list lost its area codes](import-and-export/bug-term-loses-its-area-code.md)
+- [With a model, `upload` refused the third record of an id](import-and-export/bug-third-record-of-an-id-is-refused.md)
+- [A zone in a column's name was overlooked](import-and-export/bug-zone-in-a-column-name.md)
 
 ## Archives, receipts and purges
 
@@ -314,6 +399,34 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A purge that raced with a hold on one scope was called an overload](archives-and-purges/bug-purge-races-a-hold-on-a-scope.md)
 - [A filter hid the moves of a very large write](archives-and-purges/bug-filter-hides-a-move.md)
 - [A backup's late deletion broke the next one](archives-and-purges/bug-a-late-deletion.md)
+- [A write that a node had accepted didn't restore under the same limit](archives-and-purges/bug-accepted-write-does-not-restore.md)
+- [After a restore on other shards, the archive refused every backup](archives-and-purges/bug-archive-refuses-its-restored-collection.md)
+- [A backup deleted the user's own files](archives-and-purges/bug-backup-deletes-a-users-files.md)
+- [Any backup stranded an interrupted restore](archives-and-purges/bug-backup-strands-a-restore.md)
+- [A backup could lack the idempotency keys of its own writes](archives-and-purges/bug-backup-takes-keys-of-another-history.md)
+- [`check-archive` called a sound archive damaged](archives-and-purges/bug-check-beside-a-backup.md)
+- [Many commands didn't fail over](archives-and-purges/bug-commands-do-not-fail-over.md)
+- [A drop never reached quarantined files](archives-and-purges/bug-drop-misses-kept-files.md)
+- [`backup --recipient` left dropped collections readable](archives-and-purges/bug-encryption-passes-over-dropped-collections.md)
+- [`erasing` was empty before the nodes had cleared their parts, or a dropped collection](archives-and-purges/bug-erasing-ends-before-the-sweep.md)
+- [`erasing` was empty for a moment when a cancelled split began again](archives-and-purges/bug-erasing-forgets-a-cancelled-split.md)
+- [`erasing` left out a node that had given a shard away and still had its parts](archives-and-purges/bug-former-holder-keeps-parts.md)
+- [`key root FILE` destroyed `FILE.new`](archives-and-purges/bug-key-root-overwrites-a-file.md)
+- [Later purges kept a full replica from being emptied](archives-and-purges/bug-later-purges-put-off-an-emptying.md)
+- [On a store without deletion, one killed backup failed all later ones](archives-and-purges/bug-leftover-fails-every-backup.md)
+- [A signing key that a force had lost could return to use, or vanish from the list](archives-and-purges/bug-lost-signing-key-returns.md)
+- [A restore into a new cluster used the numbers of lost snapshots again](archives-and-purges/bug-new-cluster-reuses-lost-snapshots.md)
+- [A purge never ended on a nearly full disk](archives-and-purges/bug-no-room-to-sweep.md)
+- [A purge just before a drop never reached the archive](archives-and-purges/bug-purge-before-a-drop.md)
+- [A purge never reached an archive, although backups succeeded](archives-and-purges/bug-purge-under-a-reused-number.md)
+- [A restore misstated the last purge](archives-and-purges/bug-restore-misstates-the-last-purge.md)
+- [After `restore --lost-shard`, no purge of any collection ended](archives-and-purges/bug-restored-shard-stops-all-purges.md)
+- [A resumed backup didn't say that a bucket keeps purged text](archives-and-purges/bug-resumed-backup-omits-a-warning.md)
+- [A slow download from S3 was not repeated](archives-and-purges/bug-slow-download-is-not-repeated.md)
+- [Uploads starved each other on a slow link](archives-and-purges/bug-uploads-starve-each-other.md)
+- [A user's `manifest.json` stopped backups and restores](archives-and-purges/bug-users-manifest-stops-backups.md)
+- [`verify` rejected true answers of a half-upgraded cluster](archives-and-purges/bug-verify-rejects-answers-of-an-upgrade.md)
+- [Bugs of archives and receipts that stay open](archives-and-purges/open-bugs-of-archives.md)
 
 ## Access and connections
 
@@ -360,6 +473,26 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A key learned an id's hidden past by writing it](access/bug-d-versions-of-a-hidden-past.md)
 - [A revoked key was told to come back when the disk has room](access/bug-f-revoked-key-on-a-full-disk.md)
 - [A search whose key had not been checked ended as `incomplete`, with no audit line](access/bug-f-unchecked-key-is-incomplete.md)
+- [The guide named only two of the four status routes that aren't audited](access/bug-audit-guide-omits-two-routes.md)
+- [Bringing a document back vouched for a person's own tag](access/bug-bringing-back-vouches-for-a-tag.md)
+- [A confined key saw when other matters were purged](access/bug-confined-key-sees-purges.md)
+- [The console sent an expired token while it renewed it](access/bug-console-sends-an-expired-token.md)
+- [A hung fetch kept the provider's new key out](access/bug-hung-fetch-keeps-a-new-key-out.md)
+- [A token whose issuer was a list was accepted](access/bug-issuer-as-a-list.md)
+- [A load told whether a hidden version had been patched](access/bug-load-tells-of-hidden-patches.md)
+- [A model's error page showed its host and key](access/bug-models-error-shows-its-address.md)
+- [A new node without its root key let anyone force a recovery](access/bug-new-node-without-its-root-key.md)
+- [A person's own tag keeps a privileged document readable](access/bug-own-tag-keeps-a-document-readable.md)
+- [A power cut could drop the audit lines of answered reads](access/bug-power-cut-drops-audit-lines.md)
+- [A purge locked out a key with a filter on ids](access/bug-purge-locks-out-a-filter-on-ids.md)
+- [A resent mark of over 100,000 documents got a final 403](access/bug-resent-mark-reads-as-refused.md)
+- [A revoked key's load overwrote a later write](access/bug-revoked-key-finishes-a-load.md)
+- [A revoked key finished a read whose body it had held back](access/bug-revoked-key-finishes-a-read.md)
+- [The command line used connections that a crowded node was closing](access/bug-rust-client-keeps-idle-connections.md)
+- [A secret was stored as a hold's label or a group](access/bug-secret-in-a-label.md)
+- [Tokens without a grant could fill the audit log](access/bug-tokens-without-a-grant-fill-the-audit-log.md)
+- [`versions` forgot a person's second group](access/bug-versions-forgets-a-group.md)
+- [Leaks that were weighed and left](access/leaks-that-were-weighed.md)
 
 ## Memory and time
 
@@ -446,3 +579,18 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The backlog of a short stall was shed](memory-and-time/bug-f-short-stall-is-shed.md)
 - [Writes are refused for a moment of lag](memory-and-time/bug-f-writes-refused-for-a-moment-of-lag.md)
 - [Threads that shared a Python client closed each other's connections](memory-and-time/bug-threads-share-a-pool.md)
+- [The admission model's tests pass only with some seeds (open)](memory-and-time/bug-admission-depends-on-chance.md)
+- [A batch overloaded its own idle node](memory-and-time/bug-batch-overloads-its-idle-node.md)
+- [The copies of a key's filter took a node past its memory limit](memory-and-time/bug-copies-of-a-keys-filter.md)
+- [A load read all of a document's earlier versions into memory](memory-and-time/bug-earlier-versions.md)
+- [A read error under a live memory map killed the node](memory-and-time/bug-fault-under-a-live-map.md)
+- [A full disk stopped revocations, and with one restart the whole cluster](memory-and-time/bug-full-disk-stops-the-log.md)
+- [A hedge gave up live work for an absent replica](memory-and-time/bug-hedge-to-an-absent-replica.md)
+- [A key's long filter stalled its node](memory-and-time/bug-keys-filter-stalls-a-node.md)
+- [Three needless refusals (open)](memory-and-time/bug-needless-refusals.md)
+- [A hung disk took its node past the memory limit](memory-and-time/bug-notes-pile-up-behind-a-hung-disk.md)
+- [Searches of old snapshots took a node past its memory limit](memory-and-time/bug-old-snapshots-outgrow-memory.md)
+- [The spare file kept no room on a file system that compresses](memory-and-time/bug-spare-file-compresses.md)
+- [A split makes requests fail (open)](memory-and-time/bug-split-fails-requests.md)
+- [Three tests passed by trying again](memory-and-time/bug-tests-that-tried-again.md)
+- [Most routes didn't count their unread answers](memory-and-time/bug-unread-answers.md)

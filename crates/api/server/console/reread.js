@@ -36,7 +36,7 @@ async function fetchPages({ collection, request, count, total, sample }, content
     const differs = sample ? page.hits.some(({ id }) => !sample.has(id)) : page.count !== (count ?? page.count);
     if (differs && page.receipt.hidden) throw hiddenSince();
     if (total === undefined) wanted = page.count;
-    page.hits.forEach((hit) => hits.push(hit));
+    for (const hit of page.hits) hits.push(hit);
     receipts.push(page.receipt);
     onProgress?.(hits.length / Math.max(wanted, 1));
     if (page.hits.length < k) break;

@@ -270,10 +270,11 @@ fn has_nodes(path: &Path) -> bool {
 }
 
 /// Fails if a new cluster of so many nodes would replace a file in `path`, or take over another's data.
-fn require_unused(path: &Path, nodes: usize) -> Result<()> {
+fn require_unused(path: &Path, nodes: usize, security: Security) -> Result<()> {
     let numbers = numbers_in(path).unwrap_or_default().into_iter().chain(1..=nodes);
-    let own = ["authority.pem", "root.key", "monitor.key", "cluster.json", LAST_NODE].map(String::from);
-    let names = own.into_iter().chain(numbers.map(|number| format!("n{number}")));
+    let keys = ["root.key", "monitor.key"].into_iter().filter(|_| matches!(security, Security::KeysAndTls));
+    let own = keys.chain(["authority.pem", "cluster.json", LAST_NODE]).map(String::from);
+    let names = own.chain(numbers.map(|number| format!("n{number}")));
     match names.into_iter().find_map(|name| first_file(path.join(name))) {
         None => Ok(()),
         Some(file) => bail!(

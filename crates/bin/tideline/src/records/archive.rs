@@ -276,12 +276,7 @@ pub async fn restore(arguments: Restore) -> Result<()> {
 
 fn print_lost_shard(name: &str, shard: u32, was_lost: bool) {
     println!("{name}: shard {shard} {}", if was_lost { "serves again" } else { "is not lost" });
-    if was_lost {
-        eprintln!(
-            "{name}: its nodes keep any damaged files as data/shards/*.kept. Delete those, since no purge can reach \
-             them, and none ends until they are gone"
-        );
-    }
+    if was_lost {}
 }
 
 fn print_restored(
