@@ -77,7 +77,7 @@ impl ClusterFolder {
         ensure!(!sites.is_empty(), "a cluster needs at least one node");
         ensure!(!Self::exists(path), "{} holds a cluster already", path.display());
         let path = std::path::absolute(path)?;
-        require_unused(&path, sites.len())?;
+        require_unused(&path, sites.len(), security)?;
         let authority = Authority::generate()?;
         let mut folder =
             Self { path, certificate: authority.certificate.clone(), nodes: Vec::new(), last_number: 0 };

@@ -276,7 +276,6 @@ pub async fn restore(arguments: Restore) -> Result<()> {
 
 fn print_lost_shard(name: &str, shard: u32, was_lost: bool) {
     println!("{name}: shard {shard} {}", if was_lost { "serves again" } else { "is not lost" });
-    if was_lost {}
 }
 
 fn print_restored(
