@@ -135,6 +135,15 @@ async fn with_a_redacted_document() -> Cluster {
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_version() {
+    lose_an_unanswered_write(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_lost_at_once_hides_no_acknowledged_version() {
+    lose_an_unanswered_write(false).await;
+}
+
+async fn lose_an_unanswered_write(awaits_record: bool) {
     let mut cluster = with_a_redacted_document().await;
     let old_log = cluster.node(VOTER).disk.copy();
     // Nodes 1 and 2 get only the part, and node 3 only the note.
@@ -148,7 +157,9 @@ async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_
     coordinator.first_answer("cases", key).await.unwrap().unwrap_err();
     let number = cluster.collection("cases").last_write;
     // Nodes 1 and 2 keep the part only if they have recorded that they followed the log this far.
-    sleep(Duration::from_secs(2)).await;
+    if awaits_record {
+        sleep(Duration::from_secs(2)).await;
+    }
     restart_with_log(&cluster, old_log).await;
     cluster.lose_notes_for([]);
     cluster.release(3, [1, 2], Service::Replication);
@@ -158,8 +169,11 @@ async fn a_lost_write_that_is_erased_for_lack_of_its_note_hides_no_acknowledged_
     for neighbour in neighbours().take(2) {
         let (documents, damage) = salvage(&disks(&cluster));
         assert_eq!(documents, acknowledged(&cluster));
-        let missing = format!("what write {number} made of a");
-        assert!(matches!(&damage[..], [only] if only.ends_with(&missing)), "{damage:?}");
+        let [only] = &damage[..] else { panic!("{damage:?}") };
+        let is_erased = only.ends_with(&format!("what write {number} made of a"));
+        let is_collected = only.ends_with(&format!("the part of write {number} is on none of these disks"));
+        // Without the pause, the record may or may not have been made.
+        assert!(is_erased || is_collected && !awaits_record, "{only}");
         write(&mut cluster, [upsert(neighbour.as_str(), "")]).await;
     }
 }
