@@ -38,6 +38,8 @@ struct NetworkState {
     processes: Mutex<BTreeMap<u32, Arc<Process>>>,
     /// Calls with one of these senders, receivers and services are held back, and arrive once they are released.
     held: watch::Sender<BTreeSet<(u32, u32, Service)>>,
+    /// The kinds of request that are never held back.
+    never_held: Mutex<BTreeSet<&'static str>>,
     copied_bytes: AtomicU64,
     /// Whether large pieces of files arrive with a flipped bit, as from a peer whose damage nobody has noticed.
     spoils_chunks: AtomicBool,
@@ -93,13 +95,14 @@ impl Network for TestNetwork {
         if self.network_state.deaf.lock().iter().any(|(kind, nodes)| is_of(kind) && nodes.contains(&to.0)) {
             return Err(NoReply::Lost);
         }
+        let passes = self.network_state.never_held.lock().iter().any(|kind| is_of(kind));
         let from = self.me();
         let network_state = self.network_state.clone();
         let delivery = tokio::spawn(async move {
             _ = network_state
                 .held
                 .subscribe()
-                .wait_for(|held| !held.contains(&(from.0, to.0, service)))
+                .wait_for(|held| passes || !held.contains(&(from.0, to.0, service)))
                 .await;
             sleep(Duration::from_millis(1)).await;
             let reply = match service {
@@ -253,6 +256,11 @@ impl Cluster {
         self.network_state
             .held
             .send_modify(|held| to.into_iter().for_each(|to| _ = held.remove(&(from, to, service))));
+    }
+
+    /// From now on, no hold keeps a node from asking its peers whether they serve.
+    pub fn let_serving_through(&self) {
+        self.network_state.never_held.lock().insert("Serving");
     }
 
     pub fn spoil_chunks(&self, spoils: bool) {

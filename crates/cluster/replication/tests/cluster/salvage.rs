@@ -269,7 +269,18 @@ async fn parts_keep_their_order_when_a_drop_has_them_moved() {
 async fn parts_that_some_nodes_missed_are_put_in_order() {
     // From version 6 on, a shard takes no writes while none of the replicas in reach serves.
     let versions = VersionRange { newest: Version::V5, ..VersionRange::SUPPORTED };
-    let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
+    miss_parts_in_turn(Cluster::of_versions(versions, settings(), 3).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_that_some_nodes_missed_are_put_in_order_while_a_peer_is_known_to_serve() {
+    let cluster = cluster().await;
+    assert!(cluster.node(VOTER).log.cluster_state().version() >= Version::V6);
+    cluster.let_serving_through();
+    miss_parts_in_turn(cluster).await;
+}
+
+async fn miss_parts_in_turn(mut cluster: Cluster) {
     for (node, text) in [(1, "one"), (3, "two"), (1, "three"), (2, "four")] {
         cluster.hold(SPARE, [node], Service::Replication);
         write(&mut cluster, [upsert("a", text)]).await;
