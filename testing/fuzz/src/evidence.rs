@@ -71,9 +71,11 @@ fn verify_archive([manifest, answers, list]: [&[u8]; 3]) -> Result<Vec<Verdict>>
     let archive = Archive::open(&folder.path().display().to_string())?;
     live::runtime().block_on(async {
         let checked = archive.check(live::COLLECTION, &Progress::default()).await;
+        // That check stops at a damaged file, before it reads any content.
+        let content = archive.reader(live::COLLECTION).await?.check_content(&Progress::default()).await;
         let verdicts =
             tideline_archive::verify(answers, &archive, Some(&list), NonZero::new(1 << 20).context("zero")?);
-        checked.and(verdicts.await.into_iter().collect())
+        checked.and(content).and(verdicts.await.into_iter().collect())
     })
 }
 

@@ -75,7 +75,7 @@ impl Reader {
             return Ok(());
         }
         self.require_identity().await.context(Unchecked)?;
-        self.check_content(sound, progress).await
+        self.check_remaining_content(sound, progress).await
     }
 
     /// Reads every file, and says what is wrong with each that is not the one that the seal signs. It needs no secret key.
@@ -107,7 +107,11 @@ impl Reader {
     }
 
     /// Fails unless the heads lead to the seal's hash chain, and each document is the one that its head stands for.
-    async fn check_content(&self, sound: &mut Sound, progress: &Progress) -> Result<()> {
+    pub async fn check_content(&self, progress: &Progress) -> Result<()> {
+        self.check_remaining_content(&mut Sound::default(), progress).await
+    }
+
+    async fn check_remaining_content(&self, sound: &mut Sound, progress: &Progress) -> Result<()> {
         self.writes().try_for_each(|_| async { Ok(()) }).await?;
         let files_of = |place| [self.heads_path(place), self.bodies_name(place)];
         let places = Vec::from_iter((0..self.runs().len()).filter(|&it| !sound.runs.contains(&files_of(it))));
