@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use tideline_model::{Answer, ErrorCode, Result, ShardId};
+use tideline_model::{Answer, ErrorCode, NodeId, Result, ShardId};
 use tideline_protocol::{Frame, Order, Reply};
 use tideline_search::{Options, Settings};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::{CASES, Cluster, Delivery, SHARDS};
 
@@ -124,6 +124,67 @@ async fn a_client_that_hangs_up_stops_every_scan() {
     let mid_scan = MidScan::reach(Options::default()).await;
     mid_scan.search.abort();
     mid_scan.assert_no_scan_ends().await;
+}
+
+/// A search that waits for the only replicas of some shards. All frames to and from their node are dropped.
+struct Stuck {
+    cluster: Cluster,
+    search: JoinHandle<Result<Answer>>,
+}
+
+impl Stuck {
+    const SILENT: NodeId = NodeId(3);
+
+    async fn reach(timeout: Duration) -> Self {
+        let mut cluster = Cluster::start(1, 1).await;
+        cluster.tamper(|it| if [it.from, it.to].contains(&Self::SILENT) { Vec::new() } else { it.pass() });
+        let (node, search) = (cluster.nodes[0].clone(), cluster.vector_search());
+        let options = Options { timeout, request_id: Some("r1".into()), ..Options::default() };
+        let search = tokio::spawn(async move { node.searcher.search(CASES, search, options).await });
+        sleep(100 * MS).await;
+        assert_eq!((cluster.nodes[0].searcher.counters().running_searches, cluster.running_scans()), (1, 0));
+        Self { cluster, search }
+    }
+
+    async fn assert_names_the_silent_shards(&mut self, cause: &str) {
+        let error = timeout(10 * MS, &mut self.search).await.unwrap().unwrap().unwrap_err();
+        assert!(error.message.contains(cause), "{error}");
+        let state = self.cluster.nodes[0].log.cluster_state();
+        let silent = Vec::from_iter(state.shards_on(Self::SILENT).map(|(key, _)| key.shard));
+        assert!(!silent.is_empty());
+        assert_eq!((error.code, error.shards), (ErrorCode::Incomplete, silent));
+    }
+
+    async fn assert_is_over(mut self) {
+        sleep(10 * MS).await;
+        assert_eq!(self.cluster.nodes[0].searcher.counters().running_searches, 0);
+        self.cluster.tamper(|packet| packet.pass());
+        let search = self.cluster.vector_search();
+        self.cluster.check(0, &search).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deadline_ends_the_wait_for_a_silent_node_and_names_its_shards() {
+    let mut stuck = Stuck::reach(500 * MS).await;
+    sleep(400 * MS).await;
+    stuck.assert_names_the_silent_shards("past its deadline").await;
+    stuck.assert_is_over().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_ends_the_wait_for_a_silent_node_and_names_its_shards() {
+    let mut stuck = Stuck::reach(Duration::from_secs(600)).await;
+    assert!(timeout(10 * MS, stuck.cluster.nodes[0].searcher.cancel("r1")).await.unwrap());
+    stuck.assert_names_the_silent_shards("was cancelled").await;
+    stuck.assert_is_over().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_hangs_up_ends_the_wait_for_a_silent_node() {
+    let stuck = Stuck::reach(Duration::from_secs(600)).await;
+    stuck.search.abort();
+    stuck.assert_is_over().await;
 }
 
 #[tokio::test(start_paused = true)]
