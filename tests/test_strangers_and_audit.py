@@ -612,7 +612,7 @@ def test_a_hang_up_stops_a_search_and_leaves_a_line(tmp_path, after_body):
 
 @needs_mounts
 def test_the_audit_log_leaves_room_to_revoke_and_drop(tmp_path):
-    with Node(tmp_path, disk_mib=130) as node:
+    with Node(tmp_path, disk_mib=131) as node:
         node.fill_disk(leaving=97 * MIB)
         node.fill_audit_log(node.key)
         node.fill_audit_log(node.root)
