@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -234,3 +235,51 @@ def test_searches_of_old_snapshots_reserve_the_files_of_history_that_they_read(t
         assert node.peak_mib() - node.file_pages_mib() < 128
         assert {status for status, _ in answers} <= {200, 429}
         assert {json.loads(answer)["count"] for status, answer in answers[:-1] if status == 200} == {len(ids)}
+
+
+def test_a_nearly_full_node_reruns_an_old_receipt(tmp_path):
+    with Cluster(tmp_path, nodes=1) as cluster:
+        node, url = cluster.nodes[0], cluster.urls[0]
+        command = node["command"]
+
+        def restart(limit_mib):
+            cluster.stop(0, signal.SIGTERM)
+            node["command"] = [*command, "--memory-limit", f"{limit_mib}MiB"]
+            cluster.start(0)
+            cluster.wait_until_ready()
+
+        def used_mib():
+            status = Path(f"/proc/{node['pid']}/status").read_text()
+            return int(status.split("RssAnon:")[1].split()[0]) / 1024
+
+        def write(name, numbers):
+            for first in range(0, len(numbers), 4000):
+                documents = [{"id": f"{n:0250}"} for n in numbers[first : first + 4000]]
+                cluster.http.post(
+                    f"{url}/v1/collections/{name}/write", json={"upsert": documents}
+                ).raise_for_status()
+
+        restart(2048)
+        for name, shards, count in [("mail", 1, 100_000), ("filler", 16, 240_000)]:
+            cluster.http.put(f"{url}/v1/collections/{name}", json={"shards": shards}).raise_for_status()
+            write(name, range(count))
+        first = cluster.http.post(f"{url}{MAIL}/search", json={"count": True}).json()
+        write("mail", range(100_000))
+        limit_mib = 180
+
+        def is_nearly_full():
+            """What a node uses varies from run to run, so the limit is fitted to it."""
+            nonlocal limit_mib
+            restart(limit_mib)
+            if 0.68 <= (used := used_mib()) / limit_mib <= 0.73:
+                return True
+            limit_mib = round(used / 0.71)
+
+        def rerun():
+            answer = cluster.http.post(f"{url}/v1/rerun", json={"receipt": first["receipt"]})
+            assert answer.status_code in (200, 429), answer.text
+            return answer.status_code == 200 and answer.json()
+
+        assert any(is_nearly_full() for _ in range(20))
+        assert eventually("room for the rerun, which a merge may hold", rerun)["hits"] == first["hits"]
+        assert used_mib() < limit_mib

@@ -6,7 +6,7 @@
 
 **Cause.** A search read the ids, dictionaries and codes of files of history back in without a reservation, and they stayed until they had been idle for a while.
 
-**Fix.** A shard reserves each such file before it reads it, below 90% of the limit. Without room it frees the files that only its other snapshots need, and otherwise the search is `overloaded`.
+**Fix.** A shard reserves each such file before it reads it, below 90% of the limit ([95% by now](bug-full-node-refuses-old-receipts.md)). Without room it frees the files that only its other snapshots need, and otherwise the search is `overloaded`.
 Look-ups that test a filter on removed versions reserve from the search's own room.
 
 **Test.** `test_searches_of_old_snapshots_reserve_the_files_of_history_that_they_read`.

@@ -2,7 +2,7 @@
 
 use tideline_index::View;
 use tideline_model::{Error, ErrorCode, Pacer, Result, Room, Snapshot};
-use tideline_runtime::{Env, Purpose};
+use tideline_runtime::Env;
 use tideline_scheduler::Lane;
 use tokio::sync::Semaphore;
 
@@ -38,7 +38,7 @@ impl Shelves {
             let _loader = self.loaders.acquire().await.expect("the semaphore is never closed");
             let reserve = || {
                 memory.refresh();
-                memory.reserve(file.memory_to_load(), Purpose::Maintenance)
+                memory.reserve_for_history(file.memory_to_load())
             };
             let loading = reserve().or_else(|_| {
                 view.release_other_history();

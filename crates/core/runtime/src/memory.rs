@@ -140,7 +140,17 @@ impl Memory {
         if let Some(charge) = self.take_from_pool(bytes, purpose).filter(is_within_limit) {
             return Ok(charge);
         }
-        let allowed_bytes = purpose.ceiling_bytes(limit_bytes);
+        self.reserve_below(bytes, purpose, purpose.ceiling_bytes(limit_bytes))
+    }
+
+    /// Reserves for a file that a search of an old snapshot reads in. It counts as maintenance, since it stays.
+    /// But unlike a merge it can't wait, so it may take the node as far as a large search may.
+    pub fn reserve_for_history(&self, bytes: u64) -> Result<Charge> {
+        self.reserve_below(bytes, Purpose::Maintenance, self.limit_bytes() / 20 * 19)
+    }
+
+    fn reserve_below(&self, bytes: u64, purpose: Purpose, allowed_bytes: u64) -> Result<Charge> {
+        let limit_bytes = self.limit_bytes();
         self.borrow(bytes, purpose, allowed_bytes).ok_or_else(|| {
             let [wanted, used, allowed, limit] =
                 [bytes, self.used_bytes(), allowed_bytes, limit_bytes].map(|bytes| bytes.div_ceil(MIB));

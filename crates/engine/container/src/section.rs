@@ -157,6 +157,16 @@ impl Section {
         }
     }
 
+    /// Like [`Self::read_all`], for a caller that must own the bytes. They are never in memory twice, unless pinned.
+    pub fn read_to_vec(&self) -> Result<Vec<u8>> {
+        let (Place::File(file), None) = (&self.0, self.pinned()) else {
+            return Ok(self.read_all()?.to_vec());
+        };
+        let mut bytes = vec![0; self.len()];
+        file.load_checksums()?.read_pages_into(0, &mut bytes)?;
+        Ok(bytes)
+    }
+
     pub(crate) fn pinned_or_stored(&self, wanted_bytes: usize) -> Result<Result<Bytes, StoredSection>> {
         match (&self.0, self.pinned()) {
             (Place::File(file), None) => {

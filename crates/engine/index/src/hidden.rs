@@ -68,8 +68,9 @@ impl View {
             if changed.is_empty() {
                 continue;
             }
-            let _loading = pace.room.hold(segment.memory_to_load() as usize)?;
+            let loading = pace.room.hold(segment.memory_to_load() as usize)?;
             let upserts = segment.upserts()?;
+            drop(loading);
             let run = scope.map_or(Ok(0..u32::MAX), |it| segment.run_of(&it.attribute, &it.value.key()))?;
             let existed =
                 changed.iter().filter(|it| run.contains(it) && upserts.number(*it) <= earlier).collect();

@@ -91,7 +91,8 @@ impl Segment {
             return 0;
         }
         let Self { sections, rows, .. } = self;
-        memory_for_upserts(sections, rows) + sections.bytes(POSTINGS) + codes::memory_to_read(sections)
+        let upserts = if self.resident_upserts().is_some() { 0 } else { memory_for_upserts(sections, rows) };
+        upserts + sections.bytes(POSTINGS) + codes::memory_to_read(sections)
     }
 
     /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only
@@ -105,8 +106,9 @@ impl Segment {
     }
 }
 
-/// The ids are copied once as they are read, and the other arrays take less than 32 bytes a row in all.
+/// The removals are copied once as they are read, and the other arrays take less than 32 bytes a row in all.
 fn memory_for_upserts(sections: &Sections, rows: &Rows) -> u64 {
-    2 * (Rows::id_bytes(sections, &[Kind::Upsert]) + sections.bytes(REMOVALS))
+    Rows::id_bytes(sections, &[Kind::Upsert])
+        + 2 * sections.bytes(REMOVALS)
         + 32 * u64::from(rows.documents())
 }

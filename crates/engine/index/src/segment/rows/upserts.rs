@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tideline_container::Sections;
+use tideline_container::{Section, Sections};
 use tideline_kernels::prefetch;
 use tideline_model::{Result, Snapshot};
 
@@ -34,7 +34,8 @@ impl Upserts {
     pub fn read(sections: &Sections, rows: &Rows) -> Result<Self> {
         let (names, count) = (Kind::Upsert.names(), rows.documents());
         let integers = |name| Integers::read(sections, name, count);
-        let ids = str::from_utf8(&sections.read(names.ids[0])?).map_err(|_| malformed())?.to_owned();
+        let ids = sections.get(names.ids[0]).map_or(Ok(Vec::new()), Section::read_to_vec)?;
+        let ids = String::from_utf8(ids).map_err(|_| malformed())?;
         let mut upserts = Self {
             count,
             id_length: ids.len().checked_div(count as usize).unwrap_or(0),
