@@ -94,14 +94,15 @@ def test_a_message_is_known_after_it_has_been_read(cluster, reviewed, before, af
     ],
     indirect=True,
 )
-def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed):
+def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed, request):
+    is_numbered = request.node.callspec.params["reviewed"] == "numbered ids"
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback", b"X-Keywords: todo\n")))
     check_repeat(
         cluster,
         cases,
         save("Inbox.mbox", mailbox(b"advice clawback", b"Status: RO\n")),
         1,
-        "--rejects=rejects.jsonl",
+        *["--rejects=rejects.jsonl"] * is_numbered,
     )
 
 

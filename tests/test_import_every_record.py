@@ -57,10 +57,16 @@ def test_an_envelope_within_an_attachment_begins_no_message(into):
     assert len(found) == 4 and "Privileged" in family[1] and family[2] == "Shred"
 
 
-def test_an_envelope_within_the_announced_length_begins_no_message(into):
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("have_all_a_length", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_an_envelope_within_the_announced_length_begins_no_message(into, have_all_a_length):
     body = b"See this.\n\n" + ENVELOPE + SECOND
     first = ENVELOPE + HEADERS + b"Content-Length: %d\n\n%s\n" % (len(body), body)
-    assert len(into.read("in.mbox", first + first)) == 2
+    assert len(into.read("in.mbox", first + (first if have_all_a_length else messages([1])))) == 2
 
 
 @pytest.mark.parametrize("header", [b"", b"Content-Length: 3\n"])

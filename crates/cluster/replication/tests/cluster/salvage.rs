@@ -904,7 +904,7 @@ async fn go_on_without_the_disks(
 #[tokio::test(start_paused = true)]
 async fn a_new_collection_does_not_pass_for_a_lost_one_on_disks_that_show_no_force() {
     for (is_saved, lacks_followed) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut cluster, old_log, lost) = with_a_young_collection(Version::V5, is_saved).await;
+        let (mut cluster, old_log, lost) = with_a_young_collection(Version::V6, is_saved).await;
         let found = disks(&cluster);
         found.iter().filter(|_| lacks_followed).for_each(|disk| disk.remove("followed").unwrap());
         go_on_without_the_disks(&mut cluster, old_log, lost, 4).await;
