@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -108,3 +109,20 @@ def test_a_node_refuses_the_folders_of_another_cluster_that_its_configuration_fo
         refusal = "under another configuration"
         eventually("the verdict", lambda: re.search(f"foreign|{refusal}", cluster.run("status")))
         assert refusal in cluster.run("status")
+
+
+def test_lone_nodes_of_two_clusters_may_have_their_configurations_in_one_folder(tmp_path):
+    def says(cluster):
+        answer = cluster.http.get(f"{cluster.urls[0]}/readyz")
+        return "ready" if answer.status_code == 200 else "an operator" in answer.text and answer.text
+
+    for name in ("first", "second"):
+        with Cluster(tmp_path / name, nodes=1) as cluster:
+            cluster.stop(0, signal.SIGTERM)
+            home, moved = cluster.folder / "n1", tmp_path / f"{name}.toml"
+            paths = r'"(data|marks|\w+\.pem|\w+\.key)"'
+            moved.write_text(re.sub(paths, rf'"{home}/\1"', (home / "node.toml").read_text()))
+            (home / "marks/setup-id").unlink()
+            cluster.nodes[0]["command"][3] = str(moved)
+            cluster.start(0)
+            assert eventually("a verdict", lambda: says(cluster)) == "ready"

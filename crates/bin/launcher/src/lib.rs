@@ -21,4 +21,4 @@ pub use node_file::{Member, NodeFile, Seed};
 pub use oidc::Oidc;
 pub use peers::read_peers;
 use setup_id::SETUP_ID;
-pub use setup_id::Setup;
+pub use setup_id::{ClusterRecord, Setup};

@@ -92,17 +92,6 @@ impl Setup {
         }
     }
 
-    /// Whether the node was last in another cluster than this one.
-    pub fn was_in_other_than(&self, cluster: u64) -> bool {
-        read_record(&self.home.join(CLUSTER_ID)).is_some_and(|joined| joined != cluster.to_string())
-    }
-
-    /// Records the node's cluster beside its configuration.
-    pub fn record_cluster(&self, cluster: u64) -> Result<()> {
-        let (path, cluster) = (self.home.join(CLUSTER_ID), cluster.to_string());
-        if read_record(&path).as_ref() == Some(&cluster) { Ok(()) } else { write_record(&path, &cluster) }
-    }
-
     fn has_same_authority(&self) -> bool {
         self.marked_authority.as_ref() == Some(&self.own_authority)
     }
@@ -110,6 +99,31 @@ impl Setup {
     /// Whether the marks lie in the configuration's own folder, where a copy of the id would overwrite it.
     fn is_one_folder(&self) -> bool {
         self.home.join(".").canonicalize().ok() == self.marks.canonicalize().ok()
+    }
+}
+
+/// The file that names the cluster which a configuration's node has joined.
+pub struct ClusterRecord(PathBuf);
+
+impl ClusterRecord {
+    /// Several configurations may share a folder, so any but `node.toml` gives its name to the record.
+    pub fn beside(config: &Path) -> Self {
+        let mut name = config.file_name().unwrap_or_default().to_owned();
+        if name == "node.toml" {
+            return Self(config.with_file_name(CLUSTER_ID));
+        }
+        name.push(format!(".{CLUSTER_ID}"));
+        Self(config.with_file_name(name))
+    }
+
+    /// Whether the node was last in another cluster than this one.
+    pub fn was_in_other_than(&self, cluster: u64) -> bool {
+        read_record(&self.0).is_some_and(|joined| joined != cluster.to_string())
+    }
+
+    pub fn record_cluster(&self, cluster: u64) -> Result<()> {
+        let cluster = cluster.to_string();
+        if read_record(&self.0).as_ref() == Some(&cluster) { Ok(()) } else { write_record(&self.0, &cluster) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{Access, MAY_FOUND, Member, NodeFile, Setup, read_peers, sync_name};
+use tideline_launcher::{Access, ClusterRecord, MAY_FOUND, Member, NodeFile, Setup, read_peers, sync_name};
 use tideline_migration::NodeFolders;
 use tideline_node::{Config, Node, cluster_of, has_joined_no_cluster};
 use tideline_runtime::RealDisk;
@@ -39,22 +39,22 @@ pub fn run(Arguments { config, listen, mut tuning, models, access }: Arguments) 
     file.listen = listen.unwrap_or(file.listen);
     file.access = access.or(file.access);
     tuning.threads = tuning.threads.or(file.threads);
-    let home = config.parent().unwrap_or(Path::new(""));
-    block_on_within(tuning.threads(), tuning.memory_limit(), start(file, home, tuning, models))
+    block_on_within(tuning.threads(), tuning.memory_limit(), start(file, &config, tuning, models))
 }
 
-async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) -> Result<()> {
+async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags) -> Result<()> {
     let stop = stop_signal()?;
     let models = models.open(file.embeddings.clone())?;
     let cant_open = |folder: &Path| format!("can't open {}", folder.display());
     let credentials = file.credentials()?;
+    let (home, joined) = (config.parent().unwrap_or(Path::new("")), ClusterRecord::beside(config));
     let setup = Setup::check(home, &file.marks, &credentials.authority)?;
     let env = tuning.env(&file.data)?;
     let marks = Arc::new(RealDisk::open(file.marks.clone()).with_context(|| cant_open(&file.marks))?);
     let (id, name) = (file.node.id, file.node.name.clone());
     migrate::require_done(&NodeFolders { id, name, data: env.disk.clone(), marks: marks.clone() })?;
     let is_foreign =
-        matches!(cluster_of(&*env.disk), Ok(Some(cluster)) if setup.was_in_other_than(cluster.0));
+        matches!(cluster_of(&*env.disk), Ok(Some(cluster)) if joined.was_in_other_than(cluster.0));
     // Marks that name no cluster yet can't be another's.
     let vouches_for_marks = setup.vouches_for_marks() && !is_foreign || has_joined_no_cluster(&*marks);
     if vouches_for_marks {
@@ -83,7 +83,7 @@ async fn start(file: NodeFile, home: &Path, tuning: Tuning, models: ModelFlags) 
     tokio::spawn(keep_charging_recent_ids(node.clone()));
     network.serve(node.clone(), node.env.memory.limit_bytes())?;
     tokio::spawn(use_up(permission, node.clone()));
-    tokio::spawn(record_once_joined(setup, vouches_for_marks, node.clone()));
+    tokio::spawn(record_once_joined(setup, joined, vouches_for_marks, node.clone()));
     tideline_server::serve(http, name, node, models, stop).await;
     Ok(())
 }
@@ -96,11 +96,11 @@ fn record(setup: &Setup) {
 }
 
 /// A node gets a cluster state only once other nodes or an operator have vouched for its marks.
-async fn record_once_joined(setup: Setup, are_marks_tied: bool, node: Arc<Node>) {
+async fn record_once_joined(setup: Setup, joined: ClusterRecord, are_marks_tied: bool, node: Arc<Node>) {
     await_cluster(&node).await;
     let cluster = node.log.cluster_state().cluster_id();
     let record_all = move || {
-        if let Some(Err(error)) = cluster.map(|cluster| setup.record_cluster(cluster.0)) {
+        if let Some(Err(error)) = cluster.map(|cluster| joined.record_cluster(cluster.0)) {
             tracing::info!("can't record the cluster beside the configuration: {error:#}");
         }
         if !are_marks_tied {
