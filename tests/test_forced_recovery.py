@@ -7,6 +7,7 @@ import pytest
 
 import tideline
 from support import Cluster, corpus, eventually
+from test_archives import Case
 from test_runbook import force_recovery, load, replace_disks
 
 
@@ -100,3 +101,45 @@ def test_a_force_that_loses_a_finished_split_keeps_the_history(tmp_path, monkeyp
             assert client.collection("cases").ranking().count == 100
         cluster.run("collection", "split", "cases", "6")
         assert cases.ranking().count == 100
+
+
+def test_a_backup_after_a_force_keeps_a_hold_that_only_the_archive_has(own_cluster):
+    held, busy = Case(own_cluster), Case(own_cluster)
+    held.write("a")
+    assert held.found() == ["a"]
+    own_cluster.stop(0)
+    for _ in range(50):
+        own_cluster.client().collection(busy.name).write([{"id": "a"}])
+    own_cluster.run("hold", held.name, "trial")
+    held.backup()
+    replace_disks(own_cluster, 1, 2)
+    own_cluster.start(0)
+    force_recovery(own_cluster)
+    own_cluster.spawn("backup", held.name, "--archive", "archive").communicate()
+    assert "trial" in (held.folder / "manifest.json").read_text()
+
+
+def test_a_snapshot_that_a_force_has_lost_stays_refused_after_a_restore(own_cluster):
+    cases, _ = load(own_cluster)
+    lost = force_without(own_cluster, lambda: cases.write([{"id": "lost"}]))
+    own_cluster.run("cluster", "confirm", "holds")
+    case = Case(own_cluster, "cases")
+    case.write("later")
+    assert case.found(lost) == "conflict"
+    case.backup()
+    case.drop_and_restore()
+    found = case.found(lost)
+    assert isinstance(found, str) or "lost" in found
+
+
+def test_an_archive_from_before_the_lost_stretch_takes_backups_after_a_force(own_cluster):
+    cases, _ = load(own_cluster)
+    case = Case(own_cluster, "cases")
+    case.backup()
+    # The survivor answers only once its log has all that the archive has.
+    case.found()
+    force_without(own_cluster, lambda: cases.write([{"id": "lost"}]))
+    case.backup()
+    case.write("later", "afterwards")
+    case.backup()
+    assert "afterwards" in case.archived_text()

@@ -172,6 +172,9 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A rejoining replica never caught up under load](log-and-replicas/bug-writes-outrun-a-rejoining-replica.md)
 - [`status` said that any zone can be lost beside a full disk](log-and-replicas/bug-zone-verdict-beside-a-full-disk.md)
 - [`status` said that any zone can be lost during an outage](log-and-replicas/bug-zone-verdict-during-an-outage.md)
+- [The first backup after a force erased a hold that only the archive had](log-and-replicas/bug-backup-after-a-force-erases-a-hold.md)
+- [A snapshot that a force had lost showed other documents after a restore](log-and-replicas/bug-restore-answers-a-snapshot-that-a-force-lost.md)
+- [Two lone nodes with their configurations in one folder shared `cluster-id`](log-and-replicas/bug-configurations-share-a-cluster-id.md)
 
 ## Import and export
 

@@ -45,6 +45,9 @@ pub struct Plan {
     pub shards: u32,
     /// It is 0 if there has been none.
     pub last_purge: Snapshot,
+    /// The first and last of each range of positions that a forced recovery has given up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<(Snapshot, Snapshot)>,
     /// How many nodes may use the archive themselves. With none, everything goes through the command.
     pub nodes: usize,
     /// How many runs a node has the cores and the memory for at once, and how large they should be.

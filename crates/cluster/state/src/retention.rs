@@ -144,6 +144,13 @@ impl ClusterState {
     pub fn origin_for(&self, collection: &Collection) -> Origin {
         let earlier = collection.origin.as_deref();
         let inherited = earlier.into_iter().flat_map(|origin| &origin.signers);
+        // The numbers before this are those of its archive, or are from before it was made.
+        let first_own = Snapshot(earlier.map_or(collection.id.0, |origin| origin.through.0) + 1);
+        let given_up = self
+            .given_up_for(collection)
+            .map(|(first, last)| (first.max(first_own), last.min(self.position)));
+        let mut lost = self.lost_snapshots(collection);
+        lost.extend(given_up.filter(|(first, last)| first <= last));
         Origin {
             created: earlier.map_or(Snapshot(collection.id.0), |origin| origin.created),
             last_write: collection.last_write,
@@ -152,7 +159,7 @@ impl ClusterState {
             signers: self.signers.keys().chain(inherited).copied().collect(),
             holds: collection.holds.keys().cloned().collect(),
             hold_scopes: (*collection.hold_scopes).clone(),
-            lost: if self.version >= Version::V4 { self.lost_snapshots(collection) } else { Vec::new() },
+            lost: if self.version >= Version::V4 { lost } else { Vec::new() },
         }
     }
 

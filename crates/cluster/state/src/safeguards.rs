@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tideline_model::{Lineage, Snapshot, Version};
 
-use crate::{ClusterState, Command, LeaderEpoch, Safeguard};
+use crate::{ClusterState, Collection, Command, LeaderEpoch, Safeguard, SnapshotRange};
 
 /// No lost stretch is this long, and 256 of these still fit the integers of JavaScript.
 const SKIPPED_BY_A_FORCE: u64 = 1_000_000_000_000;
@@ -48,6 +48,16 @@ impl ClusterState {
             self.skip_past(at, last);
         }
         effective
+    }
+
+    /// The positions that forces have given up, but for those which a restore from a lost stretch has brought back.
+    pub fn given_up_for(&self, collection: &Collection) -> impl Iterator<Item = SnapshotRange> {
+        let restored = collection.origin.as_ref().map(|origin| origin.through);
+        let rest = move |&(first, last): &SnapshotRange| match restored {
+            Some(through) if (first..=last).contains(&through) => (Snapshot(through.0 + 1), last),
+            _ => (first, last),
+        };
+        self.given_up.values().map(rest).filter(|(first, last)| first <= last)
     }
 
     fn last_begun(&self) -> Lineage {

@@ -110,6 +110,7 @@ impl Archiving {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
             last_purge: collection.last_purge(),
+            given_up: cluster_state.given_up_for(collection).collect(),
             nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
             streams: self.stream_count,
             run_bytes: self.run_bytes,
