@@ -34,6 +34,9 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
             Ok(Format::Csv) if entry.metadata()?.len() == 0 => {}
             Ok(Format::Parquet | Format::Jsonl | Format::Csv) => files.push(entry.into_path()),
             _ if entry.path().extension().is_some_and(|it| it == "json") => files.push(entry.into_path()),
+            _ if Format::of_input(entry.path()).is_ok() && !name.ends_with(".txt") => {
+                return Ok(vec![path.to_owned()]);
+            }
             _ if entry.path().strip_prefix(path).is_ok_and(is_hidden) || name.starts_with('_') => {}
             _ => return Ok(vec![path.to_owned()]),
         }

@@ -10,7 +10,7 @@ use tideline_model::{AttributeKind, DocId, Document, Passage, Schema};
 
 use super::Record;
 use super::cells::addresses::{self, AS_WRITTEN};
-use super::cells::dates::Beside;
+use super::cells::dates::{Beside, parse_time_zone};
 use super::cells::lists::Backslashes;
 use super::cells::names::{split_zone, squashed};
 use super::cells::{self, Ambiguous, MAX_TYPED_BYTES, Spelling, trimmed};
@@ -184,7 +184,8 @@ impl Fields {
             let own_zone = (kind == AttributeKind::Date).then(|| split_zone(&field).1).flatten();
             let beside = Beside {
                 time: time.as_ref().map(|time| time.cell.as_str()),
-                column_zone: own_zone.or(time.as_ref().and_then(|time| time.zone.as_deref())),
+                column_zone: own_zone,
+                time_column_zone: time.as_ref().and_then(|time| time.zone.as_deref()),
                 zone: zone.as_deref(),
             };
             let typed = raw.typed(&name, kind, spelling, beside);
@@ -240,10 +241,13 @@ fn time_in(name: &str, value: &Value) -> Option<TimeOfDay> {
 fn time_for(date: &str, times: &[TimeOfDay]) -> Option<TimeOfDay> {
     let (name, zone) = split_zone(date);
     let (event, zone) = (squashed(name).replacen("date", "", 1), zone.map(str::to_uppercase));
+    let meant = |zone: &Option<String>| zone.as_deref().and_then(parse_time_zone);
+    let is_same =
+        |other: &Option<String>| *other == zone || meant(other).is_some_and(|it| Some(it) == meant(&zone));
     let fits = |time: &&TimeOfDay| {
-        time.event == event && (time.zone == zone || time.zone.is_none() || zone.is_none())
+        time.event == event && (is_same(&time.zone) || time.zone.is_none() || zone.is_none())
     };
-    times.iter().filter(fits).min_by_key(|time| time.zone != zone).cloned()
+    times.iter().filter(fits).min_by_key(|time| !is_same(&time.zone)).cloned()
 }
 
 /// The cell of a column such as `Time Zone`.
@@ -305,7 +309,12 @@ impl Raw {
         Ok(Some(match (self, kind) {
             (Raw::Exported(cell), Keyword | Text) => Attribute::Keyword(cell.clone()),
             (Raw::Exported(cell), Keywords) if spelling.backslashes != Some(Backslashes::Escapes) => {
-                Attribute::Keywords(split_list(cell, LIST_SEPARATOR))
+                let entries = split_list(cell, LIST_SEPARATOR);
+                // An export puts no blank between two people, so someone has edited this cell.
+                let is_edited = spelling.has_addresses
+                    && entries.iter().skip(1).any(|it| it.starts_with(' '))
+                    && entries.iter().all(|it| addresses::is_address_list(it));
+                Attribute::Keywords(if is_edited { addresses::in_cell(cell, spelling) } else { entries })
             }
             (Raw::Cell(cell) | Raw::Exported(cell), _) => {
                 return cells::parse(cell, name, kind, spelling, beside);

@@ -340,9 +340,12 @@ impl Reader {
         if !self.finds_text || is_filled(text) || ignored.contains(text) || self.records.is_exact() {
             return;
         }
+        // An empty text would replace the stored one, so it is filled even once the collection has the attribute.
+        let has_empty_text = record.contains_key(text) || self.records.columns().contains(text);
         let is_attribute = |name: &String| {
-            renamed.contains_key(name)
-                || (self.schema.attributes.contains_key(name) && !self.spelling_of(name).is_kind_proposed)
+            let may_be_text =
+                self.spelling_of(name).is_kind_proposed || (has_empty_text && record[name].is_string());
+            renamed.contains_key(name) || (self.schema.attributes.contains_key(name) && !may_be_text)
         };
         let names = Vec::from_iter(record.keys().filter(|it| is_filled(it) && !is_attribute(it)).cloned());
         let others = table::columns::other_text_columns(&self.fields, &names);

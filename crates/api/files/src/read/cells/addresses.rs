@@ -80,7 +80,12 @@ fn is_people(entry: &str) -> bool {
         let may_be_path = part.ends_with(')') && part.contains(['/', '\\']);
         !may_be_path && (is_address(before.trim()) || inside.rsplit(':').next().is_some_and(is_address))
     };
-    let mut parts = entry.trim_end_matches([',', ' ']).split(',').map(str::trim);
+    let mut is_enclosed = false;
+    let ends_part = move |character| {
+        is_enclosed = character == '(' || (is_enclosed && character != ')');
+        character == ',' && !is_enclosed
+    };
+    let mut parts = entry.trim_end_matches([',', ' ']).split(ends_part).map(str::trim);
     // A part without an address is the beginning of a name, as in `Roe, Bob <bob@firm.com>`.
     let mut follows_name = false;
     let all_fit = parts.all(|part| {

@@ -43,8 +43,10 @@ pub enum DateNumbers {
 #[derive(Clone, Copy, Default)]
 pub struct Beside<'a> {
     pub time: Option<&'a str>,
-    /// The zone in the name of the date's column, or of the time's.
+    /// The zone in the name of the date's column.
     pub column_zone: Option<&'a str>,
+    /// The zone in the name of the time's column. It says nothing of a date that has another time.
+    pub time_column_zone: Option<&'a str>,
     pub zone: Option<&'a str>,
 }
 
@@ -66,16 +68,22 @@ pub fn parse(cell: &str, spelling: &Spelling, beside: Beside) -> Result<Date> {
     let is_bare = time.is_none_or(|(time, zone)| {
         time == civil::Time::midnight() && zone.is_none_or(|zone| zone == Offset::UTC)
     });
+    let of_time = Beside { column_zone: beside.column_zone.or(beside.time_column_zone), ..beside };
+    let read = |other: &str| clock(&plain(other).to_uppercase());
     if let Some(other) = beside.time.filter(|_| is_bare) {
-        let other = clock(&plain(other).to_uppercase()).with_context(|| format!("its time is {other:?}"))?;
-        if time.is_none_or(|(_, zone)| zone.is_none()) || !is_midnight_in_utc(day, other, spelling, beside)? {
+        let other = read(other).with_context(|| format!("its time is {other:?}"))?;
+        if time.is_none_or(|(_, zone)| zone.is_none()) || !is_midnight_in_utc(day, other, spelling, of_time)?
+        {
             time = Some(other);
         }
     }
     let moment = day.to_datetime(time.map_or(civil::Time::midnight(), |(time, _)| time));
+    let is_same =
+        |other| read(other).is_ok_and(|(it, _)| (it.hour(), it.minute()) == (moment.hour(), moment.minute()));
     let offset = match time {
         None => Offset::UTC,
         Some((_, Some(offset))) => offset,
+        Some((_, None)) if beside.time.is_some_and(is_same) => offset_at(moment, spelling, of_time)?,
         Some((_, None)) => offset_at(moment, spelling, beside)?,
     };
     instant(moment, offset)
@@ -377,7 +385,7 @@ mod tests {
     #[test]
     fn other_cells_give_a_day_its_time_and_zone() {
         let read = |cell, time, zone| {
-            parse(cell, &month_first(), Beside { time, zone, column_zone: None }).map(|it| it.to_string())
+            parse(cell, &month_first(), Beside { time, zone, ..Beside::default() }).map(|it| it.to_string())
         };
         for cell in ["7/4/2001", "7/4/2001 12:00:00 AM", "2001-07-04T00:00:00.000Z"] {
             assert_eq!(read(cell, Some("1:14 pm"), None).unwrap(), "2001-07-04T13:14:00.000Z");

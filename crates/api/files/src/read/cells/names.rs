@@ -124,6 +124,11 @@ pub fn is_address(name: &str) -> bool {
     (has_word(name, &ADDRESS_HEADERS) || is_mail_header(name, &ADDRESS_HEADERS)) && may_have_addresses(name)
 }
 
+/// Such a column holds people, though often without their addresses.
+pub fn is_author(name: &str) -> bool {
+    squashed(name).trim_end_matches('s').ends_with("author")
+}
+
 /// Whether the name is that of a header and no more, unlike `Collected From` or `Reason To Withhold`.
 pub fn is_only_address(name: &str) -> bool {
     const OTHERS: [&str; 17] = [

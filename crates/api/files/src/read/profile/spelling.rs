@@ -17,6 +17,7 @@ pub struct SpellingEvidence {
     bracketed: u64,
     has_bracketed_list: bool,
     is_named_for_addresses: bool,
+    is_named_for_people: bool,
     has_only_addresses: bool,
     may_have_addresses: bool,
     /// How many cells have an `@`, and how many of those hold nothing but people.
@@ -30,7 +31,8 @@ impl SpellingEvidence {
     pub fn new(name: &str) -> Self {
         Self {
             is_named_for_addresses: names::is_address(name),
-            has_only_addresses: names::is_only_address(name),
+            is_named_for_people: names::is_address(name) || names::is_author(name),
+            has_only_addresses: names::is_only_address(name) || names::is_author(name),
             may_have_addresses: names::may_have_addresses(name),
             ..Self::default()
         }
@@ -58,7 +60,7 @@ impl SpellingEvidence {
         self.cells += 1;
         if self.may_have_addresses && text.contains('@') {
             self.mentions += 1;
-            self.address_lists += u64::from(self.is_named_for_addresses || addresses::is_address_list(text));
+            self.address_lists += u64::from(self.is_named_for_people || addresses::is_address_list(text));
             self.has_names = self.has_names || addresses::has_names(text);
             let may_be_several = text.contains([';', '\n']) || text.find('@') != text.rfind('@');
             self.has_several_addresses = self.has_several_addresses

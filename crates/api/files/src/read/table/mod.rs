@@ -19,6 +19,7 @@ use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
 use super::cells::{boolean_word, trimmed};
 use super::{Fields, Options, Record, Records, exports, text};
+use crate::load_file::TEXT_PATH;
 use crate::write::unescape_formula;
 
 /// The header is looked for within this many bytes.
@@ -72,6 +73,12 @@ impl Rows {
         };
         let columns: Vec<String> = header.iter().zip(1..).map(name).collect();
         let mut fields = columns::resolve(&options.fields, &columns, schema)?;
+        let is_text_named = options.fields.text != "text";
+        // A load file that was exported without texts shows only by the exact names of its attributes.
+        let is_attribute = is_export || schema.attributes.contains_key(&fields.text);
+        if is_attribute && !is_text_named && fields.text != TEXT_PATH {
+            fields.text.clone_from(&options.fields.text);
+        }
         let is_ranked = exports::is_ranked_table(&columns);
         if is_export {
             exports::restore_names(&mut fields, &options.fields, &columns);
@@ -81,7 +88,6 @@ impl Rows {
             "it has no column of texts, only {}; name one in --text-field, or give --no-text",
             columns.join(", ")
         );
-        let is_text_named = options.fields.text != "text";
         let rows = Self {
             is_export,
             has_guards: is_ranked && !splitter.dialect.is_load_file(),
@@ -91,7 +97,7 @@ impl Rows {
             id_column: fields.id.clone(),
             is_header_named: options.form.header_line.is_some() || !options.columns.is_empty(),
             text_column: fields.text.clone(),
-            other_text_columns: if is_text_named || is_export {
+            other_text_columns: if is_text_named || is_export || !columns.contains(&fields.text) {
                 vec![]
             } else {
                 columns::other_text_columns(&fields, &columns)
