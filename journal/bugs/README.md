@@ -175,6 +175,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The first backup after a force erased a hold that only the archive had](log-and-replicas/bug-backup-after-a-force-erases-a-hold.md)
 - [A snapshot that a force had lost showed other documents after a restore](log-and-replicas/bug-restore-answers-a-snapshot-that-a-force-lost.md)
 - [Two lone nodes with their configurations in one folder shared `cluster-id`](log-and-replicas/bug-configurations-share-a-cluster-id.md)
+- [Open bugs that trials of the fixes found](log-and-replicas/open-bugs-of-the-fixes.md)
 
 ## Import and export
 
@@ -321,6 +322,12 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A term list lost its area codes](import-and-export/bug-term-loses-its-area-code.md)
 - [With a model, `upload` refused the third record of an id](import-and-export/bug-third-record-of-an-id-is-refused.md)
 - [A zone in a column's name was overlooked](import-and-export/bug-zone-in-a-column-name.md)
+- [An export without texts overwrote them with an attribute](import-and-export/bug-attribute-overwrites-texts.md)
+- [Some authors were not reduced to their addresses](import-and-export/bug-author-keeps-a-name.md)
+- [An address that was added to an exported load file was not withheld](import-and-export/bug-edited-load-file-is-read-raw.md)
+- [The same JSONL file again emptied a text](import-and-export/bug-repeat-empties-a-text.md)
+- [A load file or mail with an underscore was skipped unnamed](import-and-export/bug-underscore-hides-a-load-file.md)
+- [A date took the wrong zone, or lost its time](import-and-export/bug-zone-of-an-unused-time.md)
 
 ## Archives, receipts and purges
 
@@ -597,3 +604,4 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A split makes requests fail (open)](memory-and-time/bug-split-fails-requests.md)
 - [Three tests passed by trying again](memory-and-time/bug-tests-that-tried-again.md)
 - [Most routes didn't count their unread answers](memory-and-time/bug-unread-answers.md)
+- [A nearly full node never reran an old receipt](memory-and-time/bug-full-node-refuses-old-receipts.md)

@@ -1,0 +1,13 @@
+# Open bugs that trials of the fixes found
+
+**Found by** a model that tested the fixes of restores, forces and the audit log, and one that tested those of imports and packages.
+[Known issues](../../../docs/known-issues.md) says how each shows, and names its test. No fix has been tried for these.
+
+| bug | cause |
+|---|---|
+| Lost snapshots return after a force and a repeated restore | A force gives up the next 10^12 numbers. The lost restore had skipped far beyond those. |
+| A restore and a write silence the failure about a missing purge | The restored collection takes the dropped one's place in the archive. |
+| A search overruns its deadline | Its answer waits for the sync of its audit line, and only the handler knows the deadline. The sync stays, since lost lines were worse. |
+| `--encoding` garbles Unicode text files | The flag that the load file needs also applies to its text files. |
+| Custodians' copies get different threads | A reply's thread depends on whether its parent is in the same import. |
+| A purged text leaves as a search's words | After the purge, there is no text left to compare the words with. |
