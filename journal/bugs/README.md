@@ -605,3 +605,4 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Three tests passed by trying again](memory-and-time/bug-tests-that-tried-again.md)
 - [Most routes didn't count their unread answers](memory-and-time/bug-unread-answers.md)
 - [A nearly full node never reran an old receipt](memory-and-time/bug-full-node-refuses-old-receipts.md)
+- [The test of backup requests depended on its random draws](memory-and-time/bug-backup-test-depends-on-its-draws.md)
