@@ -4,8 +4,9 @@
 
 **Found by** the test suite.
 
-**Cause.** A round sends backups only if it has spent most of its time in the network. The test's round trip took 2 ms, and the simulated work on a node up to 3 ms. A trace of a failing run showed 3 ms on most nodes, and rightly no backup.
+**Cause.** A round sends backups only if it has spent most of its time in the network. The test's round trip takes 2 ms, but `simulate_thread_delay` makes one call in 16 of simulated work up to 39 ms late.
+Such a round rightly sent no backup, and one late call could pass the test's limit of 30 ms by itself.
 
-**Fix.** A hop takes 2 ms, so the network always takes longer. The limit of 30 ms is the same.
+**Fix.** The test turns that delay off. A first fix had only doubled the time of a hop, in the wrong belief that simulated work takes at most 3 ms. A hop takes 1 ms again, and the limit is the same.
 
 **Test.** `backup_requests_hide_a_node_that_is_too_little_late_to_be_hedged`.

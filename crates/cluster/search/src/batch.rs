@@ -46,7 +46,12 @@ impl Searcher {
             let is_unchecked = |it: &BatchedSearch| it.options.left_out.is_none();
             shared.check_snapshot(grant.as_ref().filter(|_| searches.iter().any(is_unchecked))).await?;
             shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
-            shared.known_chain = Some(shared.chain().await?);
+            while shared.known_chain.is_none() {
+                match shared.chain().await {
+                    Ok(chain) => shared.known_chain = Some(chain),
+                    Err(failure) => shared.follow_split(failure).await?,
+                }
+            }
             let searches = shared.validated(searches).await?;
             shared.answer_all(searches, take).await.map(|()| shared.snapshot)
         };

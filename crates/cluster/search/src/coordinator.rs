@@ -153,9 +153,29 @@ impl<'a> Coordinator<'a> {
         self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
         self.left_out.narrow_search(&mut search);
-        let _related = self.collect_related(search.filter.as_mut()).await?;
+        let mut _related = None;
+        while _related.is_none()
+            && let Some(mut filter) =
+                search.filter.as_ref().filter(|it| !it.all_related().is_empty()).cloned()
+        {
+            match self.collect_related(Some(&mut filter)).await {
+                Ok(memory) => (_related, search.filter) = (memory, Some(filter)),
+                Err(failure) => self.follow_split(failure).await?,
+            }
+        }
+        let search = Arc::new(search);
+        loop {
+            match self.answer_collected(&search).await {
+                Ok(answer) => return Ok(answer),
+                Err(failure) => self.follow_split(failure).await?,
+            }
+        }
+    }
+
+    /// For a search in which each `related` has its values.
+    async fn answer_collected(&self, search: &Arc<Search>) -> Result<Answer> {
         let (chain, Winners { keys, count, statistics }, facets) =
-            futures::try_join!(self.chain(), self.winners(&search), self.facets(&search))?;
+            futures::try_join!(self.chain(), self.winners(search), self.facets(search))?;
         let (keys, sorts) = match search.query.sort() {
             Some(sort) => keys.iter().map(|key| sort.hit_of(key)).collect::<Result<_>>()?,
             None => (keys, Vec::new()),

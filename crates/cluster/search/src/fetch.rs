@@ -87,7 +87,7 @@ impl From<Vec<Option<Box<Document>>>> for Page {
 /// One text can take minutes to highlight, so this is done in short turns like any other long work.
 async fn highlighted(
     mut hits: Vec<Hit>,
-    search: Search,
+    search: Arc<Search>,
     rule: TokenRule,
     mut reservation: Reservation,
     mut pace: Pacer,
@@ -124,11 +124,11 @@ impl Coordinator<'_> {
         Ok((self.snapshot, by_id.into_values().collect()))
     }
 
-    /// The winners, with what the search includes.
-    pub async fn hits(&self, keys: Vec<RankKey>, search: Search) -> Result<Vec<Hit>> {
+    /// The winners, with what the search includes, apart from passages.
+    pub async fn hits(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {
         let hit = |key, document| Hit { key, document, highlights: Vec::new(), passage: None };
-        let include =
-            Include { highlights: search.include.highlights || search.form.excerpt, ..search.include };
+        let highlights = search.include.highlights || search.form.excerpt;
+        let include = Include { highlights, passage: false, ..search.include };
         if include == Include::default() {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
@@ -144,7 +144,7 @@ impl Coordinator<'_> {
             return Ok(hits);
         }
         let rule = self.collection.schema.token_rule;
-        let work = highlighted(hits, search, rule, reservation, Pacer::within(&self.room));
+        let work = highlighted(hits, search.clone(), rule, reservation, Pacer::within(&self.room));
         timed(Phase::Highlight, in_turns(&self.searcher.env, work)).await
     }
 

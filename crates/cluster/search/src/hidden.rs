@@ -56,13 +56,18 @@ impl Coordinator<'_> {
 
     /// See [`Searcher::check_snapshot`]. This must end before any other round begins, since even the way in
     /// which one fails could depend on the hidden document.
-    pub async fn check_snapshot(&self, grant: Option<&Grant>) -> Result<()> {
+    pub async fn check_snapshot(&mut self, grant: Option<&Grant>) -> Result<()> {
         let Some(grant) = grant.filter(|_| self.snapshot < self.collection.last_write) else { return Ok(()) };
         let schema = &self.collection.schema;
         let Some(access_filter) = grant.access_filter_in(schema)? else { return Ok(()) };
         let filter = access_filter.validated_filter(schema)?;
-        if !Box::pin(self.at_newest().hides_any_of(self.snapshot, &filter)).await? {
-            return Ok(());
+        loop {
+            let outcome = Box::pin(self.at_newest().hides_any_of(self.snapshot, &filter)).await;
+            match outcome {
+                Ok(false) => return Ok(()),
+                Ok(true) => break,
+                Err(failure) => self.follow_split(failure).await?,
+            }
         }
         let message = format!(
             "snapshot {} shows a document that has since been hidden from this key; start again at the newest",

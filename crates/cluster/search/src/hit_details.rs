@@ -1,6 +1,7 @@
 //! Looks up one detail of each of a search's hits, at both ends: its group, or its best passage.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -23,10 +24,9 @@ const READ_FACTOR: usize = 16;
 
 impl Coordinator<'_> {
     /// Like [`Self::hits`], for a search that includes the best passages.
-    pub async fn hits_with_passages(&self, keys: Vec<RankKey>, mut search: Search) -> Result<Vec<Hit>> {
+    pub async fn hits_with_passages(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {
         let task = Task::BestPassages(search.query.vector().expect("validation requires a vector").to_vec());
         let ids = Vec::from_iter(keys.iter().map(|key| key.id.clone()));
-        search.include.passage = false;
         // Until then no document has passages, and not every node could be asked for them.
         let log = &self.searcher.log;
         if log.cluster_state().version() < Version::V5 && log.read_index().await?.version() < Version::V5 {

@@ -33,17 +33,18 @@ impl Searcher {
         let trace = Trace::default();
         let work = async {
             let _permit = self.admission.admit(Demand::Read).await?;
-            let now = Coordinator::begin(self, &trace, old.collection, Some(old.snapshot)).await?.at_newest();
+            let mut now =
+                Coordinator::begin(self, &trace, old.collection, Some(old.snapshot)).await?.at_newest();
             let is_possible = self.log.cluster_state().version() >= Version::V5;
             let Some(filter) = grant.access_filter_in(&now.collection.schema)?.filter(|_| is_possible) else {
                 return Ok(None);
             };
+            let history = now.collection.chain_mask().apply(now.snapshot, now.collection.chain);
             let left_out = if old.snapshot < now.snapshot {
                 now.left_out(old, &filter).await?
             } else {
                 LeftOut::default()
             };
-            let history = now.collection.chain_mask().apply(now.snapshot, now.collection.chain);
             Ok(Some((Hiding { as_of: now.snapshot, history, filter }, left_out)))
         };
         self.supervise(&trace, options, Box::pin(work)).await
@@ -59,7 +60,7 @@ impl Searcher {
         let trace = Trace::default();
         let work = async {
             let _permit = self.admission.admit(Demand::Read).await?;
-            let then = Coordinator::begin(self, &trace, old.collection, Some(hiding.as_of)).await?;
+            let mut then = Coordinator::begin(self, &trace, old.collection, Some(hiding.as_of)).await?;
             then.require_version_5(Some("a receipt with a second snapshot")).await?;
             if then.collection.chain_mask().forms(then.chain().await?).all(|form| form != hiding.history) {
                 let message = format!(
@@ -112,16 +113,21 @@ impl Searcher {
 
 impl Coordinator<'_> {
     /// The documents of `old` that the filter hides at this coordinator's snapshot.
-    async fn left_out(&self, old: OldSnapshot<'_>, access_filter: &AccessFilter) -> Result<LeftOut> {
+    async fn left_out(&mut self, old: OldSnapshot<'_>, access_filter: &AccessFilter) -> Result<LeftOut> {
         let schema = &self.collection.schema;
         let (filter, scope) =
             (access_filter.validated_filter(schema)?, schema.validate_scope(old.scope.cloned())?);
-        let changed = self.shards_changed_for(&filter, old.snapshot);
-        if changed.is_empty() {
-            return Ok(LeftOut::default());
-        }
-        let task = Task::HiddenSince(old.snapshot, filter, scope);
-        let (lists, _held) = self.gather_held::<Vec<DocId>>(&task, changed.into_iter()).await?;
+        let (lists, _held) = loop {
+            let changed = self.shards_changed_for(&filter, old.snapshot);
+            if changed.is_empty() {
+                return Ok(LeftOut::default());
+            }
+            let task = Task::HiddenSince(old.snapshot, filter.clone(), scope.clone());
+            match self.gather_held::<Vec<DocId>>(&task, changed.into_iter()).await {
+                Ok(found) => break found,
+                Err(failure) => self.follow_split(failure).await?,
+            }
+        };
         if lists.values().map(Vec::len).sum::<usize>() > Hiding::MAX_DOCUMENTS {
             let message = format!(
                 "over {} documents of snapshot {} have since been hidden from this key; start again at the newest",

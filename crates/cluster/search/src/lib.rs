@@ -35,6 +35,7 @@ mod rounds;
 mod routes;
 mod shelves;
 mod sorted;
+mod splits;
 mod stragglers;
 mod tally;
 mod trace;
@@ -343,7 +344,12 @@ impl Searcher {
                 Box::pin(Coordinator::begin(self, &trace, collection, report.snapshot)).await?;
             Box::pin(coordinator.confine(grant.as_ref(), left_out)).await?;
             coordinator.salvage = salvage;
-            Box::pin(coordinator.report(report)).await
+            loop {
+                match Box::pin(coordinator.report(report.clone())).await {
+                    Ok(result) => return Ok(result),
+                    Err(failure) => coordinator.follow_split(failure).await?,
+                }
+            }
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
         self.supervise(&trace, options, work).await

@@ -18,6 +18,7 @@ mod recent_searches;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
@@ -61,6 +62,7 @@ pub struct Env {
     simulated: bool,
     /// While this is true, simulated work waits as if every thread were busy.
     threads_are_taken: Arc<watch::Sender<bool>>,
+    threads_are_prompt: Arc<AtomicBool>,
 }
 
 impl Env {
@@ -85,6 +87,7 @@ impl Env {
             scheduler: None,
             simulated,
             threads_are_taken: Arc::default(),
+            threads_are_prompt: Arc::default(),
         }
     }
 
@@ -95,6 +98,11 @@ impl Env {
     /// Simulates that every thread is busy, or that they are free again. Work waits while they are busy.
     pub fn take_threads(&self, are_taken: bool) {
         self.threads_are_taken.send_replace(are_taken);
+    }
+
+    /// Ends the delay of up to 39 ms that one call in 16 of simulated work has. It is for tests of shorter times.
+    pub fn make_threads_prompt(&self) {
+        self.threads_are_prompt.store(true, Relaxed);
     }
 
     pub fn random(&self) -> u64 {
@@ -177,7 +185,8 @@ impl Env {
         }
         _ = self.threads_are_taken.subscribe().wait_for(|are_taken| !are_taken).await;
         let draw = self.random();
-        let delay_ms = if draw.is_multiple_of(16) { (draw >> 8) % 40 } else { 0 };
+        let is_late = draw.is_multiple_of(16) && !self.threads_are_prompt.load(Relaxed);
+        let delay_ms = if is_late { (draw >> 8) % 40 } else { 0 };
         match delay_ms {
             0 => tokio::task::yield_now().await,
             _ => tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await,

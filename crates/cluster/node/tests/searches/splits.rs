@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tideline_model::{ErrorCode, NodeId};
-use tideline_search::Options;
+use futures::future::join_all;
+use tideline_model::{Answer, ErrorCode, NodeId, Report, Search};
+use tideline_search::{BatchedSearch, Options};
 use tideline_transport::Service;
 use tokio::time::{sleep, timeout};
 
@@ -69,21 +70,73 @@ async fn the_old_shards_last_as_long_as_requests_from_before_the_switch_read_the
     assert_eq!(ask().await.unwrap_err().code, ErrorCode::ShardUnavailable);
 }
 
-/// The search is not polled meanwhile, as if its coordinator had been paused.
-#[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn a_search_that_was_paused_across_a_switch_is_answered_by_the_new_shards() {
-    let mut cluster = Cluster::with_shards(3, 3, 2, 1).await;
-    let (node, search) = (cluster.nodes[0].clone(), cluster.vector_search());
-    let patient = Options { timeout: Duration::from_secs(600), ..Options::default() };
-    let mut paused = Box::pin(node.searcher.search(CASES, search, patient));
+/// Lets `request` ask the shards, and polls it again only once a split has retired them, as if its coordinator had
+/// been paused. Other writes follow the one that was the newest when it began.
+async fn paused_across_a_switch<T>(cluster: &mut Cluster, request: impl Future<Output = T>) -> T {
+    let mut paused = Box::pin(request);
     cluster.tamper(|_| Vec::new());
     assert!(timeout(Duration::from_millis(200), &mut paused).await.is_err());
     cluster.tamper(Packet::pass);
-    node.split(CASES, 6).await.unwrap();
+    cluster.nodes[0].split(CASES, 6).await.unwrap();
     cluster.work_until(6).await;
     sleep(Duration::from_secs(100)).await;
-    paused.await.expect("a known issue: see docs/known-issues.md");
+    paused.await
+}
+
+fn patient() -> Options {
+    Options { timeout: Duration::from_secs(600), ..Options::default() }
+}
+
+fn without_profile(answer: Answer) -> Answer {
+    Answer { profile: Default::default(), ..answer }
+}
+
+/// Searches of all kinds, some at an old snapshot, and the answers that they get now.
+async fn searches_and_answers(cluster: &mut Cluster) -> (Vec<Search>, Vec<Answer>) {
+    let (mut searches, mut answers) = (Vec::new(), Vec::new());
+    for number in 0..4 {
+        let snapshot = (number % 3 == 0).then(|| cluster.snapshots[cluster.snapshots.len() / 2]);
+        searches.push(Search { snapshot, ..cluster.adversary.search() });
+        answers.push(without_profile(cluster.check(0, &searches[number]).await));
+    }
+    (searches, answers)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_was_paused_across_a_switch_is_answered_by_the_new_shards() {
+    for seed in 2..10 {
+        let mut cluster = Cluster::with_shards(3, 3, seed, 1).await;
+        let (node, (searches, expected)) =
+            (cluster.nodes[0].clone(), searches_and_answers(&mut cluster).await);
+        let all = join_all(searches.into_iter().map(|search| node.searcher.search(CASES, search, patient())));
+        let answers = paused_across_a_switch(&mut cluster, all).await;
+        assert_eq!(Vec::from_iter(answers.into_iter().map(|it| without_profile(it.unwrap()))), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_and_reports_that_were_paused_across_a_switch_are_answered_by_the_new_shards() {
+    let mut cluster = Cluster::with_shards(3, 3, 2, 1).await;
+    let (node, search, report) =
+        (cluster.nodes[0].clone(), cluster.vector_search(), cluster.adversary.report());
+    let batch = async |snapshot| {
+        let searches =
+            (0..20).map(|_| BatchedSearch { search: search.clone(), options: patient() }).collect();
+        let mut answers = Vec::new();
+        let take = |_, answer, _: &_| {
+            answers.push(without_profile(answer));
+            Ok(())
+        };
+        node.searcher.search_all(CASES, snapshot, searches, patient(), take).await.unwrap();
+        answers
+    };
+    let old = Some(cluster.snapshots[0]);
+    let report =
+        async || node.searcher.report(CASES, Report { snapshot: old, ..report.clone() }, patient()).await;
+    let all = async || tokio::join!(biased; batch(None), batch(old), report());
+    let expected = all().await;
+    assert!(expected.2.is_ok());
+    assert_eq!(paused_across_a_switch(&mut cluster, all()).await, expected);
 }
 
 #[tokio::test(start_paused = true)]
