@@ -95,9 +95,10 @@ async fn a_slow_relay_delays_one_search() {
 async fn backup_requests_hide_a_node_that_is_too_little_late_to_be_hedged() {
     let cluster = Cluster::with_shards(NODES, NODES, 1, 3).await;
     let search = Search::top(10, Ranking::Text(TextQuery::new("bid")));
-    // Backups go out only if the network takes longer than the work, which a late thread can delay by 39 ms.
+    // Backups go out only if the network takes longer than the work. Its simulated turns take a few milliseconds,
+    // and a late thread would add up to 39.
     cluster.nodes.iter().for_each(|node| node.env.make_threads_prompt());
-    let (hop, lateness) = (Duration::from_millis(1), Duration::from_millis(30));
+    let (hop, lateness) = (Duration::from_millis(2), Duration::from_millis(30));
     for late in (1..=12).map(NodeId) {
         cluster.tamper(move |packet| {
             let delay = if packet.from == late { lateness } else { hop };
