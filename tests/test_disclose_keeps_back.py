@@ -146,13 +146,60 @@ def test_the_attachments_of_a_purged_message_are_withheld(small):
     assert words_in(small.disclose(receipts)) == ["list", "lunch"]
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-
-
-@pytest.mark.parametrize("words", [{}, pytest.param({"text": "price"}, marks=OPEN)])
+@pytest.mark.parametrize("words", [{}, {"text": "price"}])
 def test_accept_alone_hands_over_no_vector_of_a_purged_document(cluster, words):
     firm = Firm(cluster).fill()
     firm.write(upsert=[OPINION])
     receipts = firm.receipts([("search", {"vector": OPINION["vector"], "filter": NOT_COUNSEL} | words)])
     cluster.run("purge", firm.name, "opinion", "--yes")
     assert "that of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])
+
+
+def test_a_fused_search_without_a_filter_hands_over_no_vector_of_a_purged_document(cluster):
+    firm = Firm(cluster).fill()
+    request = [("search", {"vector": OPINION["vector"], "text": "price"})]
+    for later, cause in [([], "purged"), ([OPINION | {"vector": None}], "that of a purged document")]:
+        for version in [OPINION, *later]:
+            firm.write(upsert=[version | {"text": "advice"}])
+        receipts = firm.receipts(request)
+        cluster.run("purge", firm.name, "opinion", "--yes")
+        assert cause in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])
+
+
+ADVICE = "Counsel advises that the pricing scheme is unlawful and must end at once"
+
+
+def searched_and_purged(cluster, text, words, is_deleted=False):
+    """The command that discloses a search for the words, after which a document with the text was purged."""
+    records = [{"text": "price list"}, {"text": text, "privileged": True}]
+    kinds = {"matter": "keyword", "privileged": "boolean"}
+    cases = collection_of(cluster, kinds, *(it | {"matter": "acme"} for it in records), cluster_by="matter")
+    firm = Firm(cluster, cases.name)
+    if is_deleted:
+        firm.write(delete=["b"])
+    receipts = firm.receipts([("search", {"text": words, "filter": {"not": {"eq": {"_id": "b"}}}})])
+    cluster.run("purge", cases.name, "b", "--yes")
+    return firm.disclosing(receipts, "--accept")
+
+
+@pytest.mark.parametrize(
+    "text, words, is_deleted",
+    [
+        (ADVICE, ADVICE, False),
+        (ADVICE, ADVICE, True),
+        (ADVICE, ADVICE[3:-2], False),
+        ("Shred the list", "Shred the list", False),
+    ],
+)
+def test_a_package_has_no_text_of_a_purged_document_unasked(cluster, text, words, is_deleted):
+    package, command = searched_and_purged(cluster, text, words, is_deleted)
+    assert "may be text of a purged document" in cluster.refuse(*command) and not package.exists()
+    cluster.run(*command, "--accept-contents")
+
+
+@pytest.mark.parametrize(
+    "words",
+    ["unlawful", "scheme pricing", "who has agreed with whom that the pricing of gas must rise in May"],
+)
+def test_words_that_were_no_purged_documents_text_do_not_stop_a_package(cluster, words):
+    cluster.run(*searched_and_purged(cluster, ADVICE, words)[1])

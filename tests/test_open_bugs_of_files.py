@@ -4,8 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from test_disclose import Firm, all_bytes
-from test_export_safety import collection_of
 from test_import_mixed_columns import exported, succeeds
 from test_import_ordinary_files import Importer, jsonl, save
 from test_load_files import dat, documents
@@ -42,18 +40,6 @@ def test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text(into, conte
     said = into.cluster.spawn(*words).communicate(timeout=60)[1]
     if "give --encoding windows-1252" in said and succeeds(into.cluster, *words, "--encoding=windows-1252"):
         assert "Müller rigs" in documents(into.cluster, into.name)["A"]["text"]
-
-
-def test_a_package_has_no_text_of_a_purged_document_unasked(cluster):
-    advice = "Counsel advises that the pricing scheme is unlawful and must end at once"
-    records = [{"text": "price list"}, {"text": advice, "privileged": True}]
-    kinds = {"matter": "keyword", "privileged": "boolean"}
-    cases = collection_of(cluster, kinds, *(it | {"matter": "acme"} for it in records), cluster_by="matter")
-    firm = Firm(cluster, cases.name)
-    receipts = firm.receipts([("search", {"text": advice, "filter": {"not": {"eq": {"_id": "b"}}}})])
-    cluster.run("purge", cases.name, "b", "--yes")
-    package, words = firm.disclosing(receipts, "--accept")
-    assert not (succeeds(cluster, *words) and advice.encode() in all_bytes(package))
 
 
 def test_a_tag_that_is_added_to_an_export_after_a_blank_is_trimmed(into):

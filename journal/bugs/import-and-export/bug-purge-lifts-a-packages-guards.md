@@ -1,13 +1,19 @@
 # A purge made a package hand over what it had kept back
 
-**How it showed.** Once a privileged message was purged, `disclose --accept` gave away its attachments, and its vector after `--like`.
+**How it showed.** Once a privileged message was purged, `disclose --accept` gave away its attachments, and its vector or its text after a search for others like it.
 
-**Found by** a model that tested the fixes of `disclose`.
+**Found by** models that tested the fixes of `disclose`.
 
-**Cause.** Families and vectors were learnt only from versions that still had their content.
+**Cause.** Families, vectors and texts were learnt only from versions that still had their content. The first fix guessed that a search with words has a vector of its own, and didn't look at the words.
 
-**Fix.** The family that is named after a purged id is withheld. A purged document of unknown family needs `--accept-contents`, and so does a search without words by a vector of unknown origin. One case stays open: words together with a purged document's vector. Nothing is left to tell that from the usual search by words and meaning, which an unrelated purge must not stop. Its vector is listed under `--accept`.
+**Fix.** The family that is named after a purged id is withheld, and a purged document of unknown family needs `--accept-contents`.
+So do a vector and words that no remaining document has, unless the receipt shows that they are not a purged one's (`verify/src/package/purged.rs`):
 
-**Test.** `test_the_attachments_of_a_purged_message_are_withheld`, and `test_accept_alone_hands_over_no_vector_of_a_purged_document`, whose second case is expected to fail.
+- Its statistics, less those of the remaining documents, say which of its words the purged ones had, and how long they were.
+- Rank fusion without a filter would not rerun if the document nearest to its vector were gone. Under `cosine` and without passages, a document is nearest to its own vector.
 
-**Cost.** One more reading of the history of a scope with families.
+**Test.** `test_the_attachments_of_a_purged_message_are_withheld`, `test_accept_alone_hands_over_no_vector_of_a_purged_document`, `test_a_package_has_no_text_of_a_purged_document_unasked`
+and `test_words_that_were_no_purged_documents_text_do_not_stop_a_package`.
+
+**Cost.** One more reading of the history of a scope with families, and one after a purge. After an unrelated purge, a search by words and meaning that has a filter needs `--accept-contents`.
+A document that was purged before the package's first snapshot counts as one from outside the matter. Otherwise one purge would make that flag a habit for good.

@@ -9,7 +9,7 @@ use tideline_model::{DocId, Document, Facet, Filter, Subject, Value};
 /// How far the components of two vectors of length 1 may be apart, if one was computed from the other.
 const ROUNDING: f64 = 1e-5;
 /// Words of this length that a document has too were copied from it, and not thought up.
-const QUOTATION_BYTES: usize = 60;
+pub(super) const QUOTATION_BYTES: usize = 60;
 
 /// What the receipts might give away, and which documents have it.
 pub(super) struct Contents {
@@ -25,6 +25,8 @@ pub(super) struct Contents {
 #[derive(Default)]
 struct Seen {
     purged: Option<DocId>,
+    purged_versions: u64,
+    has_passages: bool,
     vectors: Owners,
     texts: Owners,
     /// For each of the `facets`, the values that shown documents have.
@@ -44,6 +46,11 @@ impl Owners {
             true => _ = self.shown.insert(index),
             false => _ = self.others.insert(index, version.id.clone()),
         }
+    }
+
+    fn ownerless<'a, T>(&self, items: &'a [(usize, T)], place: usize) -> Option<&'a T> {
+        let has_owner = |index| self.shown.contains(&index) || self.others.contains_key(&index);
+        items.iter().enumerate().find(|(index, it)| it.0 == place && !has_owner(*index)).map(|(_, it)| &it.1)
     }
 
     /// The owners of those items of the receipt at this place that no shown version has.
@@ -94,6 +101,9 @@ impl Contents {
             return;
         }
         let mean = (version.passages.len() > 1).then(|| direction(version.vectors()));
+        if mean.is_some() {
+            self.seen.lock().has_passages = true;
+        }
         for own in version.vectors().map(|vector| direction([vector])).chain(mean) {
             let is_own = |asked: &[f64]| own.iter().zip(asked).all(|(a, b)| (a - b).abs() < ROUNDING);
             for index in (0..self.vectors.len()).filter(|&index| is_own(&self.vectors[index].1)) {
@@ -102,8 +112,10 @@ impl Contents {
         }
     }
 
-    pub fn note_purged(&self, id: &DocId) {
-        self.seen.lock().purged = Some(id.clone());
+    pub fn note_purged(&self, id: &DocId, versions: u64) {
+        let mut seen = self.seen.lock();
+        seen.purged = Some(id.clone());
+        seen.purged_versions += versions;
     }
 
     pub fn note_values(&self, shown: &Document) {
@@ -123,12 +135,26 @@ impl Contents {
         self.seen.lock().vectors.of_secrets(&self.vectors, place)
     }
 
-    /// Some purged document, if the receipt searches without words by a vector that no remaining document has.
-    pub fn purged_owner_of_vector(&self, place: usize) -> Option<DocId> {
-        let Seen { purged, vectors: Owners { shown, others }, .. } = &*self.seen.lock();
-        let mut own = (0..self.vectors.len()).filter(|&index| self.vectors[index].0 == place);
-        let is_ownerless = own.any(|index| !shown.contains(&index) && !others.contains_key(&index));
-        purged.clone().filter(|_| is_ownerless && self.texts.iter().all(|it| it.0 != place))
+    pub fn some_purged_id(&self) -> Option<DocId> {
+        self.seen.lock().purged.clone()
+    }
+
+    pub fn purged_versions(&self) -> u64 {
+        self.seen.lock().purged_versions
+    }
+
+    pub fn has_passages(&self) -> bool {
+        self.seen.lock().has_passages
+    }
+
+    /// Whether the receipt has a vector that no remaining document has.
+    pub fn has_ownerless_vector(&self, place: usize) -> bool {
+        self.seen.lock().vectors.ownerless(&self.vectors, place).is_some()
+    }
+
+    /// Its search words, if no remaining document has them.
+    pub fn ownerless_words(&self, place: usize) -> Option<String> {
+        self.seen.lock().texts.ownerless(&self.texts, place).cloned()
     }
 
     /// The documents that are not shown, and whose text it has.

@@ -11,6 +11,7 @@ mod ledger;
 mod manifest;
 mod pack;
 mod policy;
+mod purged;
 mod record;
 mod revelations;
 mod unpack;

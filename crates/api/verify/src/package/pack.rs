@@ -21,6 +21,7 @@ use super::history::{Histories, History, changes_by_version, versions_of};
 use super::ledger::{Chains, Ledger};
 use super::manifest::{Entry, ListedAttribute, ListedChain, Manifest, Settings, VERSION};
 use super::policy::{Policy, Screen, States};
+use super::purged::{PurgedParts, purged_parts};
 use super::record::{Content, Field, Record, RecordedEvent};
 use crate::hidden::HidingRule;
 use crate::rerun::Task;
@@ -131,8 +132,10 @@ impl Packer {
         for ((_, change), &is_shown) in history.iter().zip(&shown) {
             change.document().into_iter().for_each(|version| self.contents.note_version(version, is_shown));
         }
-        if self.screen.states.is_purged(history) {
-            self.contents.note_purged(id);
+        let is_later_purge = |it: &(_, _)| it.0 > self.snapshots()[0] && matches!(it.1, Change::Purge(_));
+        let erased = history.iter().filter(|it| matches!(it.1, Change::Erased { .. })).count() as u64;
+        if self.screen.states.is_purged(history) || erased > 0 && history.iter().any(is_later_purge) {
+            self.contents.note_purged(id, erased);
         }
         if shown.contains(&true) {
             self.screen.note_shown(history, &self.contents);
@@ -364,6 +367,10 @@ impl Packed {
 
     pub(super) fn contents(&self) -> &Contents {
         &self.packer.contents
+    }
+
+    pub(super) fn purged_parts(&self, histories: &dyn Histories) -> Result<Vec<PurgedParts>> {
+        purged_parts(histories, &self.packer.schema, self.contents(), &self.manifest.receipts)
     }
 
     /// Completes the [`WithheldPart`](super::WithheldPart)s of the searches that fuse by rank.

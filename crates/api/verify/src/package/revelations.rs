@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use tideline_api::Receipt;
 use tideline_model::DocId;
 
+use super::history::Histories;
 use super::manifest::{Entry, StatedFindings, WithheldPart};
 use super::pack::Packed;
+use super::purged::PurgedParts;
 use crate::rerun::Task;
 
 /// What the package's maker must accept. Each line begins with the receipts that it is about.
@@ -18,7 +21,7 @@ pub struct Revelations {
 }
 
 impl Revelations {
-    pub fn of(packed: &Packed) -> Self {
+    pub fn of(packed: &Packed, histories: &dyn Histories) -> Result<Self> {
         let mut usual = lines(packed, |_, entry| of_entry(packed, entry));
         if let Some(Entry { receipt, .. }) = &packed.manifest.seal {
             let name = receipt.asked_by.as_ref().map(|name| format!(", and the name of your key, {name:?}"));
@@ -29,6 +32,8 @@ impl Revelations {
             ));
         }
         let mut contents = lines(packed, |place, entry| contents_of(packed, place, entry));
+        let parts = packed.purged_parts(histories)?;
+        contents.extend(lines(packed, |place, _| of_purged(packed, &parts[place])));
         let purged = packed.purged_of_unknown_family();
         contents.extend(purged.first().map(|id| {
             format!(
@@ -38,7 +43,7 @@ impl Revelations {
                 id.as_str()
             )
         }));
-        Self { usual, contents }
+        Ok(Self { usual, contents })
     }
 }
 
@@ -93,10 +98,6 @@ fn contents_of(packed: &Packed, place: usize, Entry { receipt, withheld: part, .
     let mut all = Vec::from_iter(packed.contents().owners_of_vectors(place).iter().map(|id| {
         format!("the vector of the withheld {:?}, from which much of its text can be recovered", id.as_str())
     }));
-    let purged = packed.contents().purged_owner_of_vector(place);
-    all.extend(
-        purged.map(|id| format!("a vector that may be that of a purged document, such as {:?}", id.as_str())),
-    );
     let quoted = packed.contents().owners_of_texts(place);
     all.extend(
         quoted.iter().map(|id| format!("text of the withheld {:?}, as its search words", id.as_str())),
@@ -128,6 +129,14 @@ fn contents_of(packed: &Packed, place: usize, Entry { receipt, withheld: part, .
         has_lists.then(|| "its lists may have words or values that only withheld documents have".to_owned()),
     );
     all
+}
+
+fn of_purged(packed: &Packed, PurgedParts { has_vector, words }: &PurgedParts) -> Vec<String> {
+    let Some(id) = packed.contents().some_purged_id() else { return Vec::new() };
+    let vector = has_vector.then(|| "a vector that may be that".to_owned());
+    let words = words.as_ref().map(|words| format!("the search words {words:?}, which may be text"));
+    let line = |what| format!("{what} of a purged document, such as {:?}", id.as_str());
+    vector.into_iter().chain(words).map(line).collect()
 }
 
 fn of_withheld_part(part: &WithheldPart) -> Vec<String> {

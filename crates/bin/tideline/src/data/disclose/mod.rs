@@ -83,7 +83,7 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
     let packed = pack(packer, &receipts, &histories, &draft).await?;
     privilege::refuse(&doubts.lock().expect("a panic ends the process"), "nothing was written", false)?;
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
-    let revealed = Revelations::of(&packed);
+    let revealed = block_in_place(|| Revelations::of(&packed, &histories))?;
     let manifest = block_in_place(|| draft.finish(packed))?;
     let accepted = arguments.accept(revealed)?;
     draft.persist(output)?;
