@@ -1,49 +1,13 @@
 """The open bugs of archives and receipts."""
 
-import itertools
-
 import pytest
 
-from support import Cluster, Proxy
+from support import Cluster
 from test_archives import Case
-from test_s3 import bucket, refusal, store  # noqa: F401
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
 )
-
-
-def test_an_upload_that_a_store_shows_late_brings_no_purged_content_back(cluster, bucket):  # noqa: F811
-    case, uploads = Case(cluster, shards=1), []
-
-    def keep_back(request, forward):
-        if request.command == "PUT" and request.path.endswith(".bodies"):
-            uploads.append(forward)
-            return refusal(403, "AccessDenied")
-        return forward()
-
-    case.write("a", "secret")
-    bucket.backup(case, keep_back)
-    case.purge("a")
-    case.backup(bucket.archive)
-    uploads[0]().raise_for_status()
-    assert not bucket.runs()
-
-
-def test_a_backup_ends_although_the_last_write_before_each_seal_is_purged_after_it(cluster):
-    case, names = Case(cluster, shards=1), itertools.pairwise(map(str, itertools.count()))
-    case.write("0")
-
-    def purge_and_write(path, _, answer):
-        if path.endswith("/seal"):
-            last, following = next(names)
-            case.purge(last)
-            case.write(following)
-        return answer
-
-    with Proxy(cluster, purge_and_write) as proxy:
-        done = case.backup_through(proxy)
-    assert done.returncode == 0, done.stderr
 
 
 def test_a_small_node_reruns_the_largest_search_that_it_answers(tmp_path, monkeypatch):

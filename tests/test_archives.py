@@ -9,6 +9,7 @@ import struct
 import subprocess
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -318,3 +319,49 @@ def test_what_a_command_has_done_outlasts_a_loss_of_power(case, lose_power, comm
         case.cluster.run("cluster", "init", "--folder", "disk/new/cluster", "a", "b", "c")
         lose_power()
         assert Path("disk/new/cluster/authority.key").read_text()
+
+
+def test_a_backup_ends_although_the_last_write_before_each_seal_is_purged_after_it(cluster):
+    case, names = Case(cluster, shards=1), itertools.pairwise(map(str, itertools.count()))
+    case.write("0")
+
+    def purge_and_write(path, _, answer):
+        if path.endswith("/seal"):
+            last, following = next(names)
+            case.purge(last)
+            case.write(following)
+        return answer
+
+    with Proxy(cluster, purge_and_write) as proxy:
+        done = case.backup_through(proxy)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_slow_backup_ends_beside_a_client_that_purges_each_document_after_the_next(cluster):
+    case, has_ended, turns = Case(cluster, shards=1), threading.Event(), threading.Condition()
+    case.write("0")
+
+    def write_and_purge():
+        for last, following in itertools.pairwise(map(str, itertools.count())):
+            case.write(following)
+            case.send("POST", "/purge", {"ids": [last]}, node=-1).raise_for_status()
+            with turns:
+                turns.notify_all()
+            if has_ended.is_set():
+                return
+
+    def fall_behind(path, _, answer):
+        with turns:
+            path.endswith("/seal") and all(turns.wait(2) for _ in range(3))
+        return answer
+
+    with ThreadPoolExecutor() as pool, Proxy(cluster, fall_behind) as proxy:
+        client = pool.submit(write_and_purge)
+        try:
+            done = case.backup_through(proxy)
+        finally:
+            has_ended.set()
+    client.result()
+    assert done.returncode == 0, done.stderr
+    case.drop_and_restore()
+    assert len(case.found()) in (1, 2)

@@ -13,7 +13,7 @@ import pytest
 import archive_reader
 from support import PROGRAM, TIMEOUT_S, Cluster, Proxy, eventually
 from test_archives import Case
-from test_s3 import bucket, store  # noqa: F401
+from test_s3 import bucket, puts_bodies, store  # noqa: F401
 
 
 def fill(case, writes, prefix="d"):
@@ -89,7 +89,7 @@ def test_a_node_stores_a_run_once_however_many_requests_that_outlasts(tmp_path, 
     uploads, answers = [], []
 
     def dawdle(request, forward):
-        if request.command == "PUT" and request.path.endswith(".bodies"):
+        if puts_bodies(request):
             uploads.append(request.path)
             eventually("three answers to the command", lambda: len(answers) >= 3)
         return forward()
@@ -111,7 +111,7 @@ def test_a_killed_backup_brings_no_purged_content_back_after_the_next(tmp_path, 
 
     def hold(request, forward):
         """Like a slow link, which delivers an upload unless its sender has hung up meanwhile."""
-        if request.command != "PUT" or not request.path.endswith(".bodies") or is_held.is_set():
+        if not puts_bodies(request) or is_held.is_set():
             return forward()
         is_held.set()
         may_go_on.wait(TIMEOUT_S)

@@ -107,6 +107,11 @@ def refusal(status, code):
     return httpx.Response(status, text=f"<Error><Code>{code}</Code></Error>")
 
 
+def puts_bodies(request):
+    is_empty = request.headers.get("Content-Length", "0") == "0"
+    return request.command == "PUT" and request.path.endswith(".bodies") and not is_empty
+
+
 def puts_manifest(request):
     return request.command == "PUT" and request.path.endswith("manifest.json")
 
@@ -235,7 +240,7 @@ def test_an_upload_may_take_longer_than_a_store_may_be_silent(case, bucket):
     uploads = []
 
     def dawdle(request, forward):
-        if request.command == "PUT" and request.path.endswith(".bodies"):
+        if puts_bodies(request):
             uploads.append(request.path)
             time.sleep(2)
         return forward()
@@ -302,3 +307,50 @@ def test_an_access_policy_may_forbid_the_escaped_prefix(case, bucket):
     bucket.archive = f"s3://{bucket.name}/Müller"
     done = bucket.backup(case, refuse)
     assert done.returncode == 0, done.stderr
+
+
+def test_an_upload_that_a_store_shows_late_brings_no_purged_content_back(cluster, bucket):
+    case, uploads = Case(cluster, shards=1), []
+
+    def keep_back(request, forward):
+        if puts_bodies(request):
+            uploads.append(forward)
+            return refusal(403, "AccessDenied")
+        return forward()
+
+    case.write("a", "secret")
+    bucket.backup(case, keep_back)
+    case.purge("a")
+    case.backup(bucket.archive)
+    assert uploads[0]().status_code in (404, 412)
+    assert not bucket.runs()
+
+
+def test_late_repeats_of_a_backups_puts_leave_its_archive_whole(case, bucket):
+    puts = []
+
+    def note(request, forward):
+        if request.command == "PUT":
+            puts.append(forward)
+        return forward()
+
+    case.write("a")
+    assert bucket.backup(case, note).returncode == 0
+    for put in reversed(puts):
+        put()
+    case.drop_and_restore(bucket.archive)
+    assert case.found() == ["a"]
+
+
+def test_a_backup_whose_upload_another_has_cancelled_begins_anew_after_a_purge(cluster, bucket):
+    case, once = Case(cluster, shards=1), threading.Lock()
+    case.write("a", "secret")
+
+    def overtake(request, forward):
+        if puts_bodies(request) and once.acquire(blocking=False):
+            case.purge("a")
+            case.backup(bucket.archive)
+        return forward()
+
+    assert bucket.backup(case, overtake).returncode == 0 and once.locked()
+    assert not bucket.runs()

@@ -4,9 +4,6 @@ A model that read the journal listed these. Those with a test were then staged o
 
 ## No fix is possible
 
-**A late upload brings purged text back.** A store may show the upload of a killed backup after the next backup has ended. That one can neither see nor cancel it.
-It could overwrite the name first if it knew it, but the name has a digest of the purged content, and the later put would win. No manifest lists the file, and the backup after it deletes it.
-
 **A seal from before version 4 doesn't say which snapshots an earlier restore lost.** After its restore, those are answered from the history that it has. The seal and the writes are
 the same as those of a collection that was idle at those numbers. So any rule that refused them would also refuse true receipts, and no test could pass.
 
@@ -17,9 +14,6 @@ have the same evidence. The verdict is `VERIFIED ONLY IF`, which names its condi
 
 **An honest backup of a dropped collection is `undecided`** with a list from after a rotation and the drop. That verdict is true too. To decide it, the log would have to keep the seals,
 settings and scope keys of dropped collections for good, and every list would tell of them. The list from before the drop decides it.
-
-**A backup can use up its 64 seals.** It needs a seal with the purge for each erasure that it has copied. If every seal has a new write that is purged before the backup can read it, there is none,
-unless purges wait for backups. A proxy stages that. Six backups beside 1, 4 and 16 clients that purged each document as soon as it was written all ended, within five seconds each.
 
 **A small node may refuse the rerun of a search that it has answered.** Under a limit of 256 MiB, a search of 36 MB whose ids were all quotes gave a receipt above the 64 MiB that a rerun may have there.
 One of 23 MB reran. A node with a higher limit reruns the larger one, so to refuse the search would take away an answer that can be proved.

@@ -23,7 +23,7 @@ use crate::encryption::Recipients;
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{are_copies, kind_of, last_write_in};
-use crate::plan::{Progress, plan, repeat};
+use crate::plan::{Progress, make_purges_wait, plan, repeat};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
 use crate::sequel::{has_history_of, inherited_recipients, require_sequel};
@@ -36,6 +36,8 @@ const MAX_SEALS: usize = 64;
 /// Runs are replaced only for the purges up to this many seals. Each replacement may bring the erasure of a still newer
 /// purge, so under a stream of purges there would be no end. The first seal has all that came before the backup.
 const SEALS_THAT_ERASE: usize = 3;
+/// A backup that has been overtaken at so many seals makes purges wait while it takes the next and copies up to it.
+const SEALS_BEFORE_PURGES_WAIT: usize = 6;
 /// Under a stream of purges, a backup that faster ones keep overtaking would otherwise begin anew for ever.
 const MOST_BEGINNINGS: usize = 8;
 /// The draft is saved no more often than this, and for no more than a twentieth of the time.
@@ -224,6 +226,9 @@ impl Backup<'_> {
                 is_overtaken |= self.fill_gaps(seal.last_write).await?;
             }
             is_overtaken |= round + 1 < SEALS_THAT_ERASE && self.has_purge_after(&seal).await;
+            if round >= SEALS_BEFORE_PURGES_WAIT {
+                self.make_purges_wait(false).await;
+            }
             if !is_overtaken {
                 if seal.last_write != keys_through {
                     (keys, keys_through) = (keys::fetch(nodes, &seal).await?, seal.last_write);
@@ -233,9 +238,28 @@ impl Backup<'_> {
                     return Ok(manifest);
                 }
             }
+            if round + 1 >= SEALS_BEFORE_PURGES_WAIT {
+                self.catch_up_while_purges_wait().await?;
+            }
             seal = self.seal_after(&seal).await?;
         }
         bail!("purges or rotations of the signing keys kept overtaking the backup of {}", seal.collection)
+    }
+
+    async fn make_purges_wait(&self, wait: bool) -> Option<Plan> {
+        let Copier { nodes, writer, plan: first, .. } = self.copier;
+        make_purges_wait(nodes, writer.collection, writer.archive, wait)
+            .await
+            .filter(|it| it.history == first.history)
+    }
+
+    /// Copies the newest writes before they are sealed. Meanwhile the purges that were already under way end.
+    async fn catch_up_while_purges_wait(&mut self) -> Result<()> {
+        let Some(Plan { last_write, .. }) = self.make_purges_wait(true).await else { return Ok(()) };
+        self.draft.extend_to(last_write, self.copier.plan.shards);
+        self.fill_gaps(last_write).await?;
+        self.make_purges_wait(true).await;
+        Ok(())
     }
 
     /// A collection that has been dropped or doesn't answer has none, since the backup is worth finishing all the same.

@@ -84,8 +84,9 @@ impl RunWriter<'_> {
     }
 
     async fn store(&self, run: &Run, files: [PutPayload; 2]) -> Result<()> {
-        let put =
-            async |((name, _), file): ((String, _), _)| self.archive.put(self.collection, &name, file).await;
+        let put = async |((name, _), file): ((String, _), _)| {
+            self.archive.put_run_file(self.collection, &name, file).await
+        };
         let puts = futures::future::try_join_all(Vec::from_iter(run.files().zip(files).map(put)));
         let Some(draft) = self.draft else { return puts.await.map(drop) };
         // A node whose mount hangs must say so, since another node or the command can write the run.

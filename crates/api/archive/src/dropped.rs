@@ -13,8 +13,11 @@ use crate::wire::{Dropped, PlanRequest};
 
 /// Fails if the archive may hold content that was purged from a collection which the cluster has since dropped.
 pub async fn require_purges_of_dropped(nodes: &Failover, collection: &str, archive: &Archive) -> Result<()> {
-    let request =
-        PlanRequest { location: archive.address()?, dropped: Some(describe(archive, collection).await?) };
+    let request = PlanRequest {
+        location: archive.address()?,
+        dropped: Some(describe(archive, collection).await?),
+        purges_wait: None,
+    };
     let Err(failure) = repeat(nodes, |node| ask(node, collection, "plan", &request)).await else {
         return Ok(());
     };

@@ -68,6 +68,17 @@ pub async fn ask_with_retries(
 }
 
 pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
-    let request = PlanRequest { location: archive.address()?, dropped: None };
+    let request = PlanRequest { location: archive.address()?, dropped: None, purges_wait: None };
     Ok(serde_json::from_slice(&ask_with_retries(nodes, collection, "plan", &request).await?)?)
+}
+
+/// Asks once that purges wait, or go on. There is no plan if that fails, as it does on a node of an earlier release.
+pub async fn make_purges_wait(
+    nodes: &Failover,
+    collection: &str,
+    archive: &Archive,
+    wait: bool,
+) -> Option<Plan> {
+    let request = PlanRequest { location: archive.address().ok()?, dropped: None, purges_wait: Some(wait) };
+    serde_json::from_slice(&nodes.ask_each(|node| ask(node, collection, "plan", &request)).await.ok()?).ok()
 }

@@ -21,8 +21,8 @@ use object_store::client::{
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutPayload,
-    RetryConfig, RetryError,
+    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode,
+    PutPayload, PutResult, RetryConfig, RetryError, UpdateVersion,
 };
 use tokio::sync::RwLock;
 use tokio::time::Instant;
@@ -37,6 +37,7 @@ const SILENCE: Duration = Duration::from_secs(60);
 const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 10;
 /// An address that has never answered is probably wrong, and is given up after these few seconds' tries.
 const TRIES_BEFORE_AN_ANSWER: u32 = 5;
+pub const NOT_IMPLEMENTED: u16 = 501;
 
 /// The objects under one prefix of a bucket.
 #[derive(Clone)]
@@ -112,18 +113,62 @@ pub struct Uploads {
 }
 
 impl Uploads {
-    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
-    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
-    /// damaged or came too slowly, to which Amazon answers 400.
     pub async fn put(
         &self,
         store: &dyn ObjectStore,
         file: &Path,
         bytes: PutPayload,
     ) -> object_store::Result<()> {
-        match self.one_round(store, file, bytes.clone()).await {
-            Err(error) if !matches!(status(&error), Some(401..=404)) => {
-                self.one_round(store, file, bytes).await
+        self.put_in_mode(store, file, bytes, PutMode::Overwrite).await.map(drop)
+    }
+
+    /// A store may finish an upload long after its sender has died. So this first makes an empty file, and uploads on the
+    /// condition that it is still there. Whoever deletes it thereby cancels the upload, and this then returns `false`.
+    pub async fn put_cancellably(
+        &self,
+        store: &dyn ObjectStore,
+        file: &Path,
+        bytes: PutPayload,
+    ) -> object_store::Result<bool> {
+        use object_store::Error::{AlreadyExists, NotFound, NotImplemented, Precondition};
+        let in_two_steps = async {
+            // Without its own condition, a late try of the first step could empty the finished file.
+            let empty = match self.put_in_mode(store, file, PutPayload::new(), PutMode::Create).await {
+                Err(AlreadyExists { .. }) => {
+                    store.head(file).await.map(|it| UpdateVersion { e_tag: it.e_tag, version: it.version })?
+                }
+                made => made?.into(),
+            };
+            self.put_in_mode(store, file, bytes.clone(), PutMode::Update(empty)).await
+        };
+        match in_two_steps.await {
+            Err(Precondition { .. } | NotFound { .. }) => match store.head(file).await.map(|it| it.size) {
+                Err(NotFound { .. }) => return Ok(false),
+                // The store has refused a condition that holds.
+                Ok(0) => {}
+                // It has taken a try whose answer was lost.
+                found => return found.map(|_| true),
+            },
+            Err(NotImplemented { .. }) => {}
+            Err(error) if status(&error) == Some(NOT_IMPLEMENTED) => {}
+            put => return put.map(|_| true),
+        }
+        self.put(store, file, bytes).await.map(|()| true)
+    }
+
+    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
+    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
+    /// damaged or came too slowly, to which Amazon answers 400.
+    async fn put_in_mode(
+        &self,
+        store: &dyn ObjectStore,
+        file: &Path,
+        bytes: PutPayload,
+        mode: PutMode,
+    ) -> object_store::Result<PutResult> {
+        match self.one_round(store, file, bytes.clone(), mode.clone()).await {
+            Err(error) if !matches!(status(&error), Some(401..=404 | 412 | NOT_IMPLEMENTED)) => {
+                self.one_round(store, file, bytes, mode).await
             }
             put => put,
         }
@@ -134,17 +179,18 @@ impl Uploads {
         store: &dyn ObjectStore,
         file: &Path,
         bytes: PutPayload,
-    ) -> object_store::Result<()> {
+        mode: PutMode,
+    ) -> object_store::Result<PutResult> {
         let _turn = match self.is_link_slow.load(Relaxed) {
             true => (Some(self.link.write().await), None),
             false => (None, Some(self.link.read().await)),
         };
         let late_at = Instant::now() + time_to_store(bytes.content_length() as u64);
-        let put = store.put(file, bytes).await;
+        let put = store.put_opts(file, bytes, mode.into()).await;
         // A store that answers with a refusal is busy, and may stay so for each upload in turn.
         let is_cut_off = put.as_ref().is_err_and(|error| matches!(status(error), None | Some(400)));
         self.is_link_slow.fetch_or(is_cut_off && Instant::now() >= late_at, Relaxed);
-        put.map(drop)
+        put
     }
 }
 

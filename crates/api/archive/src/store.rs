@@ -17,10 +17,9 @@ use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
 use crate::manifest::MANIFEST;
 use crate::names::{FileKind, kind_of, may_be_a_manifest};
-use crate::s3::{self, Prefix, Uploads};
+use crate::s3::{self, NOT_IMPLEMENTED, Prefix, Uploads};
 
 const FORBIDDEN: u16 = 403;
-const NOT_IMPLEMENTED: u16 = 501;
 /// The error of a backup that had no lock, and has lost to another. It deletes none of its files, which others may need.
 #[derive(Debug)]
 pub(crate) struct Overtaken;
@@ -133,14 +132,15 @@ impl Archive {
         Ok(self.get(folder, MANIFEST).await?.is_some_and(|file| may_be_a_manifest(&file)))
     }
 
-    /// The collections that have runs and no manifest, each with the name of one such file. Either the manifest is
-    /// lost, or the first backup has not ended.
+    /// The collections that have runs and no manifest, each with the name of one such file, if possible not an empty
+    /// one. Either the manifest is lost, or the first backup has not ended.
     pub async fn without_manifest(&self) -> Result<BTreeMap<String, String>> {
         let (complete, mut found) = (self.collections().await?, BTreeMap::new());
-        let is_run = |name: &String| kind_of(name) == Some(FileKind::Run);
+        let is_run = |(name, _): &(String, u64)| kind_of(name) == Some(FileKind::Run);
         for name in folders_in(self.store().await?, self.folder.as_deref()).await? {
             if !complete.contains(&name)
-                && let Some(run) = self.files(&name).await?.into_keys().find(is_run)
+                && let Some((run, _)) =
+                    self.files(&name).await?.into_iter().filter(is_run).min_by_key(|it| it.1 == 0)
             {
                 found.insert(name, run);
             }
@@ -245,6 +245,18 @@ impl Archive {
                 .map_err(Into::into),
         };
         put.with_context(|| format!("can't write {collection}/{name}"))
+    }
+
+    /// Stores a file with documents, so that it can't appear after another backup has cleared the folder. In a local
+    /// folder, the file's draft sees to that.
+    pub(crate) async fn put_run_file(&self, collection: &str, name: &str, bytes: PutPayload) -> Result<()> {
+        if !self.is_object_store() {
+            return self.put(collection, name, bytes).await;
+        }
+        let is_stored =
+            self.uploads.put_cancellably(self.store().await?, &path(collection, name), bytes).await;
+        ensure!(is_stored.with_context(|| format!("can't write {collection}/{name}"))?, Overtaken);
+        Ok(())
     }
 
     /// A file in a folder is read in one piece.

@@ -25,6 +25,9 @@ pub struct PlanRequest {
     /// With this, the reply is `conflict` if the collection was dropped with a purge that the archive lacks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped: Option<Dropped>,
+    /// Has all nodes put off the collection's purges for some seconds, or go on with them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purges_wait: Option<bool>,
 }
 
 /// What an archive has of a collection that the cluster doesn't.
@@ -43,6 +46,8 @@ pub struct Plan {
     /// It stays the same for as long as the collection's history only grows. No archive holds it.
     pub history: String,
     pub shards: u32,
+    #[serde(default)]
+    pub last_write: Snapshot,
     /// It is 0 if there has been none.
     pub last_purge: Snapshot,
     /// The first and last of each range of positions that a forced recovery has given up.

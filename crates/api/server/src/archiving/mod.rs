@@ -6,9 +6,11 @@
 mod backup;
 mod jobs;
 mod restore;
+mod waiting_purges;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use futures::FutureExt;
@@ -24,6 +26,7 @@ use tideline_transport::{decode, encode};
 use tokio::sync::Semaphore;
 
 use self::jobs::Jobs;
+use self::waiting_purges::WaitingPurges;
 
 /// A run takes about this many times its size, as pages, as a file and encrypted.
 const COPIES_OF_A_RUN: u64 = 2;
@@ -35,8 +38,11 @@ const MOST_STREAMS: usize = 16;
 const BYTES_PER_STREAM: u64 = 512 << 20;
 /// It passes on one page at a time for each such amount.
 const BYTES_PER_RELAY: u64 = 256 << 20;
+/// A backup doesn't wait longer for a node to put off its purges.
+const TELL_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Archiving {
+    pub waiting_purges: WaitingPurges,
     node: Arc<Node>,
     node_name: String,
     archives: AllowedArchives,
@@ -62,6 +68,8 @@ enum Errand {
     StoreBatch(Bytes),
     /// The reply is a `Result<BatchReply>`.
     Refill(Bytes),
+    /// The reply is a `Result<()>`.
+    MakePurgesWait(bool),
 }
 
 impl Archiving {
@@ -75,6 +83,7 @@ impl Archiving {
         let relays = Semaphore::new(relay_count);
         let (streams, sent) = (Semaphore::new(stream_count), Default::default());
         let archiving = Arc::new(Self {
+            waiting_purges: WaitingPurges::default(),
             node,
             node_name,
             archives,
@@ -94,7 +103,11 @@ impl Archiving {
         archiving
     }
 
-    pub async fn plan(&self, name: &str, PlanRequest { location, dropped }: &PlanRequest) -> Result<Plan> {
+    pub async fn plan(&self, name: &str, request: &PlanRequest) -> Result<Plan> {
+        let PlanRequest { location, dropped, purges_wait } = request;
+        if let Some(must_wait) = *purges_wait {
+            self.make_purges_wait(name, must_wait).await;
+        }
         let cluster_state = self.node.log.read_index().await?;
         if let Some(dropped) = dropped
             && let Some(purge) = cluster_state.last_purge_of_dropped(name, dropped.created)
@@ -109,6 +122,7 @@ impl Archiving {
         Ok(Plan {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
+            last_write: collection.last_write,
             last_purge: collection.last_purge(),
             given_up: cluster_state.given_up_for(collection).collect(),
             nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
@@ -116,6 +130,16 @@ impl Archiving {
             run_bytes: self.run_bytes,
             pages: self.relay_count.min(self.stream_count * cluster_state.nodes().count()),
         })
+    }
+
+    async fn make_purges_wait(&self, name: &str, must_wait: bool) {
+        let cluster_state = self.node.log.cluster_state();
+        if cluster_state.version() >= Version::V6 {
+            let tell = |node| self.send::<()>(vec![node], name, Errand::MakePurgesWait(must_wait));
+            let alive =
+                cluster_state.nodes().map(|it| it.spec.id).filter(|&it| self.node.log.seems_alive(it));
+            _ = tokio::time::timeout(TELL_WITHIN, futures::future::join_all(alive.map(tell))).await;
+        }
     }
 
     /// Only a drop or a forced recovery takes writes away, and each changes this.
@@ -159,6 +183,10 @@ impl Archiving {
                 Errand::WriteRun(request) => encode(&self.write_run_here(&name, request).await),
                 Errand::StoreBatch(batch) => encode(&self.admit_and_store(&name, batch).await),
                 Errand::Refill(batch) => encode(&self.refill_here(&name, batch).await),
+                Errand::MakePurgesWait(must_wait) => {
+                    self.waiting_purges.set(&name, must_wait);
+                    encode(&Ok::<(), Error>(()))
+                }
             }
         };
         Some(RequestContext::new(account).scope(work).await)

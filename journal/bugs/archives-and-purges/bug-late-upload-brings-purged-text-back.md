@@ -1,0 +1,14 @@
+# A killed backup's upload brought purged text back
+
+**How it showed.** A backup to S3 was killed during an upload. A purge and another backup followed, and only then did the store finish the upload. The text stayed until a third backup.
+
+**Found by** a model that read the journal. It was staged with a relay that holds the request back.
+
+**Cause.** The second backup could neither see nor cancel the upload. That was taken for a proof that no fix exists, but it holds only for an upload without a condition.
+
+**Fix.** A run's file is first made empty, with `If-None-Match`, and then filled with `If-Match`. The next backup sees the empty file and deletes it like any leftover, so the late upload fails its condition.
+If it is the first request that comes late, the content was never sent. Aborting a multipart upload would do the same, but needs five requests for each file and one more permission.
+
+**Test.** `test_an_upload_that_a_store_shows_late_brings_no_purged_content_back`, and `test_late_repeats_of_a_backups_puts_leave_its_archive_whole` for the first condition.
+
+**Cost.** One more request for each file of a run, and an empty old version of each in a bucket with versions. A store without conditional writes gets a plain upload, and keeps the bug.
