@@ -25,6 +25,8 @@ IN_OTHER_WORDS = [
     ("tier", "integer", 3, "tier=3"),
     ("notes", "text", "Counsel's advice, keep back", "notes~*"),
     ("logged", "date", "2001-12-07", "logged~*"),
+    ("folder", "keyword", "Legal", "folder=Legal"),
+    ("doc_type", "keywords", ["Email", "Advice"], "doc_type=Advice"),
 ]
 
 
@@ -85,6 +87,22 @@ def test_the_console_stops_at_a_tag_that_is_new_since_the_user_judged_the_others
     cases.write(patch=[{"id": "a", "add": {"tags": ["legal"]}}])
     page.click("#export-formats:not([inert]) #export-dat")
     expect(page.locator("#search-error")).to_contain_text("a is now marked with a value of tags")
+
+
+def test_an_export_stops_at_an_unknown_mark_within_metadata(cluster, empty):
+    empty.add_attributes({"folder": "keyword"})
+    empty.write([{"id": "a", "text": "advice", "folder": "Legal"}])
+    assert "folder" in cluster.refuse("export", empty.name, "-o", "out.csv")
+
+
+def test_what_programs_file_a_document_under_stops_no_export(visit, cluster):  # noqa: F811
+    filed = {"Folder": "\\Sent Items", "DocType": "E-Mail", "File Type": "Adobe Acrobat", "mime_type": "a/b"}
+    filed |= {"Group Identifier": "ABC-1", "thread_group": "t7", "group": "acme", "subject": "Legal"}
+    cases = collection_of(cluster, dict.fromkeys(filed, "keyword"), filed, cluster_by="group")
+    assert exported(cluster, cases) == "a"
+    page = visit(cluster, cases)
+    page.click("#export")
+    assert "Acrobat" in Path(downloaded(page, "#export-formats:not([inert]) #export-csv", ".csv")).read_text()
 
 
 @pytest.mark.parametrize("name", ["PrivYN", "privassertion", "PRIVIND", "PrivAC", "PrivAtty"])

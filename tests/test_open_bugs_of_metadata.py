@@ -14,9 +14,3 @@ def test_mail_with_an_ambiguous_zone_is_in_a_range_of_dates(cluster):
     cluster.run("import", "ambiguous-zone", "a.eml", "--create")
     december = {"range": {"sent": {"gte": "2001-12-01", "lte": "2001-12-31"}}}
     assert cluster.client().collection("ambiguous-zone").ranking(filter=december).count == 1
-
-
-def test_an_export_stops_at_an_unknown_mark_within_metadata(cluster, empty):
-    empty.add_attributes({"folder": "keyword"})
-    empty.write([{"id": "a", "text": "advice", "folder": "Legal"}])
-    assert "folder" in cluster.refuse("export", empty.name, "-o", "out.csv")
