@@ -1,10 +1,10 @@
+import json
 import signal
 import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
+from support import eventually
 from test_archives import Case
 
 #: A sync takes 3 s while the file `slow` exists.
@@ -24,7 +24,6 @@ def use_slow_disks(monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", str(Path("disk.so").resolve()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_search_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, monkeypatch):
     case = Case(own_cluster)
     case.write("a")
@@ -33,13 +32,20 @@ def test_a_search_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, m
     own_cluster.start(2)
     own_cluster.wait_until_ready()
 
-    def seconds_to_search():
+    def search(timeout_ms):
         began = time.monotonic()
-        case.send("POST", "/search", {"timeout_ms": 500}, node=2)
-        return time.monotonic() - began
+        response = case.send("POST", "/search", {"timeout_ms": timeout_ms}, node=2)
+        return time.monotonic() - began, response
 
-    assert seconds_to_search() < 2
+    def statuses():
+        files = sorted(own_cluster.folder.rglob("audit-*.jsonl"))
+        lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
+        return [line["status"] for line in lines if line["path"].endswith("/search")]
+
+    assert search(500)[0] < 2
     Path("slow").touch()
-    seconds = seconds_to_search()
+    (seconds, refusal), (patient_seconds, answer) = search(500), search(60_000)
     Path("slow").unlink()
-    assert seconds < 2
+    assert seconds < 2 and "audit log" in refusal.text and "hits" not in refusal.text
+    assert patient_seconds >= 3 and len(answer.json()["hits"]) == 1
+    eventually("the line of the refusal", lambda: statuses()[-2:] == [refusal.status_code, 200])

@@ -10,4 +10,4 @@
 
 **Test.** `a_read_is_answered_only_once_its_line_is_synced`
 
-**Cost.** On a node with an audit log, each request waits for up to two syncs of that disk, and a disk whose syncs hang stops the node's reads too.
+**Cost.** On a node with an audit log, each request waits for up to two syncs of that disk, and a disk whose syncs hang stops the node's reads too. [A search is then refused](bug-audit-sync-overruns-a-deadline.md).

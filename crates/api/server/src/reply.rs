@@ -77,7 +77,7 @@ impl IntoResponse for ErrorResponse {
     }
 }
 
-fn status_of(code: ErrorCode) -> StatusCode {
+pub(crate) fn status_of(code: ErrorCode) -> StatusCode {
     use ErrorCode::*;
     match code {
         InvalidRequest => StatusCode::BAD_REQUEST,

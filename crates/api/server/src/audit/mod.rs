@@ -13,12 +13,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use axum::http::StatusCode;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tideline_api::Secret;
-use tideline_model::{Error, Snapshot};
+use tideline_model::{Error, ErrorCode, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use files::{AuditFiles, FILE_BYTES, Position, SET_ASIDE_BYTES};
@@ -36,6 +37,8 @@ pub const MAX_PATH_BYTES: usize = 4096;
 const OUTCOME_BYTES: u64 = 1024;
 /// The status in the line of a request whose client hung up before the answer.
 const HUNG_UP: u16 = 499;
+/// A search that ends at its deadline still gets this long for its line.
+const LEAST_WAIT: Duration = Duration::from_millis(500);
 
 /// What the log records about every request. It never includes any part of the body.
 #[derive(Clone, Default, Serialize)]
@@ -104,6 +107,10 @@ fn unwritable(fault: &io::Error) -> Error {
     Error::disk("this node can't write its audit log", fault)
 }
 
+pub(crate) fn too_slow() -> Error {
+    unwritable(&io::Error::other("its disk is too slow for the search's deadline"))
+}
+
 /// A line on its way to the writer thread.
 struct WaitingLine {
     /// The number of its request's record.
@@ -167,6 +174,11 @@ impl AuditLog {
         self.grantless.lock().take(name, || self.room_bytes().unwrap_or(u64::MAX))
     }
 
+    /// Whether a new record would have to wait until the disk has taken earlier lines.
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.permits.available_permits() == 0
+    }
+
     /// Opens the record of one request.
     pub(crate) async fn record(&self, entry: AuditEntry, priority: Priority) -> AuditRecord<'_> {
         let permit = self.permits.clone().acquire_owned().await.ok();
@@ -197,6 +209,19 @@ impl AuditRecord<'_> {
 
     pub async fn end(mut self, status: u16, accessed: Option<AccessedSnapshot>) -> Result<(), Error> {
         self.write_and_sync(AuditStage::Ended { status, accessed }).await
+    }
+
+    /// Like [`Self::end`], but fails if the line is not synced in time. The request must then be refused with that
+    /// error, and a second line says that it was.
+    pub async fn end_within(mut self, time_left: Duration, status: u16, accessed: Option<AccessedSnapshot>, status_of: fn(ErrorCode) -> StatusCode) -> Result<(), Error> {
+        let synced = self.write_and_sync(AuditStage::Ended { status, accessed });
+        if let Ok(outcome) = tokio::time::timeout(time_left.max(LEAST_WAIT), synced).await {
+            return outcome;
+        }
+        // A search that had used up its time by itself is `incomplete` on any disk.
+        let error = if time_left.is_zero() { Error { code: ErrorCode::Incomplete, ..too_slow() } } else { too_slow() };
+        drop(self.send(AuditStage::Ended { status: status_of(error.code).as_u16(), accessed: None }));
+        Err(error)
     }
 
     async fn write_and_sync(&mut self, stage: AuditStage) -> Result<(), Error> {

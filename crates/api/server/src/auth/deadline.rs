@@ -1,4 +1,4 @@
-//! Makes a search's `timeout_ms` cover its waits for the log.
+//! Makes a search's `timeout_ms` cover its waits for the log, and for its line in the audit log.
 //!
 //! A node that doesn't know a key must read the log before it can let the request in, but the deadline is in
 //! the body. So if the log is slow, the node looks into the body meanwhile. Its sender may be a stranger, so
@@ -13,6 +13,7 @@ use axum::extract::Request;
 use futures::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tideline_model::{Error, ErrorCode, Result};
+use tideline_scheduler::RequestContext;
 use tideline_search::Options;
 use tideline_state::ClusterState;
 use tokio::sync::Semaphore;
@@ -36,7 +37,9 @@ pub struct Deadline(Instant);
 impl KeyWait {
     /// The deadline of a request that has asked for this `timeout`, or for none.
     pub fn deadline(self, timeout: Option<Duration>) -> Deadline {
-        Deadline(Instant::now() + timeout.unwrap_or(Options::default().timeout).saturating_sub(self.0))
+        let time_left = timeout.unwrap_or(Options::default().timeout).saturating_sub(self.0);
+        RequestContext::current().set_timeout(time_left);
+        Deadline(Instant::now() + time_left)
     }
 }
 
@@ -53,6 +56,11 @@ impl Deadline {
     pub async fn cover<T>(self, wait: impl Future<Output = Result<T>>) -> Result<T> {
         timeout_at(self.0, wait).await.unwrap_or_else(|_| Err(too_late()))
     }
+}
+
+/// How long the current search may still wait for its audit line.
+pub(super) fn time_left_for_search() -> Duration {
+    RequestContext::current().time_left().unwrap_or(Options::default().timeout)
 }
 
 /// Reads the log for a search whose key is unknown, and leaves the request's body as it was.

@@ -40,11 +40,11 @@ pub use keyless::KeyHistory;
 use permissions::{Permission, is_repair, is_search, required_permission};
 
 use crate::App;
-use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority};
+use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};
 use crate::body::discard;
 use crate::listener::{Streams, ThreadWait, keep_until_read, reserve_read_ahead};
 use crate::observe::RequestId;
-use crate::reply::ErrorResponse;
+use crate::reply::{ErrorResponse, status_of};
 
 /// A request whose caller has been identified.
 struct AuthenticatedRequest<'a> {
@@ -112,6 +112,7 @@ pub async fn authorize(
     request.extensions_mut().insert(User(user.clone()));
     let collection = collection_in(&mut request).await;
     let record = match audit {
+        Some(audit) if is_search && audit.is_stalled() => return refuse(request, too_slow()).await,
         Some(audit) => {
             Some(audit.record(entry_for(&request, caller.name(), user), priority(&caller, is_repair)).await)
         }
@@ -248,10 +249,12 @@ impl AuthenticatedRequest<'_> {
     async fn record_end(self, response: Response, may_have_changed: bool) -> Response {
         let Some(record) = self.record else { return response };
         let accessed = response.extensions().get().cloned();
-        let Err(mut error) = timed(Phase::Audit, record.end(response.status().as_u16(), accessed)).await
-        else {
-            return response;
+        let status = response.status().as_u16();
+        let recorded = match self.is_search {
+            true => timed(Phase::Audit, record.end_within(deadline::time_left_for_search(), status, accessed, status_of)).await,
+            false => timed(Phase::Audit, record.end(status, accessed)).await,
         };
+        let Err(mut error) = recorded else { return response };
         // The key has turned out to be revoked, so its holder is a stranger, who needs no line.
         if response.status() == StatusCode::UNAUTHORIZED {
             return response;
