@@ -100,9 +100,7 @@ def test_what_programs_file_a_document_under_stops_no_export(visit, cluster):  #
     filed |= {"Group Identifier": "ABC-1", "thread_group": "t7", "group": "acme", "subject": "Legal"}
     cases = collection_of(cluster, dict.fromkeys(filed, "keyword"), filed, cluster_by="group")
     assert exported(cluster, cases) == "a"
-    page = visit(cluster, cases)
-    page.click("#export")
-    assert "Acrobat" in Path(downloaded(page, "#export-formats:not([inert]) #export-csv", ".csv")).read_text()
+    assert "Acrobat" in Path(downloaded(visit(cluster, cases), "#export-csv", ".csv")).read_text()
 
 
 @pytest.mark.parametrize("name", ["PrivYN", "privassertion", "PRIVIND", "PrivAC", "PrivAtty"])

@@ -213,13 +213,23 @@ impl AuditRecord<'_> {
 
     /// Like [`Self::end`], but fails if the line is not synced in time. The request must then be refused with that
     /// error, and a second line says that it was.
-    pub async fn end_within(mut self, time_left: Duration, status: u16, accessed: Option<AccessedSnapshot>, status_of: fn(ErrorCode) -> StatusCode) -> Result<(), Error> {
+    pub async fn end_within(
+        mut self,
+        time_left: Duration,
+        status: u16,
+        accessed: Option<AccessedSnapshot>,
+        status_of: fn(ErrorCode) -> StatusCode,
+    ) -> Result<(), Error> {
         let synced = self.write_and_sync(AuditStage::Ended { status, accessed });
         if let Ok(outcome) = tokio::time::timeout(time_left.max(LEAST_WAIT), synced).await {
             return outcome;
         }
         // A search that had used up its time by itself is `incomplete` on any disk.
-        let error = if time_left.is_zero() { Error { code: ErrorCode::Incomplete, ..too_slow() } } else { too_slow() };
+        let error = if time_left.is_zero() {
+            Error { code: ErrorCode::Incomplete, ..too_slow() }
+        } else {
+            too_slow()
+        };
         drop(self.send(AuditStage::Ended { status: status_of(error.code).as_u16(), accessed: None }));
         Err(error)
     }

@@ -251,7 +251,13 @@ impl AuthenticatedRequest<'_> {
         let accessed = response.extensions().get().cloned();
         let status = response.status().as_u16();
         let recorded = match self.is_search {
-            true => timed(Phase::Audit, record.end_within(deadline::time_left_for_search(), status, accessed, status_of)).await,
+            true => {
+                timed(
+                    Phase::Audit,
+                    record.end_within(deadline::time_left_for_search(), status, accessed, status_of),
+                )
+                .await
+            }
             false => timed(Phase::Audit, record.end(status, accessed)).await,
         };
         let Err(mut error) = recorded else { return response };

@@ -6,6 +6,7 @@ pub(crate) mod conditions;
 mod group;
 mod notes;
 pub(crate) mod quorum;
+pub(crate) mod reservations;
 pub(crate) mod restore;
 
 use std::borrow::Cow;
@@ -70,6 +71,7 @@ pub(crate) struct Writer {
     closing_gaps: PeerTurns,
     /// Limits the ids of the large writes that are between their look-ups and their commits.
     committing: Semaphore,
+    heeded: reservations::Heeded,
 }
 
 impl Writer {
@@ -84,6 +86,7 @@ impl Writer {
             sending: PeerLimits::new(memory_bytes / 2, 4 * memory_bytes),
             closing_gaps: PeerTurns::new(memory_bytes / 8),
             committing: Semaphore::new(COMMIT_PERMITS),
+            heeded: Default::default(),
         };
         (writer, waiting_writes)
     }
