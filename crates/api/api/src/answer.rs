@@ -190,7 +190,8 @@ fn append_packed(json: &mut Vec<u8>, vector: Vec<f32>) {
 /// About how long the included parts of a document are in JSON. A vector grows by at least a third.
 fn content_bytes(document: &Document, include: Include) -> usize {
     let growth = document.vectors().map(size_of_val).sum::<usize>() / 2;
-    document.total_bytes() + growth - if include.text { 0 } else { document.text.len() }
+    document.total_bytes() + document.escape_bytes() + growth
+        - if include.text { 0 } else { document.text.len() }
 }
 
 fn chosen(attributes: BTreeMap<String, Value>, form: &HitForm) -> impl Iterator<Item = (String, Attribute)> {

@@ -29,7 +29,7 @@ pub struct ErrorDetail {
 }
 
 impl From<Error> for ErrorBody {
-    fn from(Error { code, message, shards, ids }: Error) -> Self {
+    fn from(Error { code, message, shards, ids, outgrows_node: _ }: Error) -> Self {
         let shards = shards.into_iter().map(|shard| ShardId(shard.index())).collect();
         Self { error: ErrorDetail { code, message, retryable: code.is_retryable(), shards, ids } }
     }

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{Error, ErrorCode, Held, Result};
 use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Memory, Purpose, joined, spawn_sized};
-use tideline_scheduler::{Lane, Phase, Scheduler, charged, timed};
+use tideline_scheduler::{Lane, Phase, RequestContext, Scheduler, charged, timed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -138,6 +138,9 @@ impl BodyMemory {
         // The closure owns the reservation, because parsing continues even if the client hangs up.
         let length = bytes.len();
         let memory = (!self.is_charged && length > INLINE_BYTES).then(|| self.memory.clone());
+        if memory.is_some() {
+            RequestContext::current().memory.set_body_bytes(share.memory.bytes());
+        }
         let work = move || {
             if let Some(memory) = memory {
                 share.parsed = reserve_for_parsing(&bytes, &memory)?;
@@ -211,6 +214,7 @@ impl BodyMemory {
     fn hold(&self, share: &BodyReservation, length: usize) -> Result<Charge> {
         let bytes = share.permits.num_permits().min(MOST_INLINE_SHARE_BYTES).max(COPIES * length) as u64;
         let held_bytes = self.held_beside(share) + length.saturating_sub(SMALL_SHARE_BYTES) as u64;
+        self.memory.check_room_for_search(bytes - share.memory.bytes(), bytes)?;
         self.memory.reserve_for_clients(bytes - share.memory.bytes(), held_bytes).ok_or_else(spent)
     }
 

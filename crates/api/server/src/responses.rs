@@ -84,7 +84,7 @@ impl ResponseMemory {
         let write = move || {
             let json = Bytes::from(make());
             share.shrink_to(json.len() as u64);
-            // Escapes can make a text six times as long as its estimate.
+            // The estimate can be too low, since it counts only the escapes in documents.
             share.merge(budget.take((json.len().min(max_share_bytes) as u64).saturating_sub(share.bytes())));
             let mut response =
                 encoded(Bytes::from_owner(ReservedJson { json, _share: share, _overdraft: None }));
@@ -143,7 +143,7 @@ pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
 /// An estimate of the memory that a document takes as part of a response.
 pub fn document_bytes(document: &Document) -> usize {
     let numbers = document.vectors().map(<[f32]>::len).sum::<usize>() + document.attributes.len();
-    document.total_bytes() + NUMBER_BYTES * numbers
+    document.total_bytes() + document.escape_bytes() + NUMBER_BYTES * numbers
 }
 
 #[cfg(test)]

@@ -41,6 +41,7 @@ impl AttemptFault {
         use ErrorCode::*;
         match self {
             AttemptFault::Lost | AttemptFault::Slow | AttemptFault::Silent => Incomplete,
+            AttemptFault::Refused(error) if error.outgrows_node => TooLarge,
             AttemptFault::Refused(error)
                 if matches!(error.code, Overloaded | ShardRejoining | CorruptData) =>
             {
@@ -96,6 +97,10 @@ impl Replicas {
     pub fn verdict(&self) -> ErrorCode {
         use ErrorCode::*;
         let given = |code: &ErrorCode| self.0.iter().any(|replica| replica.last_fault == *code);
+        if given(&TooLarge) {
+            // A replica that failed for another reason may have more memory.
+            return if self.0.iter().all(|it| it.last_fault == TooLarge) { TooLarge } else { Overloaded };
+        }
         let reasons = [Overloaded, ShardRejoining, Incomplete, ShardUnavailable, CorruptData];
         reasons.into_iter().find(given).unwrap_or(ShardUnavailable)
     }
@@ -105,6 +110,7 @@ impl Replicas {
 pub(crate) fn exhausted(code: ErrorCode, shards: Vec<ShardId>) -> Error {
     let reason = match code {
         ErrorCode::Overloaded => "no replica has room for the search on",
+        ErrorCode::TooLarge => "the search would take more memory than any replica has for searches on",
         ErrorCode::ShardRejoining => "no replica has caught up yet on",
         ErrorCode::Incomplete => "the search was cut off from every replica of",
         ErrorCode::CorruptData => "every replica is damaged on",

@@ -21,6 +21,8 @@ use crate::turns::in_turns;
 const IDS_A_SHARD_AND_ROUND: usize = 512;
 /// A highlight's range, and what the reply adds to it.
 const HIGHLIGHT_BYTES: usize = 64;
+/// A fetch of no more than this is an ordinary one, which larger ones must not keep out of a full node.
+const ORDINARY_BYTES: usize = 1 << 20;
 
 /// The memory for the documents that a coordinator collects.
 pub(crate) struct ContentMemory {
@@ -58,6 +60,12 @@ impl Reservation {
             return Err(Error::new(ErrorCode::TooLarge, message));
         }
         self.take(bytes)
+    }
+
+    /// What it holds. Unless it is an ordinary one, what the other answers hold counts too.
+    fn bytes_in_crowd(&self) -> u64 {
+        let all_bytes = 2 * self.limit - self.held.semaphore().available_permits();
+        (if self.held.num_permits() > ORDINARY_BYTES { all_bytes } else { self.held.num_permits() }) as u64
     }
 
     /// Reserves memory beyond the limit for one answer, for data that has a limit of its own.
@@ -168,6 +176,8 @@ impl Coordinator<'_> {
             let parts: Vec<_> = wanted.iter().map(|(&shard, places)| (shard, next(places))).collect();
             for (shard, page) in self.gather::<Page>(&Task::Fetch(include), parts.into_iter()).await? {
                 reservation.grow(page.bytes)?;
+                // The memory for content is more than a full node has left.
+                self.searcher.env.memory.check_room_for_search(0, reservation.bytes_in_crowd())?;
                 let places = wanted.entry(shard).or_default();
                 for (document, place) in page.documents.into_iter().zip(std::iter::from_fn(|| places.pop())) {
                     if document.as_ref().is_some_and(|document| document.id != *ids[place]) {

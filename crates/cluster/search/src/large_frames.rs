@@ -52,6 +52,7 @@ impl Searcher {
 
     fn refuse(&self, peer: NodeId, start: &[u8], error: Error) {
         let me = self.network.me();
+        let for_peer = error.clone().for_coordinator();
         let (origin, to, head) = match Head::read(start) {
             Some(head) => (Origin::direct(peer), me, Some(head)),
             None => {
@@ -60,11 +61,15 @@ impl Searcher {
             }
         };
         match head {
-            Some(Head::Order(attempt)) => origin.reply(&self.epochs, &Frame::RequestRefused(attempt, error)),
+            Some(Head::Order(attempt)) => {
+                origin.reply(&self.epochs, &Frame::RequestRefused(attempt, for_peer))
+            }
             Some(Head::Replies(round)) if to == me => self.rounds.no_room(round, error),
-            Some(Head::Replies(round)) => self.network.send(to, encode(&Frame::RoundRefused(round, error))),
+            Some(Head::Replies(round)) => {
+                self.network.send(to, encode(&Frame::RoundRefused(round, for_peer)))
+            }
             Some(Head::Multicast(round)) => {
-                self.network.send(peer, encode(&Frame::RoundRefused(round, error)))
+                self.network.send(peer, encode(&Frame::RoundRefused(round, for_peer)))
             }
             None => tracing::debug!(%peer, "dropped a malformed search frame"),
         }

@@ -514,7 +514,7 @@ impl LeafTask {
             tracing::warn!(%error, "a search found {key} damaged");
             self.worker.replication.report_damage(key);
         }
-        self.channel.send(Reply::Refused(key.shard, error));
+        self.channel.send(Reply::Refused(key.shard, error.for_coordinator()));
     }
 }
 

@@ -125,6 +125,27 @@ impl Document {
         self.id.as_str().len() + self.content_bytes() + attributes.sum::<usize>()
     }
 
+    /// How much longer its strings are in JSON. Escapes can make one six times as long.
+    pub fn escape_bytes(&self) -> usize {
+        let strings = self.attributes.values().flat_map(|value| match value {
+            Value::Keyword(text) | Value::Text(text) => std::slice::from_ref(text),
+            Value::Keywords(words) => words,
+            Value::Integer(_) | Value::Boolean(_) | Value::Date(_) => &[],
+        });
+        let growth = |&byte: &u8| {
+            let is_short =
+                (byte == b'"') | (byte == b'\\') | (byte == b'\n') | (byte == b'\r') | (byte == b'\t');
+            if is_short { 1 } else { 5 * u8::from(byte < b' ') }
+        };
+        // The sum of so few fits in a byte, which lets the compiler vectorize the loop.
+        let of_few = |few: &[u8]| usize::from(few.iter().map(growth).fold(0, u8::wrapping_add));
+        let of_string = |text: &String| {
+            let (blocks, rest) = text.as_bytes().as_chunks::<32>();
+            blocks.iter().map(|block| of_few(block)).sum::<usize>() + of_few(rest)
+        };
+        strings.chain([&self.text]).map(of_string).sum()
+    }
+
     /// The document as a client reads it back from JSON, where dates and texts are plain strings.
     pub fn as_returned(&self) -> Self {
         let attributes = self.attributes.iter().map(|(name, value)| (name.clone(), value.as_returned()));

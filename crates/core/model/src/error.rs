@@ -64,11 +64,19 @@ pub struct Error {
     /// For a write whose condition does not hold, the documents that have changed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ids: Vec<DocId>,
+    /// The node that refused could never hold the search, although one with more memory might.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub outgrows_node: bool,
 }
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), shards: Vec::new(), ids: Vec::new() }
+        Self { code, message: message.into(), shards: Vec::new(), ids: Vec::new(), outgrows_node: false }
+    }
+
+    /// This error as a replica or a relay gives it to the coordinator, which must try others if only that node is too small.
+    pub fn for_coordinator(self) -> Self {
+        Self { code: if self.outgrows_node { ErrorCode::Overloaded } else { self.code }, ..self }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {

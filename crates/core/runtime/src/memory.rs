@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, Result, Room};
+use tideline_scheduler::{RequestContext, RequestMemory};
 
 use crate::pools::LEAST_FOR_SEARCHES;
 use crate::{ByteAccount, Charge, Maps, Purpose};
@@ -31,6 +32,10 @@ const FEW_LARGE_SEARCHES: u64 = 2;
 const KEPT_FROM_CLIENTS: u64 = 28 * MIB;
 /// However full a node is, each budget for clients may fill a 64th of its limit, and at least this.
 const LEAST_FOR_A_BUDGET: u64 = 2 * MIB;
+/// Once the process itself is within a 32nd of its limit, a budget gets only this, which is enough for small requests.
+const LAST_FOR_A_BUDGET: u64 = MIB / 4;
+/// A node counts as empty while all but one request hold no more than this part of the limit.
+const EMPTY_DIVISOR: u64 = 16;
 
 /// A node's memory limit and its current use. Clones share one account, and the default has no limit.
 #[derive(Clone, Debug)]
@@ -188,15 +193,34 @@ impl Memory {
     }
 
     /// Reserves for one of the budgets for clients, which has `held_bytes` already. They share what the node
-    /// has left. One that holds little is never refused, so that neither documents nor the others lock it.
+    /// has left. One that holds little is refused only if the process is at its limit, so that neither documents nor
+    /// the others lock it.
     pub fn reserve_for_clients(&self, bytes: u64, held_bytes: u64) -> Option<Charge> {
         if held_bytes <= self.least_for_a_budget() {
-            return Some(self.clients.charge(bytes));
+            let is_last_share = held_bytes == 0 || held_bytes + bytes <= LAST_FOR_A_BUDGET;
+            return (is_last_share || !self.would_reach_limit(bytes)).then(|| self.clients.charge(bytes));
         }
         if self.used_bytes() + bytes > self.limit_bytes() / 20 * 19 {
             return None;
         }
         self.clients.charge_within(bytes, self.room_for_clients())
+    }
+
+    /// The process is measured only on a node that is filling. Of a large portion, only the beginning counts here,
+    /// since much of it may be in memory already, and its owner checks the rest.
+    fn would_reach_limit(&self, bytes: u64) -> bool {
+        let ceiling_bytes = self.limit_bytes() / 32 * 31;
+        self.is_half_full() && self.process_beyond(bytes.min(MIB), ceiling_bytes).is_some()
+    }
+
+    /// Returns what the process uses, if `bytes` more would pass the ceiling even after all that is free was returned.
+    fn process_beyond(&self, bytes: u64, ceiling_bytes: u64) -> Option<u64> {
+        let process = self.process.get()?;
+        let excess = || anonymous_bytes(&process.statm).filter(|used| used + bytes > ceiling_bytes);
+        excess()?;
+        self.reclaim();
+        (process.release_free_pages)();
+        excess()
     }
 
     pub fn least_for_a_budget(&self) -> u64 {
@@ -224,45 +248,72 @@ impl Memory {
     }
 
     /// Where searches reserve the memory that they work in. One that finds none is `overloaded`,
-    /// because the memory comes back when other searches end.
+    /// because the memory comes back when other searches end. If none could, it is `too_large`.
     pub fn room_for_searches(&self) -> Room {
-        let memory = self.clone();
+        self.room_of_request(|memory, bytes| memory.reserve_for_search(bytes, memory.most_for_searches()))
+    }
+
+    /// A room whose reservations also count as the current request's.
+    fn room_of_request<T: Send + Sync + 'static>(
+        &self,
+        reserve: impl Fn(&Self, u64) -> Result<T> + Send + Sync + 'static,
+    ) -> Room {
+        let (memory, request) = (self.clone(), RequestContext::current().memory.clone());
         Room::new(move |bytes| {
-            Ok(Box::new(memory.reserve_for_search(bytes as u64, memory.most_for_searches())?))
+            let reserved = reserve(&memory, bytes as u64);
+            let reserved =
+                reserved.map_err(|refusal| memory.final_if_hopeless(refusal, &request, bytes as u64))?;
+            Ok(Box::new((request.count_for_search(bytes as u64), reserved)))
         })
+    }
+
+    /// A request that was refused `bytes` more must not be told to try again if an empty node would refuse it too.
+    /// Estimates can't always show that, so it is also so if a large one fails on a node that is as good as empty.
+    fn final_if_hopeless(&self, refusal: Error, request: &RequestMemory, bytes: u64) -> Error {
+        let (needed_bytes, limit_bytes) = (request.search_bytes() + bytes, self.limit_bytes());
+        let own_bytes = request.search_bytes() + request.body_bytes();
+        let is_empty = self.charged.bytes() + self.clients.bytes() <= own_bytes + limit_bytes / EMPTY_DIVISOR;
+        if needed_bytes <= if is_empty { limit_bytes / 2 } else { self.most_for_searches() } {
+            return refusal;
+        }
+        let [needed, limit] = [needed_bytes, limit_bytes].map(|it| it / MIB);
+        let message = format!(
+            "the search would take over {needed} MiB of memory, \
+             which is more than a node with a limit of {limit} has for searches"
+        );
+        Error { outgrows_node: true, ..Error::new(ErrorCode::TooLarge, message) }
     }
 
     /// Like [`Self::room_for_searches`], for one end of one search. Large searches make large copies,
     /// which can only be estimated. So a crowd of them must leave 40% of the limit free.
     pub fn room_for_one_search(&self) -> Room {
-        let memory = self.clone();
         let own = ByteAccount::default();
         let counted = Mutex::new(Weak::new());
-        Room::new(move |bytes| {
-            let own_charge = own.charge(bytes as u64);
-            memory.check_room_for_search(bytes as u64, own.bytes())?;
+        self.room_of_request(move |memory, bytes| {
+            let own_charge = own.charge(bytes);
+            memory.check_process_for_search(bytes, own.bytes())?;
             let is_large = own.bytes() > memory.limit_bytes() / LARGE_SEARCH_DIVISOR;
             let count = is_large.then(|| memory.count_as_large(&mut counted.lock()));
             let is_in_crowd = is_large && memory.large_searches.bytes() > FEW_LARGE_SEARCHES;
             let allowed_bytes =
                 if is_in_crowd { memory.limit_bytes() / 5 * 3 } else { memory.most_for_searches() };
-            Ok(Box::new((memory.reserve_for_search(bytes as u64, allowed_bytes)?, own_charge, count)))
+            Ok((memory.reserve_for_search(bytes, allowed_bytes)?, own_charge, count))
         })
     }
 
     /// Fails if a search, which needs `all_bytes` with these `bytes`, would take the process to its limit.
     /// What searches are assured of can be more than a small node has left, so a large one must look.
     pub fn check_room_for_search(&self, bytes: u64, all_bytes: u64) -> Result<()> {
-        let is_small = all_bytes <= (self.limit_bytes() / 20).max(SMALL_SEARCH_BYTES);
-        let Some(process) = self.process.get().filter(|_| !is_small) else { return Ok(()) };
-        let excess =
-            || anonymous_bytes(&process.statm).filter(|used| used + bytes > self.limit_bytes() / 20 * 19);
-        let excess_after_releasing = |_| {
-            self.reclaim();
-            (process.release_free_pages)();
-            excess()
-        };
-        excess().and_then(excess_after_releasing).map_or(Ok(()), |used| Err(self.search_refused(bytes, used)))
+        let checked = self.check_process_for_search(bytes, all_bytes);
+        checked.map_err(|refusal| self.final_if_hopeless(refusal, &RequestContext::current().memory, bytes))
+    }
+
+    fn check_process_for_search(&self, bytes: u64, all_bytes: u64) -> Result<()> {
+        if all_bytes <= (self.limit_bytes() / 20).max(SMALL_SEARCH_BYTES) {
+            return Ok(());
+        }
+        let excess = self.process_beyond(bytes, self.limit_bytes() / 20 * 19);
+        excess.map_or(Ok(()), |used| Err(self.search_refused(bytes, used)))
     }
 
     fn search_refused(&self, bytes: u64, used_bytes: u64) -> Error {

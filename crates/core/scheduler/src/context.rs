@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::Digest;
 use tokio::time::Instant;
 
-use crate::Phase;
+use crate::{Phase, RequestMemory};
 
 tokio::task_local! {
     static CURRENT: Arc<RequestContext>;
@@ -52,6 +52,7 @@ pub struct RequestContext {
     pub account: Account,
     /// When the request reached its coordinator, by this node's clock.
     pub arrived: Instant,
+    pub memory: Arc<RequestMemory>,
     deadline: Mutex<Option<Instant>>,
     /// Set once the request has been admitted as a write. The searches that it makes on the way, such as
     /// the one for a patch by filter, are then never shed.
@@ -71,10 +72,19 @@ impl RequestContext {
     /// The context of a request that reached its coordinator, another node, `age` ago.
     pub fn aged(account: Account, age: Duration) -> Arc<Self> {
         let now = Instant::now();
-        let arrived = now.checked_sub(age).unwrap_or(now);
+        Self::with(account, now.checked_sub(age).unwrap_or(now), Arc::default())
+    }
+
+    /// The context of one search of this batch, which has its own deadline and times.
+    pub fn for_part(&self) -> Arc<Self> {
+        Self::with(self.account, Instant::now(), self.memory.clone())
+    }
+
+    fn with(account: Account, arrived: Instant, memory: Arc<RequestMemory>) -> Arc<Self> {
         Arc::new(Self {
             account,
             arrived,
+            memory,
             deadline: Mutex::default(),
             is_write: AtomicBool::new(false),
             local_cpu_ns: AtomicU64::new(0),

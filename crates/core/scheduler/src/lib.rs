@@ -12,6 +12,7 @@ mod lane;
 mod parking;
 mod phase;
 mod priority;
+mod request_memory;
 mod scheduler;
 mod turn;
 
@@ -21,5 +22,6 @@ pub use fair_queue::{FairQueue, Length};
 pub use lane::Lane;
 pub use phase::Phase;
 pub use priority::{give_way, in_spare_time, lower_thread_priority};
+pub use request_memory::RequestMemory;
 pub use scheduler::{Scheduler, call_on_idle_threads, hand_over_core};
 pub use turn::Turn;

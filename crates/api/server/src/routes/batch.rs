@@ -92,6 +92,7 @@ pub async fn search_all(
     // The response's own share takes over. On a full node, both would not fit.
     drop(held);
     let (collection, bytes) = (name.clone(), bytes + request_bytes);
+    app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     let node = app.node.clone();
     let body = move || {
         let _copies = copies;

@@ -313,12 +313,12 @@ async fn fetch(
     }
     let absent = || format!("{name} has no document {:?} at snapshot {snapshot}", id.as_str());
     let document = document.ok_or_else(|| Error::new(ErrorCode::NotFound, absent()))?;
+    let bytes = document_bytes(&document);
+    app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     Ok(with_audited_snapshot(
         name.to_owned(),
         snapshot,
-        app.responses
-            .send(document_bytes(&document), || to_json(&DocumentBody::new(document, Vector::Numbers)))
-            .await?,
+        app.responses.send(bytes, || to_json(&DocumentBody::new(document, Vector::Numbers))).await?,
     ))
 }
 
