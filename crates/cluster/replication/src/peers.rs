@@ -82,8 +82,19 @@ impl Replication {
         bytes: u64,
         all_bytes: u64,
     ) -> Option<Bytes> {
+        self.call_within(self.settings.timeout_for(bytes), to, request, bytes, all_bytes).await
+    }
+
+    /// Like [`Self::call_among`], with a time limit that the caller has chosen.
+    pub(crate) async fn call_within(
+        &self,
+        limit: Duration,
+        to: NodeId,
+        request: Request,
+        bytes: u64,
+        all_bytes: u64,
+    ) -> Option<Bytes> {
         let service = request.service();
-        let limit = self.settings.timeout_for(bytes);
         let request = self.transcode(bytes, move || encode(&request)).await;
         match service {
             Service::Replication if all_bytes < BULK_BYTES => {

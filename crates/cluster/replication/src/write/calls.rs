@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
+use tideline_runtime::BULK_BYTES;
 use tideline_state::Incarnation;
 use tideline_transport::{decode_first, encode};
 use tokio::sync::oneshot;
@@ -19,6 +20,10 @@ use crate::settings::LARGEST_PIECE_BYTES;
 
 /// A call that fails before its time is up is made once more, after this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// No call lasts longer than this, whatever shares its link.
+const LONGEST_CALL: Duration = Duration::from_secs(60 * 60);
+/// How often a call of a large write looks how much shares its link.
+const LOOK_AT_LINK_EVERY: Duration = Duration::from_millis(500);
 /// The most news of the log that the calls of one group of writes carry together. A write to many nodes therefore
 /// carries none, and they get it through the tree of followers.
 const MAX_NEWS_BYTES: usize = 256 << 10;
@@ -149,10 +154,33 @@ impl Replication {
             room.await.ok_or_else(no_reply)??;
         }
         let news = || self.log.news_for(node, MAX_NEWS_BYTES / calls);
-        let reply = self.call_among(node, E::request(errands, news), bytes, all_bytes).await;
+        let request = E::request(errands, news);
+        let reply = if E::MAY_BE_REFUSED && all_bytes >= BULK_BYTES {
+            tokio::select! {
+                biased;
+                reply = self.call_within(LONGEST_CALL, node, request, bytes, all_bytes) => reply,
+                () = self.time_on_shared_link(bytes) => None,
+            }
+        } else {
+            self.call_among(node, request, bytes, all_bytes).await
+        };
         let (outcomes, rest) = reply.as_deref().and_then(decode_first).ok_or_else(no_reply)?;
         decode_first(rest).into_iter().for_each(|(position, _)| self.log.hear_of_position(node, position));
         Ok(outcomes)
+    }
+
+    /// Ends when a call of `bytes` is overdue. Calls that share a link may all end only with the last, so it has the
+    /// time for the most bytes that were awaited at once since it began.
+    async fn time_on_shared_link(&self, mut bytes: u64) {
+        let began = Instant::now();
+        loop {
+            bytes = bytes.max(self.writer.awaited.bytes());
+            let left = self.settings.timeout_for(bytes).saturating_sub(began.elapsed());
+            if left.is_zero() {
+                return;
+            }
+            tokio::time::sleep(left.min(LOOK_AT_LINK_EVERY)).await;
+        }
     }
 
     /// Encodes the reply to an errand.

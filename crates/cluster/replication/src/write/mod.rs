@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Version, Write};
-use tideline_runtime::{BULK_BYTES, Charge, Purpose};
+use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{ClusterState, Command, Commit, IdHashes, IdempotencyHash, PartCopies, Refusal};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
@@ -67,6 +67,8 @@ pub(crate) struct Writer {
     coordinating: InFlightLimit,
     /// Limits the bytes on their way to each peer, so that a paused peer can't fill this node's memory.
     sending: PeerLimits,
+    /// The bytes of all calls of the large writes that are waiting for a majority. They share this node's link.
+    awaited: ByteAccount,
     /// Limits the long runs of notes that are on their way to replicas that lack earlier ones.
     closing_gaps: PeerTurns,
     /// Limits the ids of the large writes that are between their look-ups and their commits.
@@ -84,6 +86,7 @@ impl Writer {
             // All peers together may have four times what is being coordinated. Each write goes to about
             // three replicas, and the slowest may still be receiving it after the commit.
             sending: PeerLimits::new(memory_bytes / 2, 4 * memory_bytes),
+            awaited: ByteAccount::default(),
             closing_gaps: PeerTurns::new(memory_bytes / 8),
             committing: Semaphore::new(COMMIT_PERMITS),
             heeded: Default::default(),
@@ -360,15 +363,17 @@ impl Replication {
         let is_small = split.bytes() < self.settings.small_write_bytes;
         let account = RequestContext::current().account;
         let replies = FuturesUnordered::new();
-        let mut calls = Vec::new();
+        let (mut calls, mut all_bytes) = (Vec::new(), 0);
         for (&node, shards) in quorum.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
             let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
             let store = Store { schema: collection.schema.clone(), expires, parts, is_small, account };
+            all_bytes += calls::Errand::bytes(&store);
             let (call, reply) = Call::new(node, store);
             calls.push(call);
             replies.push(reply.map(move |reply| (node, reply)));
         }
+        let _awaited = (all_bytes >= BULK_BYTES).then(|| self.writer.awaited.charge(all_bytes));
         group.store(self, calls);
         quorum.gather(replies).await?;
         let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {

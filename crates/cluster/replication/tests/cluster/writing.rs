@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tideline_model::{Digest, ErrorCode, NodeId, Result, Snapshot, Write};
+use futures::future::join_all;
+use tideline_model::{Change, Digest, Document, ErrorCode, NodeId, Result, Snapshot, Write};
 use tideline_replication::Settings;
 use tideline_runtime::{DiskFault, MemoryDisk};
 use tideline_state::{Backlog, Command};
@@ -43,6 +44,28 @@ async fn a_silent_replica_holds_up_nothing_and_fetches_what_it_missed() {
     tokio::time::timeout(for_ever / 2, cluster.write(5)).await.unwrap();
     cluster.check().await;
     cluster.await_collection_of_parts().await;
+}
+
+/// The coordinator's link carries 10 Mbit/s, and all calls share it. So none arrives before all the bytes have left.
+#[tokio::test(start_paused = true)]
+async fn large_writes_have_the_time_that_all_their_calls_take_on_one_slow_link() {
+    const BYTES: usize = 4_000_000;
+    for count in [1, 2] {
+        let cluster = Cluster::with(Settings::default(), 3).await;
+        cluster.hold(SPARE, 1..=3, Replication);
+        let coordinator = cluster.node(SPARE);
+        let write = |id: &&str| {
+            let document = Document { id: (*id).into(), text: " ".repeat(BYTES), ..Document::default() };
+            let write = Write { changes: vec![Change::Upsert(document)], ..Write::default() };
+            coordinator.replication.write("cases", write, None)
+        };
+        let link = async {
+            sleep(Duration::from_nanos(800) * (3 * count * BYTES) as u32).await;
+            cluster.release(SPARE, 1..=3, Replication);
+        };
+        let (outcomes, ()) = futures::join!(join_all(["a", "b"][..count].iter().map(write)), link);
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
