@@ -489,7 +489,7 @@ mod tests {
     fn searches_take_what_is_free_and_a_twentieth_of_a_full_node() {
         let memory = Memory::new(1000 * MIB);
         let hold = |mib: usize| memory.room_for_searches().hold(mib << 20).map_err(|error| error.code);
-        assert_eq!([850, 851].map(|mib| hold(mib).err()), [None, Some(ErrorCode::Overloaded)]);
+        assert_eq!([850, 851].map(|mib| hold(mib).err()), [None, Some(ErrorCode::TooLarge)]);
         let _full = memory.charge(1000 * MIB);
         let first = hold(49).unwrap();
         assert_eq!([1, 2].map(|mib| hold(mib).err()), [None, Some(ErrorCode::Overloaded)]);
