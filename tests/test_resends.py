@@ -29,6 +29,14 @@ def test_a_resent_load_lists_each_id_once(cluster, empty):
     assert load(cluster, empty.name, cluster.key) == {"inserted": ["new"], "pending": ["old"]}
 
 
+def test_a_late_copy_of_a_load_that_wrote_nothing_overwrites_no_later_write(cluster, empty):
+    empty.write(LOAD["documents"])
+    assert load(cluster, empty.name, cluster.key) == {"unchanged": ["old", "new"]}
+    empty.write([OLD | {"text": "redacted"}])
+    assert load(cluster, empty.name, cluster.key) == {"unchanged": ["new"], "pending": ["old"]}
+    assert empty.document("old").text == "redacted"
+
+
 def test_a_resent_load_needs_no_model(node, endpoint):  # noqa: F811
     node.client().collection("mail").add_attributes({"privileged": "boolean"})
     assert load(node, "mail", node.key) == {"inserted": ["old", "new"]}

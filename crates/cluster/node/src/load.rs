@@ -229,6 +229,10 @@ impl Load {
         fields
     }
 
+    fn may_overwrite(&self) -> bool {
+        self.replaces || self.brings_back_deleted || self.brings_back_purged
+    }
+
     /// The record's own fields but for the `outdated` attributes, and the others of `stored`. Neither passages nor
     /// a model's vector outlast the text that they are of. A vector and passages replace each other.
     fn merged(
@@ -363,6 +367,10 @@ impl<'a> Loader<'a> {
         let count = documents.len();
         let number = match key {
             _ if count > 0 => Some(self.write(documents.into_values(), plan.snapshot, key).await),
+            // An empty write takes the key, or a late copy of this load could overwrite what is written next.
+            Some(_) if self.load.may_overwrite() && plan.verdicts.iter().all(|(_, it)| it.is_ok()) => {
+                Some(self.write(std::iter::empty(), plan.snapshot, key).await)
+            }
             Some(key) => self.node.replication.first_answer(self.target.collection, key).await,
             None => None,
         };
@@ -542,7 +550,7 @@ impl<'a> Loader<'a> {
     /// are asked what it wrote.
     async fn note_write(&self, plan: &mut LoadPlan, number: Snapshot) -> Result<()> {
         // A client may take it for the snapshot since which its documents must be unchanged.
-        plan.snapshot = number;
+        let planned_at = std::mem::replace(&mut plan.snapshot, number);
         if self.target.idempotency_key.is_some() {
             let ids = Vec::from_iter(plan.verdicts.iter().map(|(id, _)| id.clone()));
             let arrivals = self.node.searcher.arrivals(self.target.collection, &ids, number).await;
@@ -550,6 +558,9 @@ impl<'a> Loader<'a> {
                 let message = format!("the load is write {number}, but its ids could not be listed: {error}");
                 Error::new(ErrorCode::OutcomeUnknown, message)
             })?);
+            if !plan.verdicts.iter().any(|(_, it)| matches!(it, Ok(Verdict::Inserted | Verdict::Replaced))) {
+                plan.snapshot = planned_at;
+            }
         }
         Ok(())
     }
