@@ -6,7 +6,7 @@ import { button, byId, download, element, number, plural } from "./dom.js";
 import { caption, display, layoutOf, valueOf } from "./layout.js";
 import { countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
-import { fetchAll, hiddenSince } from "./reread.js";
+import { fetchAll, hiddenSince, isFiltered } from "./reread.js";
 
 const PAGE = 1000;
 const PAGE_OF_MARKS = 5000;
@@ -149,9 +149,7 @@ async function refuseMarked(result, hits, warned, signal) {
 // A relative that is no hit may have been marked since the search too.
 async function refuseMarkedFamilies({ collection, request: { scope }, withholdings = [], layout }, hits, signal) {
   for (const { filter, familiesOf } of withholdings.filter(({ familiesOf }) => familiesOf)) {
-    // A receipt's request has the filter that the key forces.
-    const { receipt } = await post(collection, "search", { scope, k: 1 }, signal);
-    if (fromJson(receipt.request).filter) throw new Error(`Nothing was exported, because a filter can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.`);
+    if (await isFiltered(collection, scope, signal)) throw new Error(`Nothing was exported, because a filter can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.`);
     for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
       const exported = { in: { _id: hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id) } };
       const [hit] = (await post(collection, "search", { filter: { and: [exported, filter.not] }, scope, k: 1 }, signal)).hits;

@@ -1,13 +1,16 @@
 // Reads a whole result again, to export or tag it. Documents may have been hidden from the user since. That can also bring
 // others in or take them out: the next of a sample or a group moves up, and a hidden document no longer counts for its family.
 
-import { pageAfter, post, toJson } from "./api.js";
+import { fromJson, pageAfter, post, toJson } from "./api.js";
 import { number } from "./dom.js";
 import { windowOf } from "./query.js";
 
 const LARGEST_PAGE = 100_000;
 // The hits are kept in the tab's memory.
 const MAX_HITS = 200_000;
+
+// A receipt's request has the filter that the key forces.
+export const isFiltered = async (collection, scope, signal) => "filter" in fromJson((await post(collection, "search", { scope, k: 1 }, signal)).receipt.request);
 
 export const hiddenSince = () => new Error("This result can't be used any more, because some of its documents have been hidden from you since. Search again.");
 

@@ -9,10 +9,21 @@ export async function loadRights(signal) {
   grants = identity.grants?.length ? identity.grants : [identity];
 }
 
+const grantsFor = ({ layout, request: { scope } }) =>
+  grants.filter(({ collections, scopes }) => (collections?.includes(layout.name) ?? true) && (scope === undefined || (scopes?.includes(scope) ?? true)));
+
+const allowsPatch = ({ role, may_patch = [] }, name) => role === "write" || role === "admin" || may_patch.includes(name);
+
+// Whether the user reads a result without a filter, but may patch this attribute only under one.
+export function patchesLessThanShown(result, name) {
+  const unfiltered = grantsFor(result).filter(({ filter, scopes }) => !filter && (!scopes || result.request.scope !== undefined));
+  return unfiltered.length > 0 && !unfiltered.some((grant) => allowsPatch(grant, name));
+}
+
 // The tags and flags that the user may patch in a result, and whether they may add another.
-export function codingOf({ layout, request: { scope } }) {
-  const own = grants.filter(({ collections, scopes }) => (collections?.includes(layout.name) ?? true) && (scope === undefined || (scopes?.includes(scope) ?? true)));
-  const mayPatch = (name) => own.some(({ role, may_patch = [] }) => role === "write" || role === "admin" || may_patch.includes(name));
+export function codingOf({ layout, request }) {
+  const own = grantsFor({ layout, request });
+  const mayPatch = (name) => own.some((grant) => allowsPatch(grant, name));
   return { tags: layout.tags.filter(mayPatch), flags: layout.flags.filter(mayPatch), mayAddField: own.some(({ role }) => role === "admin") };
 }
 

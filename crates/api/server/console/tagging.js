@@ -4,8 +4,8 @@ import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
 import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
 import { PAGE_OF_IDS, unranked } from "./query.js";
-import { fetchAll, hasFamilies } from "./reread.js";
-import { codingOf, mayCode } from "./rights.js";
+import { fetchAll, hasFamilies, isFiltered } from "./reread.js";
+import { codingOf, mayCode, patchesLessThanShown } from "./rights.js";
 
 const OFFERED_TAGS = 12;
 const NUMBERED_TAGS = 9;
@@ -197,10 +197,24 @@ export function askToTagAll(result, onTagged) {
   });
 }
 
+// A patch by filter would run under another grant than the search did, and choose other documents.
+async function patchEachOrNone(result, change, key) {
+  const ids = result.sample ? [...result.sample] : (await fetchAll(result, { attributes: [] }, PAGE_OF_IDS)).hits.map(({ id }) => id);
+  await post(result.collection, "write", { patch: ids.map((id) => ({ id, ...change })), idempotency_key: key }).catch((error) => {
+    throw error.code === "not_found" ? new Error(`Nothing was tagged, because you may not change all of these documents (${error.message}).`) : error;
+  });
+  return ids.length;
+}
+
 async function patchAll(result, change, key) {
   const { collection, request, sample, hits, total } = result;
   const patch = async (more) => (await post(collection, "patch", { scope: request.scope, snapshot: request.snapshot, ...change, idempotency_key: key, ...more })).count;
   const byIds = (ids) => patch({ filter: { in: { _id: ids } }, idempotency_key: `${key}-ids` });
+  if (result.withholdings?.some(({ familiesOf }) => familiesOf) && (await isFiltered(collection, request.scope))) {
+    throw new Error("Nothing was tagged, because documents may have been hidden from you, and their families would not be withheld. Ask someone who sees all documents.");
+  }
+  const [name] = change.unset ?? Object.keys(Object.values(change)[0]);
+  if (patchesLessThanShown(result, name)) return patchEachOrNone(result, change, key);
   if (sample) return byIds([...sample]);
   if (hasFamilies(result) && hits.length === total) return byIds(hits.map(({ id }) => id));
   const { filter = { and: [] } } = await unranked(collection, request);

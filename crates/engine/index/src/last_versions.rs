@@ -102,7 +102,15 @@ impl View {
     /// Sums up the versions before `last`, which [`Self::last_version`] has given.
     pub async fn past_of(&self, last: &Document, query: &PastQuery, pace: &mut Pacer) -> Result<Past> {
         let Predecessors { versions, patched } = self.predecessors(&last.id)?;
-        query.sum_up(last, patched, versions.into_iter().map(|it| self.earlier_version(it)), pace).await
+        let filter = query.access_filter.as_ref().filter(|_| !patched.is_empty());
+        let filter = filter.filter(|(it, _)| !it.filter().own_attributes().is_disjoint(&patched));
+        let mut past = query
+            .sum_up(last, patched, versions.into_iter().map(|it| self.earlier_version(it)), pace)
+            .await?;
+        if let Some((filter, schema)) = filter.filter(|_| !past.was_hidden) {
+            past.was_hidden = self.was_patched_out_of(&filter.validate(schema)?, &last.id, pace).await?;
+        }
+        Ok(past)
     }
 
     /// The same versions whole, for a cluster below version 6. None is read unless one of them has been patched, or

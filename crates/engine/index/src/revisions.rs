@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use tideline_model::{
-    Change, DocId, Pacer, Result, RevisionCollector, RevisionQuery, Revisions, SelfAdmission,
-    SelfAdmissionQuery, Snapshot, Value,
+    Change, DocId, Document, Pacer, Result, RevisionCollector, RevisionQuery, Revisions, SelfAdmission,
+    SelfAdmissionQuery, Snapshot, ValidatedAccessFilter, Value,
 };
 
 use crate::View;
@@ -53,6 +53,31 @@ impl View {
             answers.push(rule.finish(pace).await?);
         }
         Ok(answers)
+    }
+
+    /// Whether the document has failed the filter after one of its patches, even if only until the next.
+    pub(crate) async fn was_patched_out_of(
+        &self,
+        filter: &ValidatedAccessFilter<'_>,
+        id: &DocId,
+        pace: &mut Pacer,
+    ) -> Result<bool> {
+        let changes = self.changes_from_last_purge(id, &Kind::ALL)?;
+        let _held = pace.room.hold(size_of_val(&changes[..]))?;
+        let mut current = None::<Document>;
+        for found in changes {
+            match (self.paced_change(found, pace).await?, &mut current) {
+                (Change::Upsert(new), _) => current = Some(new),
+                (Change::Patch(patch), Some(document)) => {
+                    patch.edit.apply(&mut document.attributes);
+                    if !filter.allows(document, pace).await? {
+                        return Ok(true);
+                    }
+                }
+                _ => current = None,
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the person has ever patched one of these attributes of the id. This reads no document.

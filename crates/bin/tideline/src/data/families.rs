@@ -4,8 +4,8 @@
 //! needs, but it is also an easy way to hand over a privileged attachment. So withholding is a step
 //! of its own, after the families have been added.
 
-use anyhow::{Context, Result};
-use tideline_api::{FilterBody, RelatedBody};
+use anyhow::{Context, Result, ensure};
+use tideline_api::{FilterBody, RelatedBody, SearchRequest};
 use tideline_model::Schema;
 
 use super::condition::{Condition, all_of};
@@ -47,10 +47,20 @@ impl Families {
         Ok(self.conditions(schema)?.into_iter().map(|(_, condition, _)| condition).collect())
     }
 
-    /// Fails if a flag would withhold nothing, or less than it seems to, because of how its value is spelt.
+    /// Fails if a flag would withhold nothing, or less than it seems to, because of how its value is spelt, or
+    /// because the key's filter can hide the member for which a family is to be withheld.
     pub async fn check(&self, values: &Values<'_>) -> Result<()> {
         for (flag, condition, _) in self.conditions(&values.remote.schema)? {
             values.check(&condition).await.context(flag)?;
+        }
+        if !self.withhold_families.is_empty() {
+            let probe = SearchRequest { scope: values.scope.clone(), k: Some(1), ..Default::default() };
+            // A receipt's request has the filter that the key forces.
+            ensure!(
+                values.remote.search(&probe).await?.receipt.search()?.filter.is_none(),
+                "its filter can hide a document from this key, and --withhold-families would miss that document's \
+                 family. Use a key without a filter"
+            );
         }
         Ok(())
     }
@@ -65,10 +75,6 @@ impl Families {
             all.extend(conditions.map(|condition| (format!("{flag} {condition}"), condition, takes_family)));
         }
         Ok(all)
-    }
-
-    pub fn withholds_whole(&self) -> bool {
-        !self.withhold_families.is_empty()
     }
 
     pub fn is_used(&self) -> bool {

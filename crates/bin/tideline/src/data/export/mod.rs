@@ -101,12 +101,8 @@ pub async fn run(
     let marks = marks_in(&remote.schema)?;
     let withheld = query.families.withheld(&remote.schema)?;
     let has_families = query.families.by.is_some();
-    let withholds_families = query.families.withholds_whole();
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
-    if withholds_families {
-        relatives::require_sight_of_all(&remote, &request).await?;
-    }
     let excluding = if options.all_relatives { &[][..] } else { &conditions };
     let relatives = match before_families.clone() {
         Some(found) => relatives::check(&remote, &mut request, found, excluding).await?,

@@ -33,18 +33,6 @@ pub async fn check(
     Ok(added)
 }
 
-/// Fails if a filter can hide a document from the key. No search then finds that document, so its family is not withheld.
-pub async fn require_sight_of_all(remote: &Remote, export: &SearchRequest) -> Result<()> {
-    let probe = SearchRequest { scope: export.scope.clone(), k: Some(1), ..Default::default() };
-    // A receipt's request has the filter that the key forces.
-    ensure!(
-        remote.search(&probe).await?.receipt.search()?.filter.is_none(),
-        "nothing was exported, because its filter can hide a document from this key, and --withhold-families would \
-         miss that document's family. Use a key without a filter"
-    );
-    Ok(())
-}
-
 async fn count(remote: &Remote, export: &mut SearchRequest, filters: Vec<FilterBody>) -> Result<u64> {
     let request = SearchRequest {
         filter: all_of(filters),
