@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Result, Version};
-use tideline_state::{Collection, Command, SplitStep};
+use tideline_model::{CollectionId, Result, Snapshot, Version};
+use tideline_state::{Collection, Command, Refusal, SplitStep};
 
 use crate::Node;
 
@@ -25,10 +25,23 @@ impl Node {
     pub async fn cancel_split(&self, name: &str) -> Result<Arc<Collection>> {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(name)?;
-        if collection.splitting_into().is_some() || cluster_state.version() >= Version::V6 {
-            let cancel = |seen| Command::Split(SplitStep::Cancel { collection: collection.id, seen });
-            self.commit_planned(|cluster_state| Ok(cancel(cluster_state.position()))).await?;
+        let is_needed = collection.splitting_into().is_some() || cluster_state.version() >= Version::V6;
+        if is_needed && !self.cancel_as_of(collection.id, cluster_state.position()).await? {
+            // What came first has voided the earlier requests too, but may have been one of them. If this is overtaken
+            // again, that split has ended, and any other was asked for later.
+            let cluster_state = self.log.read_index().await?;
+            if cluster_state.collection_by_id(collection.id)?.splitting_into().is_some() {
+                self.cancel_as_of(collection.id, cluster_state.position()).await?;
+            }
         }
         self.log.cluster_state().collection_by_id(collection.id).cloned()
+    }
+
+    /// Returns false if a split has begun, been cancelled or been switched since the position `seen`.
+    async fn cancel_as_of(&self, collection: CollectionId, seen: Snapshot) -> Result<bool> {
+        match self.log.commit(Command::Split(SplitStep::Cancel { collection, seen })).await? {
+            Err(Refusal::Outdated) => Ok(false),
+            outcome => Ok(outcome.map(|_| true)?),
+        }
     }
 }

@@ -83,3 +83,17 @@ async fn a_late_first_grant_does_not_follow_its_revocation() {
     assert_eq!(node.log.read_index().await.unwrap().group_grant("staff"), None);
     grant(node).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancellations_that_are_sent_together_all_succeed() {
+    let cluster = Cluster::with_shards(1, 3, 1, 3).await;
+    for is_splitting in [false, true] {
+        if is_splitting {
+            cluster.nodes[0].split(CASES, 2).await.unwrap();
+        }
+        let all = cluster.nodes.iter().cycle().take(48).map(|node| node.cancel_split(CASES));
+        for cancelled in futures::future::join_all(all).await {
+            assert_eq!(cancelled.unwrap().splitting_into(), None);
+        }
+    }
+}
