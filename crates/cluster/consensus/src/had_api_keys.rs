@@ -1,5 +1,6 @@
 //! Finds out, without a quorum, whether the cluster has ever had API keys.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -21,25 +22,25 @@ impl Log {
         Some(self.context.env.blocking(move || disk.read(HAD_API_KEYS_MARK)).await.ok()?.is_some())
     }
 
-    /// Whether another node knows of a key. It is `None` if there are others, and none of them answers.
+    /// Whether another node knows of a key. It is `None` if too few answer to rule that out.
     pub async fn others_know_of_api_keys(&self, timeout: Duration) -> Option<bool> {
-        let context = &self.context;
-        let others =
-            context.contacts().into_iter().chain(context.bystanders()).filter(|&it| it != context.me);
-        let ask = |node| context.ask::<bool>(node, LogRequest::HadApiKeys, timeout);
+        let (context, contacts) = (&self.context, self.context.contacts());
+        let others = contacts.iter().copied().chain(context.bystanders()).filter(|&it| it != context.me);
+        let ask = async |node| (node, context.ask::<bool>(node, LogRequest::HadApiKeys, timeout).await);
         let mut replies = FuturesUnordered::from_iter(others.map(ask));
-        let mut verdict = replies.is_empty().then_some(false);
-        while verdict != Some(true)
-            && let Some(reply) = replies.next().await
-        {
-            verdict = verdict.max(reply.ok());
+        let (is_alone, mut unaware) = (replies.is_empty(), BTreeSet::from([context.me]));
+        while let Some((node, reply)) = replies.next().await {
+            match reply {
+                Ok(true) => return Some(true),
+                Ok(false) => _ = unaware.insert(node),
+                Err(_) => {}
+            }
         }
-        verdict
-    }
-
-    /// Whether this node has no entry of the log, as when it is new.
-    pub async fn is_blank(&self) -> bool {
-        self.until_opened().await;
-        self.last_entry().is_none()
+        // A majority of the voters may have made a key without the rest. No recovery goes on with fewer, either.
+        let are_enough = match self.voter.get().map_or(0, |voter| voter.known_voters()) {
+            0 => is_alone || unaware.len() > 1,
+            voters => 2 * unaware.intersection(&contacts).count() > voters,
+        };
+        are_enough.then_some(false)
     }
 }

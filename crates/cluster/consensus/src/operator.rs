@@ -102,7 +102,7 @@ impl Log {
     }
 
     /// Waits a while for the log to be read from disk.
-    pub(crate) async fn until_opened(&self) {
+    pub async fn until_opened(&self) {
         let opened = async {
             while self.voter.get().is_none() && self.context.refusal().is_none() {
                 sleep(OPENING_POLL).await;

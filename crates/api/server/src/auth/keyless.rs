@@ -64,15 +64,16 @@ impl KeyHistory {
     }
 }
 
-/// Fails if another node knows of a key. A new node that reaches no other can't tell, and so changes nothing.
+/// Fails if another node knows of a key. A node that reaches too few others can't tell, and so changes nothing.
 async fn ask_others(node: &Node, is_change: bool) -> Result<()> {
     let timeout = if is_change { ASK_BEFORE_CHANGE } else { ASK_BEFORE_LOOK };
+    if is_change {
+        node.log.until_opened().await;
+    }
     let why = match node.log.others_know_of_api_keys(timeout).await {
         // With a quorum, the caller's key can be checked after all.
         Some(true) if node.log.read_index().await.is_err() => "the cluster has API keys",
-        None if is_change && node.log.is_blank().await => {
-            "no other node says whether the cluster has API keys"
-        }
+        None if is_change => "too few other nodes answer to tell whether the cluster has API keys",
         _ => return Ok(()),
     };
     Err(Error::new(ErrorCode::NoQuorum, format!("{why}; without a quorum, start this node with a root key")))

@@ -53,6 +53,11 @@ impl Voter {
         marked.into_iter().chain(announced).chain([logged]).max_by_key(|it| *it.log_id()).unwrap_or_default()
     }
 
+    /// How many voters the cluster has as far as this node knows, or 0 if the node is new.
+    pub fn known_voters(&self) -> usize {
+        self.latest_membership().get_joint_config().iter().map(BTreeSet::len).max().unwrap_or(0)
+    }
+
     /// Whether the announcement's leader has all that this node knows to be committed, and no later change of members.
     /// An announcement may be seconds older than the node's cluster state.
     pub async fn has_latest_members(&self, announcement: &Announcement) -> bool {
