@@ -8,8 +8,13 @@
 
 **Fix.** That file is 1 MiB larger. An append that finds the disk full cuts it back a little and is repeated, for as long as enough is left for a start.
 
-Ordinary writes use that room too, and the restart then stops the cluster as before. Saving the vote apart from the entries would cure that. It changes what a fence promises, so it needs the model check first.
+Ordinary writes use that room too. So a voter whose journal can't be written grants a reservation or a fence by renaming the empty file `log/promised.R.F`, which needs no room.
+Raft can't be told, since it would take a saved vote to mean that the entries before it are saved too. Instead no message of an earlier era leaves the node, and Raft gets the fence once there is room.
+The answer says that the voter can't vote. It counts only if the others are a majority and have the best log, because a fence deposes the leader, and with it the reads.
 
-**Test.** `voters_whose_disks_are_filled_take_some_more_commands_and_can_still_restart` and `a_voter_restarts_beside_one_whose_disk_is_full`. `a_voter_restarts_beside_one_that_has_used_up_its_spare_room` is expected to fail.
+To refuse entries early, and keep the last of the spare room for votes, was the other choice. A program that keeps filling the disk takes whatever room is freed, and a start gives all of it up.
 
-**Cost.** 1 MiB of disk on each voter.
+**Test.** In `tight_disks.rs`: `voters_whose_disks_are_filled_take_some_more_commands_and_can_still_restart`, `a_voter_restarts_beside_one_that_has_used_up_its_spare_room` and the three after it.
+Also `a_fence_that_is_granted_on_a_full_disk_voids_an_acknowledgement_and_outlasts_a_crash`.
+
+**Cost.** 1 MiB of disk on each voter. A recovery still waits for a full voter that alone has the newest entry, or whose file system refuses even the rename.

@@ -290,7 +290,7 @@ impl Log {
                 LogRequest::HadApiKeys => Some(encode(&self.knows_of_api_keys().await?)),
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
-                LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer(request).await?)),
+                LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer_peer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
                 LogRequest::RaftFor(process, request) => {
                     Some(encode(&self.voter.get()?.handle_for(process, request).await?))

@@ -14,7 +14,7 @@ use tideline_routing::ForwardedCall;
 use tideline_state::{ClusterId, Command, IdempotencyHash, LogPlace, Outcome, Roll, ShardRef, Ticket};
 
 use crate::liveness::{Announcement, Edition, ProcessId};
-use crate::recovery::{Alarm, Answer, RecoveryRequest, VoterReport};
+use crate::recovery::{Alarm, Answer, Era, RecoveryRequest, VoterReport};
 use crate::tail::LogUpdate;
 use crate::types::{LogId, Membership, Types, Vote};
 
@@ -212,6 +212,20 @@ pub enum RaftRequest {
     /// and otherwise `None`.
     #[serde(rename = "Doubt")]
     Suspect,
+}
+
+impl RaftRequest {
+    /// The era in which the sender leads or campaigns, if the request depends on that.
+    pub fn era(&self) -> Option<Era> {
+        let vote = match self {
+            Self::Append(it) => &it.vote,
+            Self::PreVote(it) | Self::Vote(it) => &it.vote,
+            Self::Snapshot(it) => &it.vote,
+            Self::Transfer(it) => it.from_leader(),
+            Self::Campaign | Self::Leads | Self::Suspect => return None,
+        };
+        Some(Era::of(vote.leader_id.term))
+    }
 }
 
 /// The reply of a voter that finds the leader late.

@@ -147,6 +147,9 @@ pub struct VoterReport {
     /// The newest version with which the node's program can found a cluster.
     #[serde(default)]
     pub supports: Version,
+    /// Whether the node has done what was asked although its journal can't be written.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_vote: bool,
 }
 
 /// The reports of the nodes that have answered one round.
@@ -407,11 +410,9 @@ fn is_quorum(
     let known_bad = answers.clone().filter(|it| it.integrity == Integrity::Lost || it.forgotten.is_some());
     let most_doubtful = if is_vouched_for { known_bad.count().max(1) } else { voters.len() };
     let doubtful = (with(Integrity::Unverified) + lost).min(most_doubtful).min(voters.len() - majority);
-    if forced {
-        answers.count() >= majority
-    } else {
-        lost < majority && answers.count() >= majority + doubtful
-    }
+    // A fence deposes the leader, which would end even the reads if no other could be elected.
+    let can_elect = answers.clone().filter(|report| !report.cannot_vote).count() >= majority;
+    can_elect && (forced || lost < majority && answers.count() >= majority + doubtful)
 }
 
 /// Whether a majority of `voters` may once have held an entry beyond `best`, and one of them surely did.

@@ -131,6 +131,9 @@ impl Procedure {
         if self.has_changed_cluster() {
             return Err(Obstacle::OtherCluster);
         }
+        // A target from a log that can't lead would never be reached, so its voter counts as absent.
+        let electable = self.reports.values().filter(|it| !it.cannot_vote).filter_map(|it| it.tip).max();
+        self.reports.retain(|_, report| report.tip <= electable);
         self.earlier_cluster = self.cluster.or(self.earlier_cluster);
         let decision = if self.doubts_cluster(circumstances) {
             Err(Obstacle::Quorum)

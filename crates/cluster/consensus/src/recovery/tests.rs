@@ -30,6 +30,7 @@ fn report(voters: u32, integrity: Integrity, index: u64) -> VoterReport {
         forgotten: None,
         founding: None,
         supports: Version::V5,
+        cannot_vote: false,
     }
 }
 

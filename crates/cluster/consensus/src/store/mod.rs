@@ -9,6 +9,7 @@
 
 mod image;
 mod mapped;
+mod promises;
 mod raft;
 pub mod raft_snapshot;
 mod replay;
@@ -29,13 +30,14 @@ use tokio::sync::{Notify, OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep};
 
 pub use image::{Image, JournalRecord, rough_bytes};
+pub use promises::Promises;
 pub use raft_snapshot::open_raft_snapshot;
 
 use self::replay::Replayed;
 use crate::disks::{LogRecord, Marks};
 use crate::frame;
 use crate::recovery::{Era, Tip};
-use crate::types::RaftSnapshot;
+use crate::types::{NOBODY, RaftSnapshot, Vote};
 
 const JOURNAL: &str = "log/journal";
 const JOURNAL_DRAFT: &str = "log/journal.draft";
@@ -78,6 +80,8 @@ struct State {
     /// Called once all records that were written before them are durable.
     waiters: Vec<Waiter>,
     failure: Option<Error>,
+    /// The highest fence that this process has granted without the journal.
+    promised_fence: Era,
     /// Until this time, an election in which this node has voted may still be waiting for other disks that
     /// are as slow as this one.
     voting_until: Option<Instant>,
@@ -169,6 +173,23 @@ impl Store {
     /// Why the journal can't be written just now, or `None` if the disk is working.
     pub fn failure(&self) -> Option<Error> {
         self.0.state.lock().failure.clone()
+    }
+
+    /// Makes the promises durable without the journal. The next start takes them up, but a running Raft doesn't.
+    pub async fn promise(&self, promises: Promises) -> io::Result<()> {
+        {
+            let mut state = self.0.state.lock();
+            state.promised_fence = state.promised_fence.max(promises.fenced);
+        }
+        if self.read(|image| image.reserved < promises.reserved) {
+            self.write([JournalRecord::Reserve(promises.reserved)]);
+        }
+        let disk = self.0.env.disk.clone();
+        self.0.env.blocking(move || promises.save(&*disk)).await
+    }
+
+    pub fn promised_fence(&self) -> Era {
+        self.0.state.lock().promised_fence
     }
 
     /// Whether the log should be compacted early, to free the disk. See [`spare::is_in_the_way`].
@@ -327,6 +348,9 @@ impl Store {
             if let Some(Err(error)) = tip.map(|tip| marks.note_log_end(tip)) {
                 tracing::debug!(%error, "can't note where the log ends");
             }
+            if journal.spared_bytes == 0 {
+                _ = Promises::prepare(&*disk);
+            }
             if journal.bytes > journal.spared_bytes {
                 journal.spared_bytes = spare::grow(&*disk, journal.bytes).unwrap_or(journal.bytes);
             }
@@ -417,8 +441,14 @@ fn load(disk: &dyn Disk, most_bytes: u64) -> io::Result<Image> {
     };
     // An unknown record must not be treated as damage. Otherwise every voter that went back to this program
     // would cut its log off at that record.
-    let (image, is_intact) =
+    let (mut image, is_intact) =
         loaded.map_err(|error| io::Error::other(format!("a later version of Tideline wrote it: {error}")))?;
+    let Promises { reserved, fenced } = Promises::read(disk)?;
+    image.reserved = image.reserved.max(reserved);
+    let fence = Some(Vote::new(fenced.first_term(), NOBODY));
+    if fenced > Era(0) && image.vote < fence {
+        image.vote = fence;
+    }
     if !is_intact {
         tracing::error!("the log is damaged; its files are kept as log/*.damaged, and it counts as empty");
         copy_aside(disk, "damaged")?;

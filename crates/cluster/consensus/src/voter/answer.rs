@@ -9,10 +9,39 @@ use tokio::time::timeout;
 use super::{ROUND_TIMEOUT, Voter};
 use crate::message::RecoveryReply;
 use crate::recovery::{Era, RecoveryRequest, Tip, VoterReport};
-use crate::store::JournalRecord;
+use crate::store::{JournalRecord, Promises};
 use crate::types::{LogId, NOBODY, Vote, members};
 
 impl Voter {
+    /// Like [`Self::answer`], but also while the journal can't be written, since the other node may need every voter.
+    /// The report then covers entries that are not durable yet, which can only raise the recovery target.
+    pub async fn answer_peer(self: &Arc<Self>, request: RecoveryRequest) -> Option<RecoveryReply> {
+        let is_failing = self.store.failure().is_some() && !self.is_refused();
+        let promises = match request {
+            RecoveryRequest::Reserve(era) if is_failing => Promises { reserved: era, fenced: Era(0) },
+            RecoveryRequest::Fence(era) if is_failing => Promises { reserved: era, fenced: era },
+            _ => return self.answer(request).await,
+        };
+        if promises.fenced > self.store.promised_fence() {
+            let voter = self.clone();
+            tokio::spawn(async move {
+                voter.store.flush().await;
+                voter.fence(promises.fenced).await
+            });
+        }
+        self.store.promise(promises).await.ok()?;
+        let mut reply = self.report();
+        reply.report.fenced = reply.report.fenced.max(promises.fenced);
+        reply.report.cannot_vote = true;
+        Some(reply)
+    }
+
+    /// Whether a message of this era must not leave the node. Raft hears of a fence only once the journal can be
+    /// written, and until then would go on voting, acknowledging and leading in the era before it.
+    pub(super) fn is_fenced_off(&self, era: Option<Era>) -> bool {
+        era.is_some_and(|era| era < self.store.promised_fence())
+    }
+
     /// Does what a recovering node asks, and reports once that is durable.
     pub async fn answer(&self, request: RecoveryRequest) -> Option<RecoveryReply> {
         match request {
@@ -77,6 +106,7 @@ impl Voter {
                 forgotten,
                 founding: image.founding(),
                 supports: self.context.config.settings.versions.newest,
+                cannot_vote: false,
             }
         });
         RecoveryReply {

@@ -45,7 +45,8 @@ impl Voter {
         if self.store.failure().is_some() && !is_heartbeat && !matches!(request, RaftRequest::Leads) {
             return None;
         }
-        Some(match request {
+        let era = request.era();
+        let reply = match request {
             RaftRequest::PreVote(vote) | RaftRequest::Vote(vote) if !self.may_support(vote.last_log_id) => {
                 return None;
             }
@@ -61,7 +62,8 @@ impl Voter {
             RaftRequest::Campaign => encode(&raft.trigger().elect(true).await.ok()?),
             RaftRequest::Leads => encode(&raft.is_leader()),
             RaftRequest::Suspect => encode(&self.check_leader().await),
-        })
+        };
+        (!self.is_fenced_off(era)).then_some(reply)
     }
 
     /// Whether the leader has an entry of a later lineage where this node's snapshot has another. A forced

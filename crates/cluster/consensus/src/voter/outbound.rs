@@ -69,6 +69,9 @@ fn unreachable(why: &str) -> Unreachable<Types> {
 
 impl Peer {
     async fn ask<T: DeserializeOwned>(&mut self, request: RaftRequest, timeout: Duration) -> Reply<T> {
+        if self.voter.is_fenced_off(request.era()) {
+            return Err(unreachable("this node has been fenced"));
+        }
         let via = self.choose_route().unwrap_or(self.node);
         let reply = match self.voter.context.tail.cluster_state().version() >= Version::V5 {
             true => self.ask_process(via, request, timeout).await,

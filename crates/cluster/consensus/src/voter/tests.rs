@@ -144,6 +144,31 @@ async fn a_voter_whose_disk_fails_takes_no_part_but_says_how_it_stands() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fence_that_is_granted_on_a_full_disk_voids_an_acknowledgement_and_outlasts_a_crash() {
+    let (voter, disk) = forgetful_voter().await;
+    let append = |entries| {
+        let (vote, prev_log_id) = (Vote::new_committed(1, NodeId(2)), voter.last_entry());
+        RaftRequest::Append(AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None })
+    };
+    voter.handle(append(Vec::new())).await.unwrap();
+    disk.set_fault(DiskFault::Full);
+    let request = append(vec![Entry { log_id: log_id(1), payload: EntryPayload::Blank }]);
+    let fence = async {
+        sleep(ANNOUNCE_INTERVAL).await;
+        let report = voter.answer_peer(RecoveryRequest::Fence(Era(3))).await.unwrap().report;
+        assert_eq!((report.fenced, report.tip), (Era(3), Some(log_id(1).into())));
+        let crashed = Env::simulated(Arc::new(disk.after_power_loss(0)), 0);
+        let store = Store::open(&crashed, Arc::new(MemoryDisk::default())).await.unwrap();
+        let promised = (Era(3), Some(Vote::new(Era(3).first_term(), NOBODY)));
+        assert_eq!(store.read(|image| (image.reserved, image.vote)), promised);
+        disk.set_fault(DiskFault::None);
+        sleep(4 * ANNOUNCE_INTERVAL).await;
+        assert_eq!(voter.store.read(|image| (image.reserved, image.vote)), promised);
+    };
+    assert_eq!(tokio::join!(voter.handle(request), fence).0, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_is_taken_only_without_gaps_and_from_the_latest_leader() {
     let (voter, _) = forgetful_voter().await;
     let meta = SnapshotMeta { last_log_id: Some(log_id(9)), ..SnapshotMeta::default() };

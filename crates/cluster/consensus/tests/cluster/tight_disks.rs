@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tideline_consensus::Settings;
 use tideline_model::ShardId;
-use tideline_runtime::Disk;
+use tideline_runtime::{Disk, DiskFault};
 use tideline_state::{Command, Commit, PartCopies};
 use tokio::time::sleep;
 
@@ -80,9 +80,7 @@ async fn a_voter_restarts_beside_one_whose_disk_is_full() {
     restart_beside_a_full_disk(1).await;
 }
 
-/// A known issue: see docs/known-issues.md. A recovery needs each of three voters to save its vote.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two voters have room, and commit nothing")]
 async fn a_voter_restarts_beside_one_that_has_used_up_its_spare_room() {
     restart_beside_a_full_disk(20 << 10).await;
 }
@@ -107,4 +105,60 @@ async fn restart_beside_a_full_disk(name_bytes: usize) {
     cluster.start(leader);
     sleep(Duration::from_secs(60)).await;
     assert!(cluster.create(leader, "later").await.is_ok(), "two voters have room, and commit nothing");
+}
+
+/// Returns a cluster with 100 collections in which the first leader has no room left for its log, and that voter.
+async fn with_a_leader_out_of_room() -> (Cluster, u32) {
+    let cluster = with_full_disks(&[]).await;
+    let full = cluster.leader();
+    cluster.create_many(full, "early", 99).await;
+    take_all_room(&cluster, full);
+    cluster.create(full % 3 + 1, "last").await.unwrap();
+    (cluster, full)
+}
+
+fn take_all_room(cluster: &Cluster, node: u32) {
+    cluster.disks[&node].remove("log/spare").unwrap();
+    cluster.disks[&node].set_fault(DiskFault::Full);
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_voters_restart_although_one_has_no_room_and_that_one_catches_up_once_it_has() {
+    let (mut cluster, full) = with_a_leader_out_of_room().await;
+    cluster.crash_all(1..=3);
+    take_all_room(&cluster, full);
+    cluster.start_all(1..=3);
+    sleep(Duration::from_secs(20)).await;
+    cluster.create(full % 3 + 1, "later").await.unwrap();
+    cluster.disks[&full].set_fault(DiskFault::None);
+    cluster.expect_collections(101).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_was_fenced_without_room_votes_again_once_it_has_some() {
+    let (mut cluster, full) = with_a_leader_out_of_room().await;
+    let other = full % 3 + 1;
+    cluster.crash(other);
+    cluster.start(other);
+    sleep(Duration::from_secs(20)).await;
+    cluster.create(other, "later").await.unwrap();
+    cluster.disks[&full].set_fault(DiskFault::None);
+    cluster.crash(other);
+    sleep(Duration::from_secs(20)).await;
+    cluster.create(full, "latest").await.unwrap();
+    cluster.expect_collections(102).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_ends_no_reads_while_most_voters_have_no_room() {
+    let mut cluster = with_full_disks(&[]).await;
+    let leader = cluster.leader();
+    let (follower, restarted) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+    [leader, follower].into_iter().for_each(|node| take_all_room(&cluster, node));
+    cluster.crash(restarted);
+    cluster.create(leader, "refused").await.unwrap_err();
+    cluster.log(follower).read_index().await.unwrap();
+    cluster.start(restarted);
+    sleep(Duration::from_secs(30)).await;
+    cluster.log(follower).read_index().await.unwrap();
 }

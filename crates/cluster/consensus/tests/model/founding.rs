@@ -65,6 +65,7 @@ impl Seeds {
             forgotten: None,
             founding: seed.written,
             supports: Version::V5,
+            cannot_vote: false,
         }
     }
 

@@ -221,6 +221,7 @@ impl Node {
             witnessed: self.witnessed,
             forgotten: self.forgotten.filter(|_| scope.keeps_marks()),
             founding: self.store.tip().map(|_| FOUNDING),
+            cannot_vote: false,
             supports: FOUNDING.version,
         }
     }

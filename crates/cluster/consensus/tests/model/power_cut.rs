@@ -135,6 +135,7 @@ impl PowerCut {
             forgotten: None,
             founding: None,
             supports: Version::V5,
+            cannot_vote: false,
         })
     }
 
