@@ -1,5 +1,6 @@
 """A cluster is founded once, and not again by a machine that replaces its seed."""
 
+import os
 import re
 import shutil
 import signal
@@ -27,6 +28,28 @@ def test_a_lone_seed_on_a_new_machine_founds_a_cluster_only_if_it_is_permitted_a
         cluster.run("cluster", "found")
         cluster.wait_until_ready()
         assert "founded already" in cluster.refuse("cluster", "found")
+
+
+def test_seeds_on_old_copies_from_before_their_first_start_found_no_second_cluster(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.client().create_collection("cases")
+        cluster.run("cluster", "init", "--folder", tmp_path / "new", "a", "b")
+        two_hours_ago = int((tmp_path / "new/n1/marks/may-found").read_text()) - 7200
+        # Release 0.7.0 wrote an empty file.
+        for content, times in (f"{two_hours_ago}\n", None), ("", (two_hours_ago, two_hours_ago)):
+            for index in range(3):
+                cluster.stop(index)
+                cluster.wipe(index)
+                permit = cluster.folder / f"n{index + 1}/marks/may-found"
+                shutil.rmtree(permit.parent)
+                permit.parent.mkdir()
+                permit.write_text(content)
+                os.utime(permit, times)
+            for index in range(3):
+                cluster.start(index)
+            eventually("the request", lambda: "`tideline cluster found` on this" in cluster.run("status"))
+            cluster.run("cluster", "found")
+            cluster.wait_until_ready()
 
 
 def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):

@@ -7,6 +7,6 @@
 **Cause.** The setup id and the certificate authority, which [vouch for the marks](../../unproven-marks.md), are drawn before any founding, and so were the same.
 
 **Fix.** A node writes its cluster's id beside its configuration, as `cluster-id`. Nothing vouches for folders with another id, so a lone voter waits for an operator.
-A configuration that is read-only, or that has not yet run this release, has no such file. The two clusters' configurations are then the same in every byte, and no check can tell them apart.
+A configuration that is read-only, or that has not yet run this release, has no such file. The two clusters' configurations are then the same in every byte, and [no check can tell them apart](bug-machines-that-all-go-back.md).
 
 **Test.** `test_a_node_refuses_the_folders_of_another_cluster_that_its_configuration_founded`. Its case without the file is expected to fail.

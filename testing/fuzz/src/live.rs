@@ -57,7 +57,7 @@ async fn start() -> LiveNode {
         seeds: [(ME, String::new())].into(),
         voters: 1,
         peers: Default::default(),
-        may_found: true,
+        founding_permit: tideline_node::FoundingPermit::Fresh,
         vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::NodeId;
-use tideline_node::{Config, Node, Settings};
+use tideline_node::{Config, FoundingPermit, Node, Settings};
 use tideline_runtime::{Env, MemoryDisk, SimulatedCache};
 use tideline_scan::Engine;
 use tideline_state::NodeSpec;
@@ -86,7 +86,7 @@ impl Machine {
             voters: self.voters.max(seeds.len()),
             seeds,
             peers: Default::default(),
-            may_found: self.may_found,
+            founding_permit: if self.may_found { FoundingPermit::Fresh } else { FoundingPermit::Absent },
             vouches_for_marks: true,
             bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),

@@ -327,7 +327,7 @@ impl Client {
         perform(self.request(Method::DELETE, &["v1", "cluster", "nodes", node])).await
     }
 
-    /// Has the node that this client talks to, which must be the only seed, found its cluster.
+    /// Has the node that this client talks to, which must be the first seed, found its cluster.
     pub async fn found_cluster(&self) -> Result<()> {
         perform(self.request(Method::POST, &["v1", "cluster", "found"])).await
     }

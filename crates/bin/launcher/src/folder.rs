@@ -27,11 +27,9 @@ use tideline_transport::tls::Authority;
 use crate::durable::{ANYONE_READS, OWNER_ONLY, create_folder, replace};
 use crate::node_file::read;
 use crate::peers::{PEERS_FILE, peers_text};
+use crate::permit::{is_permit_old, write_permit};
 use crate::{Access, Member, NodeFile, SETUP_ID, Seed, setup_id};
 
-/// The file among a seed's marks without which it founds no cluster. It lies there because a machine that is
-/// set up again from the node's configuration must not have it.
-pub const MAY_FOUND: &str = "may-found";
 const HTTPS_CERTIFICATE: &str = "https.pem";
 const LAST_NODE: &str = "last-node";
 
@@ -89,7 +87,7 @@ impl ClusterFolder {
         folder.nodes.iter().try_for_each(|file| folder.write_peers(file))?;
         for seed in folder.nodes.iter().filter(|file| seeds.iter().any(|seed| seed.id == file.node.id)) {
             create_folder(&seed.marks)?;
-            replace(&seed.marks.join(MAY_FOUND), "", ANYONE_READS)?;
+            write_permit(&seed.marks)?;
         }
         replace(&folder.path.join("authority.key"), &authority.key, OWNER_ONLY)?;
         replace(&folder.path.join("authority.pem"), &authority.certificate, ANYONE_READS)?;
@@ -158,10 +156,10 @@ impl ClusterFolder {
         self.nodes.remove(index);
     }
 
-    /// Whether this node is the only seed of a cluster that is yet to be founded, and so must be asked to found it.
+    /// Whether this node is a seed of a cluster that is yet to be founded, and won't be without a request.
     pub fn must_be_asked_to_found(&self, index: usize) -> bool {
         let file = &self.nodes[index];
-        file.seeds.len() == 1 && file.marks.join(MAY_FOUND).exists()
+        is_permit_old(&file.marks).is_some_and(|is_old| is_old || file.seeds.len() == 1)
     }
 
     pub fn config_path(&self, index: usize) -> PathBuf {
@@ -424,7 +422,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let sites = Vec::from_iter((0..15).map(|it| Site { zone: (it / 5).to_string(), ..site(it) }));
         let folder = ClusterFolder::found(root.path(), &sites, Security::Insecure).unwrap();
-        let founders = folder.nodes().iter().filter(|file| file.marks.join(MAY_FOUND).exists());
+        let founders = folder.nodes().iter().filter(|file| file.marks.join(crate::MAY_FOUND).exists());
         assert_eq!(Vec::from_iter(founders.map(|file| file.node.id.0)), [1, 2, 6, 7, 11]);
         assert_eq!(Vec::from_iter(folder.nodes()[14].seeds.iter().map(|seed| seed.id.0)), [1, 2, 6, 7, 11]);
     }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{Access, ClusterRecord, MAY_FOUND, Member, NodeFile, Setup, read_peers, sync_name};
+use tideline_launcher::{
+    Access, ClusterRecord, MAY_FOUND, Member, NodeFile, Setup, is_permit_old, read_peers, sync_name,
+};
 use tideline_migration::NodeFolders;
-use tideline_node::{Config, Node, cluster_of, has_joined_no_cluster};
+use tideline_node::{Config, FoundingPermit, Node, cluster_of, has_joined_no_cluster};
 use tideline_runtime::RealDisk;
 use tideline_state::{NodeSpec, SAFE_VOTERS};
 use tideline_transport::TlsNetwork;
@@ -73,7 +75,11 @@ async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags
         voters: file.seeds.len().max(SAFE_VOTERS),
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
         peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
-        may_found: permission.exists(),
+        founding_permit: match is_permit_old(&file.marks) {
+            None => FoundingPermit::Absent,
+            Some(true) => FoundingPermit::Old,
+            Some(false) => FoundingPermit::Fresh,
+        },
         vouches_for_marks,
         bootstrap_disk: marks,
         engine: tuning.engine(),

@@ -48,7 +48,7 @@ pub fn run(Arguments { data, listen, tuning, models, access }: Arguments) -> Res
             me: NodeSpec { id, name: name.clone(), url: url.clone(), ..NodeSpec::default() },
             seeds: [(id, String::new())].into(),
             peers: Default::default(),
-            may_found: true,
+            founding_permit: tideline_node::FoundingPermit::Fresh,
             vouches_for_marks: true,
             voters: 1,
             bootstrap_disk: env.disk.clone(),

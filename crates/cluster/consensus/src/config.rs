@@ -19,10 +19,7 @@ pub struct Config {
     /// when the seeds are gone, a seed without marks learns that the cluster has been founded, and a voter that has
     /// gone back learns that it has grown.
     pub peers: BTreeMap<NodeId, String>,
-    /// Whether whoever made the cluster has said that it is yet to be founded. A seed on a new machine looks just
-    /// like one that starts for the first time, so without this word it founds nothing. A lone seed whose cluster
-    /// can grow also waits for [`crate::Log::found`].
-    pub may_found: bool,
+    pub founding_permit: FoundingPermit,
     /// Whether the marks are new, or known to have been made under this configuration. If not, they and the data may both be
     /// another cluster's. A log with one voter then waits for another node of its cluster, or for an operator.
     pub vouches_for_marks: bool,
@@ -34,6 +31,17 @@ pub struct Config {
     /// its data disk.
     pub bootstrap_disk: Arc<dyn Disk>,
     pub settings: Settings,
+}
+
+/// Whether whoever made the cluster has said that it is yet to be founded. A seed on a new machine looks just
+/// like one that starts for the first time, so without this word it founds nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FoundingPermit {
+    Absent,
+    /// It may have come back with a copy of the machine, so the first seed also waits for [`crate::Log::found`].
+    Old,
+    /// Only a lone seed whose cluster can grow waits for that.
+    Fresh,
 }
 
 /// Sizes and intervals. None of them bears on safety.

@@ -62,7 +62,7 @@ use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-pub use config::{Config, Settings};
+pub use config::{Config, FoundingPermit, Settings};
 pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
 pub use store::stopped;

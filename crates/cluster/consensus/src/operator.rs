@@ -82,7 +82,7 @@ impl Log {
         reason.map(refusal).map_or(Ok(()), Err)
     }
 
-    /// Has a lone seed found its cluster, and returns once that serves. Only an operator may ask for this, and only
+    /// Has the first seed found its cluster, and returns once that serves. Only an operator may ask for this, and only
     /// for a cluster that has never existed. If it fails, the request lapses.
     pub async fn found(&self) -> Result<(), Error> {
         self.until_opened().await;

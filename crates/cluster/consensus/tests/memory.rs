@@ -31,7 +31,7 @@ fn start(env: &Env, limit_bytes: u64) -> Arc<Log> {
         me,
         seeds: [(ME, String::new())].into(),
         peers: [].into(),
-        may_found: true,
+        founding_permit: tideline_consensus::FoundingPermit::Fresh,
         vouches_for_marks: true,
         voters: 1,
         bootstrap_disk: disk,

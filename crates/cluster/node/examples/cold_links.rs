@@ -158,7 +158,7 @@ fn start_node(id: NodeId, hub: &LocalHub, links: Arc<Mutex<Links>>) -> Arc<Node>
         seeds: (1..=VOTERS).map(|id| (NodeId(id), String::new())).collect(),
         voters: VOTERS as usize,
         peers: Default::default(),
-        may_found: true,
+        founding_permit: tideline_node::FoundingPermit::Fresh,
         vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),

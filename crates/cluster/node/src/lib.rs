@@ -23,7 +23,7 @@ pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
 pub use tideline_consensus::disks::has_joined_no_cluster;
-pub use tideline_consensus::{HAD_API_KEYS_MARK, cluster_of};
+pub use tideline_consensus::{FoundingPermit, HAD_API_KEYS_MARK, cluster_of};
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
     AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot, Version,
@@ -49,7 +49,7 @@ pub struct Config {
     pub me: NodeSpec,
     pub seeds: BTreeMap<NodeId, String>,
     pub peers: BTreeMap<NodeId, String>,
-    pub may_found: bool,
+    pub founding_permit: FoundingPermit,
     pub vouches_for_marks: bool,
     pub voters: usize,
     pub bootstrap_disk: Arc<dyn Disk>,
@@ -97,7 +97,7 @@ impl Node {
             me,
             seeds,
             peers,
-            may_found,
+            founding_permit,
             vouches_for_marks,
             voters,
             bootstrap_disk,
@@ -109,7 +109,7 @@ impl Node {
             me,
             seeds,
             peers,
-            may_found,
+            founding_permit,
             vouches_for_marks,
             voters,
             bootstrap_disk: bootstrap_disk.clone(),

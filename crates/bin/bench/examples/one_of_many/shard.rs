@@ -58,7 +58,7 @@ impl Shard {
             me: NodeSpec { id: NODE, name: "n1".into(), ..NodeSpec::default() },
             seeds: [(NODE, String::new())].into(),
             peers: Default::default(),
-            may_found: true,
+            founding_permit: tideline_node::FoundingPermit::Fresh,
             vouches_for_marks: true,
             voters: 1,
             bootstrap_disk: env.disk.clone(),

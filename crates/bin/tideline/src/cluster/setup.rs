@@ -41,6 +41,8 @@ pub fn init(Init { arguments: Arguments { folder, hosts }, insecure }: Init) -> 
     if let [lone] = written.nodes() {
         println!("Once the node is running, found the cluster:");
         println!("  tideline cluster found --url {}", lone.node.url);
+    } else {
+        println!("If the nodes first start over an hour from now, they wait for `tideline cluster found`.");
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 //!
 //! A seed that is set up again from a copy made before its first start can't tell that its cluster exists. Other
 //! seeds would tell it. A lone seed has none, so it waits for an operator's request, which no copy can contain.
+//! All seeds may be such copies, so the first of several waits for that too if its permit is old.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tideline_state::{Command, LeaderEpoch};
 use tokio::time::Instant;
 
 use super::Voter;
+use crate::FoundingPermit;
 use crate::recovery::{Founding, Recovery, VoterReports};
 use crate::store::JournalRecord;
 use crate::types::{Entry, LogId, NOBODY, Vote};
@@ -20,6 +22,10 @@ const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no
                              See \"A seed that founds no cluster\" in the runbook";
 pub(super) const NOT_ASKED: &str = "its cluster: it is the only seed, and has neither a log nor marks. If the cluster \
                                     is new, run `tideline cluster found`. If it exists, start its other nodes";
+
+const OLD_PERMIT: &str = "its cluster: it has neither a log nor marks, and its permission to found one is old. If the \
+                          cluster is new, run `tideline cluster found` on this node. If it has run before, see \
+                          \"A seed that founds no cluster\" in the runbook";
 
 /// What decides whether this process may found a cluster.
 #[derive(Default)]
@@ -32,7 +38,7 @@ pub(super) struct Founder {
 }
 
 impl Voter {
-    /// Lets a lone seed found its cluster, if it can do so by `deadline`. It fails, with the reason, on any other node.
+    /// Lets the first seed found its cluster, if it can do so by `deadline`. It fails, with the reason, on any other node.
     pub fn ask_to_found(&self, deadline: Instant) -> Result<(), &'static str> {
         self.why_founding_is_void().map_or(Ok(()), Err)?;
         self.founder.lock().asked_until = Some(deadline);
@@ -50,13 +56,15 @@ impl Voter {
             Some("it belongs to a cluster that has been founded already")
         } else if !config.seeds.contains_key(&self.context.me) {
             Some("it is not a seed")
-        } else if config.seeds.len() > 1 {
+        } else if config.founding_permit == FoundingPermit::Absent {
+            Some("it has no permission to. See \"A seed that founds no cluster\" in the runbook")
+        } else if config.seeds.len() > 1 && config.founding_permit == FoundingPermit::Fresh {
             Some(
                 "there are several seeds, which found the cluster by themselves once all of them are running",
             )
         } else {
-            (!config.may_found)
-                .then_some("it has no permission to. See \"A seed that founds no cluster\" in the runbook")
+            (config.seeds.keys().next() != Some(&self.context.me))
+                .then_some("only the seed with the lowest number can")
         }
     }
 
@@ -93,8 +101,9 @@ impl Voter {
         let heeds_callers = config.seeds.len() == 1 && config.voters > 1 && !self.progress.lock().is_forced;
         let caller = self.founder.lock().caller.filter(|_| heeds_callers);
         match caller {
-            _ if !config.may_found => Err(NOT_PERMITTED.into()),
+            _ if config.founding_permit == FoundingPermit::Absent => Err(NOT_PERMITTED.into()),
             Some(node) => Err(called_by(node)),
+            None if self.must_be_asked() && config.seeds.len() > 1 => Err(OLD_PERMIT.into()),
             None if self.must_be_asked() => Err(NOT_ASKED.into()),
             None => Ok(()),
         }
@@ -113,8 +122,12 @@ impl Voter {
         if !outdated.is_empty() {
             obstacles += &format!("; no cluster is founded until seeds {outdated:?} have been upgraded");
         }
-        if !self.context.config.may_found {
+        let config = &self.context.config;
+        if config.founding_permit == FoundingPermit::Absent {
             obstacles += &format!("; it is also waiting for {NOT_PERMITTED}");
+        } else if config.founding_permit == FoundingPermit::Old && config.seeds.len() > 1 {
+            obstacles += "; the permission to found is old, so a new cluster also needs `tideline cluster found` \
+                          on the seed with the lowest number";
         } else if self.must_be_asked() {
             obstacles += "; a new cluster with one seed also needs `tideline cluster found`";
         }

@@ -33,7 +33,7 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         seeds: [(me, String::new())].into(),
         voters: 1,
         peers: Default::default(),
-        may_found: true,
+        founding_permit: crate::FoundingPermit::Fresh,
         vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),

@@ -103,6 +103,20 @@ async fn a_request_to_found_that_has_failed_founds_nothing_later() {
     cluster.found().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn seeds_with_an_old_permit_found_only_when_the_first_is_asked() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.permit = tideline_consensus::FoundingPermit::Old;
+    cluster.start_all(1..=3);
+    cluster.expect_refusal(1..=3, "tideline cluster found").await;
+    assert!(cluster.log(2).found().await.unwrap_err().message.contains("lowest number"));
+    cluster.log(1).found().await.unwrap();
+    cluster.create(3, "first").await.unwrap();
+    cluster.put_back(1, Image::default());
+    cluster.start(1);
+    cluster.expect_collections(1).await;
+}
+
 /// The delays let the other seeds write an id after the one that drew it has forgotten it.
 #[test]
 fn seeds_agree_on_one_id_whenever_one_of_them_goes_back_to_before_its_first_start() {
@@ -204,7 +218,7 @@ async fn a_founding_names_the_one_node_of_32_that_died_at_its_start_and_ends_onc
     }
 }
 
-/// A known issue: see docs/known-issues.md. To the seeds this is their first start, which needs no operator.
+/// A known issue: see docs/known-issues.md. While their permit is fresh, this is their first start to the seeds.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "serves without a write")]
 async fn seeds_that_all_go_back_to_before_their_first_start_found_no_second_cluster() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tideline_consensus::{Config, Log, Settings};
+use tideline_consensus::{Config, FoundingPermit, Log, Settings};
 use tideline_model::{NodeId, Result, Snapshot, VersionRange};
 use tideline_runtime::{Disk, Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, NodeSpec};
@@ -135,6 +135,8 @@ pub struct Cluster {
     pub peers: Vec<u32>,
     /// The nodes that have lost their permission to found the cluster, with the machine that they first had.
     pub replaced: BTreeSet<u32>,
+    /// The permit of the other nodes.
+    pub permit: FoundingPermit,
     pub voters: usize,
     pub settings: Settings,
     /// What the nodes that start from now on support.
@@ -155,6 +157,7 @@ impl Cluster {
             founders,
             peers: Vec::new(),
             replaced: BTreeSet::new(),
+            permit: FoundingPermit::Fresh,
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
@@ -197,7 +200,7 @@ impl Cluster {
             },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             peers: self.peers.iter().map(|&peer| (NodeId(peer), String::new())).collect(),
-            may_found: !self.replaced.contains(&node),
+            founding_permit: if self.replaced.contains(&node) { FoundingPermit::Absent } else { self.permit },
             vouches_for_marks: self.vouches_for_marks(node),
             voters: self.voters,
             bootstrap_disk: Arc::new(self.bootstrap_disk.entry(node).or_default().clone()),

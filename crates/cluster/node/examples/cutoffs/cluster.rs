@@ -109,7 +109,7 @@ fn config(id: NodeId, engine: Engine) -> Config {
         seeds: [(NodeId(1), "n1".into())].into(),
         voters: 1,
         peers: Default::default(),
-        may_found: true,
+        founding_permit: tideline_node::FoundingPermit::Fresh,
         vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine,

@@ -315,7 +315,7 @@ fn start_node(
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect::<BTreeMap<_, _>>(),
         voters: 3,
         peers: Default::default(),
-        may_found: true,
+        founding_permit: tideline_node::FoundingPermit::Fresh,
         vouches_for_marks: true,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),

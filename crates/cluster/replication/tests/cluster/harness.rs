@@ -216,7 +216,7 @@ impl Cluster {
                 me,
                 seeds,
                 peers: Default::default(),
-                may_found: true,
+                founding_permit: tideline_consensus::FoundingPermit::Fresh,
                 vouches_for_marks: true,
                 voters: 1,
                 bootstrap_disk,
