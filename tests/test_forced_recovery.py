@@ -1,12 +1,13 @@
 """What a cluster keeps, and what it refuses, after a force has given up the end of its log."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 import tideline
-from support import Cluster, corpus, eventually
+from support import TIMEOUT_S, Cluster, corpus, eventually
 from test_archives import Case
 from test_runbook import force_recovery, load, replace_disks
 
@@ -143,3 +144,37 @@ def test_an_archive_from_before_the_lost_stretch_takes_backups_after_a_force(own
     case.write("later", "afterwards")
     case.backup()
     assert "afterwards" in case.archived_text()
+
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("purged", ["D00001", pytest.param("in-both", marks=KNOWN_ISSUE)])
+def test_a_purge_ends_beside_the_files_of_a_collection_that_the_log_has_lost(tmp_path, monkeypatch, purged):
+    def kept(pattern):
+        return list(Path(cluster.nodes[3]["data"]).glob(pattern))
+
+    def make_another():
+        before = {it.parent for it in kept("shards/*/*.segment")}
+        lost = cluster.client().create_collection("lost", shards=1, replicas=4)
+        for _ in range(30):
+            lost.write([{"id": "in-both"}])
+        eventually("a checkpoint", lambda: {it.parent for it in kept("shards/*/*.segment")} - before)
+        cluster.stop(3)
+
+    monkeypatch.setenv("TIDELINE_SMALL_THRESHOLDS", "true")
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cases, _ = load(cluster, shards=1, replicas=4)
+        cases.write([{"id": "in-both"}])
+        eventually("a checkpoint", lambda: kept("shards/*/*.segment"))
+        force_without(cluster, make_another)
+        cluster.start(3)
+        cluster.wait_until_ready()
+        cluster.run("cluster", "confirm", "holds")
+        case = Case(cluster, "cases")
+        case.purge(purged)
+        given_up_at = time.monotonic() + (5 if purged == "in-both" else TIMEOUT_S)
+        eventually("the erasure", lambda: not case.ok("GET", "")["erasing"] or time.monotonic() > given_up_at)
+        assert not case.ok("GET", "")["erasing"] and kept("shards/*/unexplained")

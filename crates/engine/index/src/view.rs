@@ -483,6 +483,18 @@ impl View {
         purges.filter(|purge| !purge.as_ref().is_ok_and(|purge| purge.1 <= after)).collect()
     }
 
+    /// Whether any write has upserted or patched one of these ids, even beyond the view's snapshot.
+    pub fn has_written_any<'a>(&self, ids: impl IntoIterator<Item = &'a DocId>) -> Result<bool> {
+        let mut is_found = false;
+        for id in ids {
+            for segment in &*self.0.segments {
+                segment
+                    .find(HashedId::new(id.as_str()), &[Kind::Upsert, Kind::Patch], |_, _| is_found = true)?;
+            }
+        }
+        Ok(is_found)
+    }
+
     /// The ids whose content is erased in some write, although no later write purges them.
     pub fn unexplained_erasures(&self) -> Result<Vec<DocId>> {
         let segments = &*self.0.segments;

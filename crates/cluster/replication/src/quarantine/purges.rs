@@ -6,8 +6,8 @@
 //!
 //! A drop deletes the data with its collection's uid.
 //!
-//! No purge reaches data of a collection that the log has never had, or that names none. A node that keeps any is
-//! named in `erasing` until an operator has deleted it.
+//! No purge reaches data of a collection that the log has never had, or that names none. If it has an id that any
+//! collection has purged, it may be a copy, so its node is named in `erasing` until an operator has deleted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tideline_index::ShardStore as Index;
 use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
-use tideline_runtime::{Charge, Purpose};
+use tideline_runtime::{Charge, Env, Purpose};
 use tideline_scheduler::Lane;
 use tideline_state::{ClusterState, ShardRef};
 
@@ -24,6 +24,9 @@ use crate::parts::Purges;
 use crate::{Replication, replica};
 
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(30)];
+
+/// The ids that any collection has purged. They are asked for only if some data is out of the purges' reach.
+type PurgedAnywhere = Option<Arc<BTreeSet<DocId>>>;
 
 /// The quarantined folders and files.
 #[derive(Clone, Default, PartialEq)]
@@ -72,15 +75,34 @@ impl Replication {
             let mut shards = self.parts().kept_shards();
             shards.extend(erasure.contents.replicas.iter().map(|&(shard, _)| shard));
             let purges = Arc::new(self.purges_of(shards, &state, after).await?);
-            for (shard, folder) in &erasure.contents.replicas {
-                erasure.has_missed_some |= !self.erase_from_replica(*shard, folder, &state, &purges).await?;
+            let contents = &erasure.contents;
+            if !self.erase_from(contents, &state, &purges, None).await? && !erasure.has_missed_some {
+                let all = self.purges_of(state.shards().map(|it| it.0).collect(), &state, after).await?;
+                let purged = Some(Arc::new(all.into_values().flat_map(BTreeMap::into_keys).collect()));
+                erasure.has_missed_some = !self.erase_from(contents, &state, &purges, purged).await?;
             }
-            let (memory, its_state) = (self.env.memory.clone(), state.clone());
-            let erased = self.parts().with_files(move |files| files.erase_kept(&its_state, &purges, &memory));
-            erasure.has_missed_some |= !erased.await?;
             (erasure.through, erasure.pause) = (state.position(), Duration::ZERO);
         }
         Ok(())
+    }
+
+    /// Returns whether the purges have reached all the data, or all that has one of the `purged` ids if those are given.
+    async fn erase_from(
+        &self,
+        contents: &Contents,
+        state: &Arc<ClusterState>,
+        purges: &Arc<Purges>,
+        purged: PurgedAnywhere,
+    ) -> Result<bool> {
+        let mut has_reached_all = true;
+        for (shard, folder) in &contents.replicas {
+            has_reached_all &= self.erase_from_replica(*shard, folder, state, purges, purged.clone()).await?;
+        }
+        let (memory, state, purges) = (self.env.memory.clone(), state.clone(), purges.clone());
+        let may_be_purged = move |id: &DocId| purged.as_ref().is_none_or(|ids| ids.contains(id));
+        let erased =
+            self.parts().with_files(move |files| files.erase_kept(&state, &purges, may_be_purged, &memory));
+        Ok(erased.await? && has_reached_all)
     }
 
     /// Asks the shards that now have the documents of these for their purges after the position `after`.
@@ -121,13 +143,14 @@ impl Replication {
         self.env.compute_in(Lane::Long, read).await.inspect_err(|_| self.report_damage(shard))
     }
 
-    /// Returns whether purges can reach the folder. They can't if it is damaged, or of another collection.
+    /// Returns whether the folder is rid of purged content. No purge reaches one that is damaged, or of another collection.
     async fn erase_from_replica(
         &self,
         shard: ShardRef,
         folder: &str,
         state: &ClusterState,
         purges: &Purges,
+        purged: PurgedAnywhere,
     ) -> Result<bool> {
         let _turn = self.quarantine.turn.lock().await;
         if folder == replica::folder(shard) && self.replica(shard).is_some() {
@@ -149,9 +172,22 @@ impl Replication {
                     self.open_quarantined(folder.to_owned(), collection.schema.clone()).await?;
                 self.erase_from_index(index, purges.clone()).await?;
             }
-            Ok::<_, Error>(collection.is_some() || listing.files.is_empty())
+            match purged {
+                _ if collection.is_some() || listing.files.is_empty() => Ok(true),
+                Some(ids) => Ok(!self.has_any_of(ids, folder.to_owned()).await?),
+                None => Ok(false),
+            }
         };
         erase.await.or_else(|error| if error.code == ErrorCode::CorruptData { Ok(false) } else { Err(error) })
+    }
+
+    async fn has_any_of(&self, ids: Arc<BTreeSet<DocId>>, folder: String) -> Result<bool> {
+        let env = self.env.clone();
+        let look = move || {
+            let fits = |needs| require_memory(&env, needs);
+            Index::view_of_files_within(env.disk.clone(), &folder, Some(&fits))?.has_written_any(&*ids)
+        };
+        self.run_limited(&self.work_limits.checking, 0, look).await
     }
 
     async fn erase_from_index(&self, index: Index, mut purges: BTreeMap<DocId, Snapshot>) -> Result<()> {
@@ -182,7 +218,7 @@ impl Replication {
         let (env, settings) = (self.env.clone(), self.index_settings());
         let open = move || {
             Index::check_files(env.disk.clone(), &folder)?;
-            let fits = |[held, step]: [u64; 2]| env.memory.reserve(held + step, Purpose::Retention).map(drop);
+            let fits = |needs| require_memory(&env, needs);
             let index =
                 Index::open_within(env.disk.clone(), &folder, (*schema).clone(), settings, Some(&fits))?;
             let memory = env.memory.charge(index.heap_bytes());
@@ -190,4 +226,8 @@ impl Replication {
         };
         self.run_limited(&self.work_limits.checking, 0, open).await
     }
+}
+
+fn require_memory(env: &Env, [held, step]: [u64; 2]) -> Result<()> {
+    env.memory.reserve(held + step, Purpose::Retention).map(drop)
 }

@@ -162,13 +162,18 @@ impl ShardStore {
     /// Checks the last checkpoint in `folder` and shows all of it, without changing a file. It is for
     /// when the schema is lost, so use the view only to read documents and history.
     pub fn view_of_files(disk: Arc<dyn Disk>, folder: &str) -> Result<View> {
+        Self::view_of_files_within(disk, folder, None)
+    }
+
+    /// Like [`Self::view_of_files`], with `reserve` as for [`Self::open_within`].
+    pub fn view_of_files_within(disk: Arc<dyn Disk>, folder: &str, reserve: Option<Reserve>) -> Result<View> {
         Self::check_files(disk.clone(), folder)?;
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
         let open = |&file: &SegmentFile| Segment::open(&folder, &folder.path_of(&file.name(SEGMENT)), file);
         let dimensions = listing.segments().last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
-        let segments = load(&folder, &listing, &schema, &settings, None)?;
+        let segments = load(&folder, &listing, &schema, &settings, reserve)?;
         Ok(View::new(
             Arc::new(schema),
             &settings,

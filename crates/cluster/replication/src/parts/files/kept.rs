@@ -116,8 +116,14 @@ impl PartFiles {
     }
 
     /// Rewrites the kept files without dropped collections, and the content that these purges erase.
-    /// Returns whether purges reach all of them.
-    pub fn erase_kept(&self, state: &ClusterState, purges: &Purges, memory: &Memory) -> Result<bool> {
+    /// Returns whether purges reach all of them that have an id for which `may_be_purged`.
+    pub fn erase_kept(
+        &self,
+        state: &ClusterState,
+        purges: &Purges,
+        may_be_purged: impl Fn(&DocId) -> bool,
+        memory: &Memory,
+    ) -> Result<bool> {
         // A part that has lost content has another name, by which the log's replicas couldn't find it.
         if !self.catalog.lock().has_copied_kept {
             return Err(Error::new(
@@ -135,7 +141,7 @@ impl PartFiles {
                 memory.reserve(COPIES_OF_A_PART * largest_bytes.unwrap_or(0), Purpose::Retention)?;
             let fate_of = |&record: &(Digest, Entry)| match scanned.notes.get(&record.0) {
                 Some(note) => Ok(if state.has_dropped(note.uid) { Fate::Goes } else { Fate::Stays }),
-                None => self.fate_of(record, state, purges, &shared),
+                None => self.fate_of(record, state, purges, &may_be_purged, &shared),
             };
             let fates =
                 scanned.records.iter().map(fate_of).collect::<io::Result<Vec<_>>>().map_err(failure)?;
@@ -195,6 +201,7 @@ impl PartFiles {
         (name, entry): (Digest, Entry),
         state: &ClusterState,
         purges: &Purges,
+        may_be_purged: impl Fn(&DocId) -> bool,
         shared: &BTreeMap<Digest, (Note, Snapshot)>,
     ) -> io::Result<Fate> {
         let (path, collection) =
@@ -211,15 +218,16 @@ impl PartFiles {
         if uid.is_some_and(|uid| state.has_dropped(uid)) {
             return Ok(Fate::Goes);
         }
+        let changes = part.shares.iter().flat_map(|share| &share.changes);
+        let mut with_content = changes.filter(|it| it.document().is_some() || it.patch().is_some());
         if !collection.is_some_and(|it| entry.file == UNCONFIRMED || it.uid == uid) {
-            return Ok(Fate::OutOfReach);
+            let is_suspect = with_content.any(|change| may_be_purged(change.id()));
+            return Ok(if is_suspect { Fate::OutOfReach } else { Fate::Stays });
         }
         // A part without a note may be an old write that a client sent again after the purge.
         let spared_through = noted.map_or(Snapshot(0), |&(_, through)| through);
         let is_purged =
             |id: &&DocId| purges.get(&entry.shard).and_then(|it| it.get(id)) > Some(&spared_through);
-        let changes = part.shares.iter().flat_map(|share| &share.changes);
-        let with_content = changes.filter(|it| it.document().is_some() || it.patch().is_some());
         let ids = BTreeSet::from_iter(with_content.map(|change| change.id()).filter(is_purged).cloned());
         Ok(if ids.is_empty() { Fate::Stays } else { Fate::Loses(ids) })
     }

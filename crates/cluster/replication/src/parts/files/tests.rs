@@ -257,7 +257,7 @@ fn an_erasure_that_the_disk_fails_gives_up_no_other_part_and_is_tried_again() {
     }
     let mut after = before.clone();
     after.apply(Snapshot(60), &Command::DropCollection(CollectionId(50))).unwrap();
-    let erase = |files: &PartFiles| files.erase_kept(&after, &Purges::new(), &Memory::default());
+    let erase = |files: &PartFiles| files.erase_kept(&after, &Purges::new(), |_| true, &Memory::default());
     let faults =
         [(DiskFault::FailingSync, None), (DiskFault::Full, None), (DiskFault::None, Some(HEADER_BYTES))];
     for (fault, bad_byte) in faults {
