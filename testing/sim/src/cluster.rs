@@ -74,7 +74,8 @@ impl Cluster {
             let port = self.network.port(id);
             let seeds = self.seeds.clone();
             let seed = self.rng.next_u64();
-            self.machine(id).start(port, seeds, seed);
+            let now_ms = self.now_ms;
+            self.machine(id).start(port, seeds, seed, now_ms);
         }
     }
 

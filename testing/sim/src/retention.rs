@@ -342,10 +342,9 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
     let Node { replication, searcher, .. } = node;
     let options = Options::default();
     match request {
-        Request::Begin(spec, origin) => node
-            .begin_restore(spec, origin, Default::default(), None, std::time::UNIX_EPOCH)
-            .await
-            .map(|_| Reply::Done),
+        Request::Begin(spec, origin) => {
+            node.begin_restore(spec, origin, Default::default(), None).await.map(|_| Reply::Done)
+        }
         Request::Restore(writes, chain) => {
             replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)
         }

@@ -45,6 +45,7 @@ mod tail;
 mod tickets;
 mod tree;
 mod types;
+mod unused_positions;
 mod version;
 mod voter;
 
@@ -66,6 +67,7 @@ pub use config::{Config, FoundingPermit, Settings};
 pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
 pub use store::stopped;
+pub use unused_positions::position_beyond;
 
 use context::Context;
 use disks::{Heard, Identity, Refusal, ReplicasRecord, Verdict};

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
+use tideline_consensus::position_beyond;
 use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{
     Author, Change, CollectionId, DocId, Error, ErrorCode, Result, Snapshot, Version, Write,
@@ -23,16 +24,6 @@ use crate::writes::as_write_error;
 
 const NOTE_SEAL_WITHIN: Duration = Duration::from_secs(3);
 const NEW_KEYS_WITHIN: Duration = Duration::from_secs(5);
-/// No log takes commands faster than this.
-const TIME_PER_POSITION: Duration = Duration::from_micros(10);
-/// However wrong a clock is, numbers stay well within those that JavaScript and an archive's names can hold.
-const MAX_SKIPPED_POSITION: u128 = 1 << 52;
-
-/// A position that no cluster has reached, even one that skipped to the result of an earlier call.
-fn position_beyond_every_log(now: SystemTime) -> Snapshot {
-    let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    Snapshot((time.as_micros() / TIME_PER_POSITION.as_micros()).min(MAX_SKIPPED_POSITION) as u64)
-}
 
 impl Node {
     /// Deletes the documents, and at once hides all their old versions too. Replicas erase them from their
@@ -151,7 +142,6 @@ impl Node {
         origin: Origin,
         key_ends: Arc<KeyEnds>,
         scope_chains: Option<ScopeChains>,
-        now: SystemTime,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
         if scope_chains.is_some() {
@@ -168,7 +158,7 @@ impl Node {
             cluster_state = self.log.read_index().await?;
         }
         // The restore then counts every number that its source may have given out since the backup as lost.
-        let unused = position_beyond_every_log(now);
+        let unused = position_beyond(origin.through, 1, self.env.time_of_day());
         if is_new
             && cluster_state.version() >= Version::V6
             && !cluster_state.has_made(&origin)

@@ -1,6 +1,6 @@
 //! What a node needs from its machine: a disk, memory, threads to block on, and random numbers.
 //!
-//! Cluster code reaches all of these only through [`Env`], and reads the time only through `tokio::time`.
+//! Cluster code reaches all of these only through [`Env`], and measures time only through `tokio::time`.
 //! That is what allows the simulation to run the same code on one thread, and to replay a run exactly from its seed.
 
 mod account;
@@ -19,6 +19,7 @@ mod recent_searches;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
@@ -60,6 +61,8 @@ pub struct Env {
     /// Runs the CPU work of requests. Without one, that work runs on the threads for blocking work.
     scheduler: Option<Scheduler>,
     simulated: bool,
+    /// What the simulated clock showed at some instant.
+    clock: Option<(SystemTime, tokio::time::Instant)>,
     /// While this is true, simulated work waits as if every thread were busy.
     threads_are_taken: Arc<watch::Sender<bool>>,
     threads_are_prompt: Arc<AtomicBool>,
@@ -86,6 +89,7 @@ impl Env {
             rng,
             scheduler: None,
             simulated,
+            clock: None,
             threads_are_taken: Arc::default(),
             threads_are_prompt: Arc::default(),
         }
@@ -103,6 +107,19 @@ impl Env {
     /// Ends the delay of up to 39 ms that one call in 16 of simulated work has. It is for tests of shorter times.
     pub fn make_threads_prompt(&self) {
         self.threads_are_prompt.store(true, Relaxed);
+    }
+
+    /// Sets the simulated time of day, which otherwise stands still in 1970.
+    pub fn with_time_of_day(self, now: SystemTime) -> Self {
+        Self { clock: Some((now, tokio::time::Instant::now())), ..self }
+    }
+
+    pub fn time_of_day(&self) -> SystemTime {
+        match self.clock {
+            Some((shown, at)) => shown + at.elapsed(),
+            None if self.simulated => SystemTime::UNIX_EPOCH,
+            None => SystemTime::now(),
+        }
     }
 
     pub fn random(&self) -> u64 {

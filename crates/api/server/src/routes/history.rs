@@ -163,10 +163,7 @@ pub async fn begin_restore(
     let (origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(
-        &app,
-        &*app.node.begin_restore(spec, origin, key_ends, scope_chains, SystemTime::now()).await?,
-    )))
+    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, key_ends, scope_chains).await?)))
 }
 
 /// Restore writes

@@ -42,7 +42,6 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
         },
         Default::default(),
         None,
-        std::time::UNIX_EPOCH,
     );
     assert_eq!(restore.await.err().map(|error| error.code), Some(ErrorCode::NoQuorum));
     node.drain_node(&name, false).await.unwrap();
