@@ -59,11 +59,20 @@ async fn a_cluster_that_never_had_keys_can_be_seen_and_recovered_without_a_quoru
     cluster.restart(0).unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     for request in ["GET /v1/cluster", "GET /metrics", FORCE_RECOVERY] {
+        if request == FORCE_RECOVERY {
+            // Two of three voters are no quorum after a restart, and are the fewest that a force goes on with.
+            cluster.restart(1).unwrap();
+            let second = cluster.client(1);
+            eventually("the second node to listen", || async { second.live().await.ok() }).await;
+        }
         let (method, path) = request.split_once(' ').unwrap();
         let url = format!("{}{path}", cluster.nodes()[0].url);
         let send = || async { http.request(method.parse().unwrap(), &url).send().await.ok() };
         assert_eq!(eventually("the node to listen", send).await.status(), 200, "{request}");
     }
+    let [first, second] = [0, 1].map(|node| cluster.client(node));
+    second.force_recovery().await.unwrap();
+    eventually("the recovery", || async { first.collections().await.ok() }).await;
 }
 
 /// A wait for the log ends as `no_quorum` after some seconds, so `incomplete` shows that the deadline came first.
