@@ -87,6 +87,24 @@ def test_a_node_refuses_both_folders_of_another_clusters_only_voter(tmp_path):
         cluster.client().collection("foreign").describe()
 
 
+def test_a_lone_voter_without_marks_refuses_the_data_of_another_cluster(tmp_path):
+    with Cluster(tmp_path / "foreign", nodes=1) as foreign:
+        foreign.client().create_collection("foreign")
+    with Cluster(tmp_path / "own", nodes=1) as cluster:
+        home = cluster.folder / "n1"
+        eventually("the record", (home / "cluster-id").exists)
+        cluster.stop(0)
+        for name in "data", "marks":
+            shutil.rmtree(home / name)
+        shutil.copytree(foreign.folder / "n1/data", home / "data")
+        refusal = "under another configuration"
+        for _ in range(2):
+            cluster.start(0)
+            eventually("the verdict", lambda: re.search(f"foreign|{refusal}", cluster.run("status")))
+            assert refusal in cluster.run("status")
+            cluster.stop(0)
+
+
 def test_a_lone_voter_needs_no_operator_after_an_upgrade_or_the_loss_of_its_setup_id(tmp_path):
     with Cluster(tmp_path / "own", nodes=1) as cluster:
         for lacking in (

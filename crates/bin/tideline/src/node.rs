@@ -57,8 +57,8 @@ async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags
     migrate::require_done(&NodeFolders { id, name, data: env.disk.clone(), marks: marks.clone() })?;
     let is_foreign =
         matches!(cluster_of(&*env.disk), Ok(Some(cluster)) if joined.was_in_other_than(cluster.0));
-    // Marks that name no cluster yet can't be another's.
-    let vouches_for_marks = setup.vouches_for_marks() && !is_foreign || has_joined_no_cluster(&*marks);
+    // Marks that name no cluster yet can't be another's, but the data still can.
+    let vouches_for_marks = !is_foreign && (setup.vouches_for_marks() || has_joined_no_cluster(&*marks));
     if vouches_for_marks {
         record(&setup);
     }
