@@ -71,6 +71,35 @@ def test_a_snapshot_that_a_force_has_lost_shows_no_other_documents(own_cluster):
     assert answer.status_code == 409 and "another history" in answer.text
 
 
+def test_a_force_that_loses_a_restore_refuses_the_snapshots_after_it(own_cluster, tmp_path):
+    with Cluster(tmp_path / "other", nodes=1) as other:
+        moved = Case(other)
+        moved.write("a")
+        moved.backup()
+    cases, _ = load(own_cluster)
+
+    def restore_and_write():
+        own_cluster.run("restore", "--archive", "archive")
+        return cases.write([{"id": "lost"}])
+
+    lost = force_without(own_cluster, restore_and_write)
+    own_cluster.run("restore", "--archive", "archive")
+    assert Case(own_cluster, "cases").found(lost) == "conflict"
+
+
+def test_a_restore_passes_the_numbers_of_a_cluster_that_was_restored_and_forced(own_cluster, tmp_path):
+    with Cluster(tmp_path / "first", nodes=1) as first:
+        load(first)
+        Case(first, "cases").backup()
+    own_cluster.run("restore", "--archive", "archive", "--replicas", "3")
+    force_without(own_cluster, lambda: None)
+    lost = own_cluster.client().collection("cases").write([{"id": "lost"}])
+    with Cluster(tmp_path / "third", nodes=1) as third:
+        third.run("restore", "--archive", "archive")
+        assert Case(third, "cases").found(lost) == "snapshot_purged"
+        assert Case(third, "cases").write("new") > lost
+
+
 def test_a_force_that_loses_a_finished_split_keeps_the_history(tmp_path, monkeypatch):
     def files(pattern):
         return [path for node in cluster.nodes for path in Path(node["data"]).glob(pattern)]

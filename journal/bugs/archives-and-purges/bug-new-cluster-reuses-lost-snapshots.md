@@ -12,4 +12,4 @@ A fixed gap would not do: two clusters that restore one archive in turn would sk
 **Test.** `test_no_new_cluster_uses_a_number_that_was_given_out_after_the_backup`.
 
 **Cost.** It needs version 6. That cluster's snapshots have 15 digits from then on. If the source was itself restored, the clock must not be behind the time of that restore. A cluster that went back, and has passed the archive's position again, skips nothing.
-A forced recovery skips 10^12 numbers, which are 116 days of that clock. So a source that was restored elsewhere and then forced can be ahead of the clock, and its lost numbers are then used again as before.
+A forced recovery [skips by the same rule](../log-and-replicas/bug-a-force-reuses-snapshot-numbers.md).

@@ -6,8 +6,13 @@
 
 **Cause.** A snapshot is a position in the log, and the forced log went on from its own end.
 
-**Fix.** The first leader of a new lineage opens with `BeginLineage`, which skips 10^12 positions, as a restore skips past its archive. The state keeps the skipped range, and a search in it gets `conflict`.
+**Fix.** The first leader of a new lineage opens with `BeginLineage`, which skips to the time of day in units of 10 µs, [as a restore does](../archives-and-purges/bug-new-cluster-reuses-lost-snapshots.md).
+No log runs that fast, so none is ever ahead of the clock. The state keeps the skipped range, and a search in it gets `conflict`.
 
-**Test.** `test_a_snapshot_that_a_force_has_lost_shows_no_other_documents`.
+At first a force skipped 10^12 positions. That fell short if the lost stretch had a restore, and put a restored cluster 116 days ahead of the clock, beyond the next restore's skip.
+That count is now only for a clock that is plainly wrong: before 2025, or behind the log or the archive.
 
-**Cost.** Snapshots have thirteen digits after a force. It needs version 6.
+**Test.** `test_a_snapshot_that_a_force_has_lost_shows_no_other_documents`, and the two after it.
+
+**Cost.** Snapshots have 15 digits after a force. It needs version 6. If the lost history had a skip of its own, the clock must not be behind the one that made it.
+Nothing else is left of that history, so no rule could do without that.

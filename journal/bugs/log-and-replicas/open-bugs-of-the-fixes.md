@@ -5,7 +5,6 @@
 
 | bug | cause |
 |---|---|
-| Lost snapshots return after a force and a repeated restore | A force gives up the next 10^12 numbers. The lost restore had skipped far beyond those. |
 | A restore and a write silence the failure about a missing purge | The check skips live collections, and then compares only numbers. |
 | A search overruns its deadline | Its answer waits for the sync of its audit line, and only the handler knows the deadline. The sync stays, since lost lines were worse. |
 | `--encoding` garbles Unicode text files | The flag that the load file needs also applies to its text files. |

@@ -245,7 +245,7 @@ pub enum Command {
         through: Snapshot,
     },
     /// Takes the place of the first `BeginLeaderEpoch` after a forced recovery. This needs version 6.
-    BeginLineage(LeaderEpoch, tideline_model::Lineage),
+    BeginLineage(LeaderEpoch, NewLineage),
     /// Says that what the forced recoveries up to this lineage have lost was made again. This needs version 6.
     Confirm(crate::Safeguard, tideline_model::Lineage),
     /// Like `AddSigner`, for a key from before the node's start, which a lost log may have retired. This needs version 6.
@@ -395,4 +395,11 @@ impl From<Refusal> for Error {
             Refusal::Other(error) => error,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewLineage {
+    pub lineage: tideline_model::Lineage,
+    /// No earlier lineage has got beyond this position.
+    pub after: Snapshot,
 }

@@ -6,10 +6,8 @@ use std::sync::Arc;
 
 use tideline_model::{Lineage, Snapshot, Version};
 
+use crate::command::NewLineage;
 use crate::{ClusterState, Collection, Command, LeaderEpoch, Safeguard, SnapshotRange};
-
-/// No lost stretch is this long, and 256 of these still fit the integers of JavaScript.
-const SKIPPED_BY_A_FORCE: u64 = 1_000_000_000_000;
 
 impl ClusterState {
     /// Whether a recovery has been forced since the last confirmation. `lineage` is that of this state's log.
@@ -25,27 +23,32 @@ impl ClusterState {
             .filter(|it| self.version >= Version::V6 && !self.confirmed.contains_key(it))
     }
 
-    /// The command with which a leader of this lineage begins.
-    pub fn opening(&self, leader_epoch: LeaderEpoch, lineage: Lineage) -> Command {
-        match self.awaits_confirmation(Safeguard::Access, lineage) && self.last_begun() < lineage {
-            true => Command::BeginLineage(leader_epoch, lineage),
-            false => Command::BeginLeaderEpoch(leader_epoch),
+    /// The command with which a leader of this lineage begins. It tells `beyond` how many lineages may have been lost,
+    /// since the lost stretch may have had forces of its own.
+    pub fn opening(
+        &self,
+        leader_epoch: LeaderEpoch,
+        lineage: Lineage,
+        beyond: impl FnOnce(u32) -> Snapshot,
+    ) -> Command {
+        if !self.awaits_confirmation(Safeguard::Access, lineage) || lineage <= self.last_begun() {
+            return Command::BeginLeaderEpoch(leader_epoch);
         }
+        let after = beyond(lineage.0 - self.last_begun().0);
+        Command::BeginLineage(leader_epoch, NewLineage { lineage, after })
     }
 
-    /// The lost stretch may have had forces of its own, so this skips once for each lineage since the last.
     pub(crate) fn begin_lineage(
         &mut self,
         at: Snapshot,
         leader_epoch: LeaderEpoch,
-        lineage: Lineage,
+        NewLineage { lineage, after }: NewLineage,
     ) -> Snapshot {
-        let (first, forces) = (Snapshot(self.position.0 + 1), lineage.0.saturating_sub(self.last_begun().0));
+        let first = Snapshot(self.position.0 + 1);
         let effective = self.begin_leader_epoch(at, leader_epoch);
-        if effective == at && forces > 0 {
-            let last = Snapshot(at.0 + u64::from(forces) * SKIPPED_BY_A_FORCE);
-            Arc::make_mut(&mut self.given_up).insert(lineage, (first, last));
-            self.skip_past(at, last);
+        if effective == at && lineage > self.last_begun() {
+            Arc::make_mut(&mut self.given_up).insert(lineage, (first, after.max(at)));
+            self.skip_past(at, after);
         }
         effective
     }

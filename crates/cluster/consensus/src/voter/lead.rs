@@ -23,6 +23,7 @@ use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, L
 use crate::message::{Binding, LeaderError, LeaderRequest};
 use crate::state_machine::Raft;
 use crate::types::{Proposal, Types};
+use crate::unused_positions::position_beyond;
 
 /// Commits are refused while more than this many entries are waiting for a majority.
 const MAX_UNCOMMITTED: u64 = 8192;
@@ -153,8 +154,9 @@ impl Voter {
     fn opening(&self, raft: &Raft) -> Option<Command> {
         let leader_epoch = self.leader_epoch_in(raft.metrics().borrow_watched().current_term);
         let (lineage, cluster_state) = self.context.tail.whole();
+        let beyond = |lost| position_beyond(cluster_state.position(), lost, self.context.env.time_of_day());
         (cluster_state.moment().leader_epoch != Some(leader_epoch))
-            .then(|| cluster_state.opening(leader_epoch, lineage))
+            .then(|| cluster_state.opening(leader_epoch, lineage, beyond))
     }
 
     fn leader_epoch_in(&self, term: u64) -> LeaderEpoch {

@@ -323,3 +323,18 @@ fn each_force_needs_its_own_confirmations_unless_it_came_before_the_upgrade() {
         assert_eq!([awaited(&story, 2), awaited(&story, 3)], [[false, true], [true; 2]]);
     }
 }
+
+/// A known issue: see docs/known-issues.md. The seal is the same as if nothing had been written at that number.
+#[test]
+#[should_panic(expected = "a lost snapshot is answered")]
+fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster() {
+    let mut story = Story::new();
+    let origin = story.state.origin_for(story.cases());
+    let lost = story.write_on(&[1, 2]).unwrap();
+    story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
+    story.log(&beginning(&story, origin)).unwrap();
+    story.state.snapshot_for(story.cases(), Some(lost)).unwrap_err();
+    let mut other = Story::with_nodes([(0, 0); 4]);
+    other.log(&beginning(&other, story.state.origin_for(story.cases()))).unwrap();
+    assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a lost snapshot is answered");
+}
