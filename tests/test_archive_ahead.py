@@ -1,10 +1,12 @@
 """An archive that is ahead of its cluster, because the cluster's log has gone back since the backup."""
 
 import shutil
+import signal
+from types import SimpleNamespace
 
 import pytest
 
-from support import Cluster, Proxy
+from support import TIMEOUT_S, Cluster, Proxy
 from test_archives import Case
 from test_runbook import force_recovery, replace_disks
 
@@ -130,3 +132,45 @@ def test_no_new_cluster_uses_a_number_that_was_given_out_after_the_backup(case, 
             ]
             assert max(lost) < new[0] < 2**53
             lost += new
+
+
+def test_a_backup_erases_no_hold_that_a_restore_from_an_older_archive_lacked(case):
+    cluster = case.cluster
+    case.backup("weekly")
+    cluster.run("hold", case.name, "trial")
+    case.backup()
+    with Cluster(cluster.folder.with_name("new"), nodes=1) as new:
+        new.run("restore", "--archive", "weekly")
+        assert "only the archive has the legal hold trial" in new.refuse("backup", "--archive", "archive")
+        for flags in [[], ["--release"]]:
+            assert "trial" in (case.folder / "manifest.json").read_text()
+            new.run("hold", case.name, "trial", *flags)
+            new.run("backup", "--archive", "archive")
+
+
+def restore_all_but_the_writes(cluster):
+    def request(method, url, content):
+        if content[:1] not in b"{":
+            command.kill()
+            return cluster.http.get(f"{cluster.urls[0]}/v1/cluster")
+        return cluster.http.request(method, url, content=content)
+
+    link = SimpleNamespace(urls=cluster.urls, http=SimpleNamespace(request=request))
+    with Proxy(link, lambda path, request, answer: answer) as proxy:
+        command = cluster.spawn("restore", "--archive", "archive", "--url", proxy.url)
+        assert command.wait(TIMEOUT_S) == -signal.SIGKILL
+
+
+def test_a_restore_that_goes_on_with_a_fork_keeps_no_keys_of_the_first_archive(case, tmp_path):
+    case.write("lost", idempotency_key="lost")
+    case.backup()
+    go_back(case.cluster)
+    for _ in range(20):
+        case.write("since")
+    case.backup("fork")
+    with Cluster(tmp_path / "new", nodes=1) as new:
+        restore_all_but_the_writes(new)
+        new.run("restore", "--archive", "fork")
+        copy = Case(new, case.name)
+        copy.write("lost", idempotency_key="lost")
+        assert copy.found() == ["first", "lost", "since"]

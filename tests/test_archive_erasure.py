@@ -6,7 +6,7 @@ import pytest
 
 from test_archive_ahead import go_back, restart
 from test_archives import Case
-from test_archives_that_change import lone_node  # noqa: F401
+from test_archives_that_change import lone_node, new_recipient  # noqa: F401
 from test_s3 import bucket, refusal, store  # noqa: F401
 
 
@@ -129,3 +129,46 @@ def test_a_resumed_backup_warns_of_a_bucket_with_old_versions(cluster, bucket): 
     resumed, idle = (bucket.backup(case, lambda _, forward: forward()) for _ in range(2))
     assert "went on from" in resumed.stdout and "old versions" in resumed.stderr
     assert (idle.returncode, idle.stderr) == (0, "")
+
+
+def test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks(lone_node):  # noqa: F811
+    case, backup = Case(lone_node), ["backup", "--archive", "archive"]
+    for name in ["a", "a2", "a3"]:
+        case.write(name, "secret")
+    case.backup()
+    case.purge("a", "a2")
+    case.purge("a3")
+    case.ok("DELETE", "")
+    for repeated in [[], ["b"], ["a3"], ["a"], ["a2", "c"]]:
+        assert lone_node.refuse(*backup).strip().endswith(f"dropped ones: {case.name}")
+        lone_node.run("restore", "--archive", "archive")
+        case.write("b")
+        if repeated:
+            case.purge(*repeated)
+        said = lone_node.spawn(*backup).communicate()[1]
+        assert ("has undone the purge" in said) == ("secret" in case.archived_text())
+        case.ok("DELETE", "")
+    lone_node.run(*backup)
+    assert "secret" not in case.archived_text()
+
+
+@pytest.mark.parametrize("was_encrypted", [False, True])
+def test_backups_fail_until_the_files_that_an_encryption_replaced_are_deleted(
+    cluster,
+    bucket,  # noqa: F811
+    monkeypatch,
+    was_encrypted,
+):
+    case = Case(cluster, shards=1)
+    backup = ["backup", case.name, "--archive", bucket.archive]
+    case.write("a", "secret")
+    cluster.run(*backup, *["--recipient", new_recipient("old")] * was_encrypted)
+    with bucket.behind(allow_no_deletion) as url, monkeypatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT", url)
+        for flags in [["--recipient", new_recipient("new")]] * 2 + [[]]:
+            assert "unencrypted content" in cluster.refuse(*backup, *flags)
+    cluster.run(*backup)
+    assert len(bucket.runs()) == 1 and not any("unfinished" in key for key in bucket.keys())
+    case.write("b")
+    assert bucket.backup(case, interrupt).returncode == 1
+    assert bucket.backup(case, allow_no_deletion).returncode == 0

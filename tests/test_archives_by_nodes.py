@@ -167,3 +167,11 @@ def test_one_lost_shard_is_restored_alone_but_not_from_an_archive_that_lacks_one
         assert not list(cluster.folder.glob("*/data/shards/*.kept"))
         Path("answer.json").write_text(json.dumps(answer))
         cluster.run("rerun", "answer.json")
+
+
+def test_a_shard_that_serves_is_called_not_lost_although_its_archive_is_old(cluster):
+    case = Case(cluster, shards=1)
+    case.write("a")
+    case.backup()
+    cluster.run("purge", case.name, "a", "--yes")
+    assert "is not lost" in cluster.run("restore", case.name, "--archive", "archive", "--lost-shard", 0)

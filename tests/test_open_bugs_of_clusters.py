@@ -27,16 +27,3 @@ def test_a_force_that_loses_a_restore_refuses_the_snapshots_after_it(own_cluster
     own_cluster.run("restore", "--archive", "archive")
     found = Case(own_cluster, "cases").found(lost)
     assert isinstance(found, str) or "lost" in found
-
-
-def test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks(own_cluster):
-    case, backup = Case(own_cluster), ["backup", "--archive", "archive"]
-    case.write("a", "secret")
-    case.backup()
-    case.purge("a")
-    case.drop_and_restore()
-    case.write("b")
-    codes = [own_cluster.spawn(*backup).wait()]
-    case.ok("DELETE", "")
-    codes.append(own_cluster.spawn(*backup).wait())
-    assert any(codes) or "secret" not in case.archived_text()

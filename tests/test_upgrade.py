@@ -323,3 +323,22 @@ def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade(previou
         firm.call("POST", "/purge", {"ids": ["advice1"]})
         assert_verdict(firm.disclose(unaffected), 4, "with 10 withheld")
         assert "only a whole archive" in cluster.refuse(*firm.disclosing(old)[1])
+
+
+def test_a_backup_is_refused_unchanged_by_a_node_of_the_other_release(earlier, tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        fill(cluster.client().create_collection("cases", **SCHEMA), 3)
+        backup = [earlier, "backup", "--archive=archive"]
+        assert subprocess.run(backup, env=os.environ | cluster.env, timeout=TIMEOUT_S).returncode == 1
+        assert not list(Path("archive").rglob("*.json"))
+
+
+def test_a_node_of_0_7_refuses_this_programs_backup_and_takes_its_restore(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1, program=program_of("0.7.0")) as cluster:
+        fill(cluster.client().create_collection("cases", **SCHEMA), 3)
+        assert "of an earlier release" in cluster.refuse("backup", "--archive=archive")
+        assert not os.listdir("archive")
+        backup = [program_of("0.7.0"), "backup", "--archive=archive"]
+        subprocess.run(backup, env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
+        cluster.http.delete(f"{cluster.urls[0]}/v1/collections/cases").raise_for_status()
+        cluster.run("restore", "--archive=archive")

@@ -9,6 +9,10 @@
 **Fix.** From version 6 on, the log remembers the number of a dropped collection's last purge. A backup of all collections compares it with each folder that it has not visited, and fails until the operator has restored and purged that collection, or taken the folder away.
 It can't erase by itself. The archive's hash chain must explain each erasure by a purge, and the writes that lead to that purge went with the drop. To refuse the drop would not help, since the cluster doesn't know its archives.
 
-**Test.** `test_backups_fail_while_a_dropped_collection_has_purged_content`.
+A restore and any write then silenced that failure, since the archive's last write had passed the purge. So the command also sends the ranges that the archive's history has lost.
+And the log keeps short hashes of the ids of the latest purges, from which each later purge takes those that it names. A purge in a lost range counts as missing until none of its hashes is left.
+While the restored collection lives, its backups name that purge and succeed, since the archive then has nothing that the cluster lacks, and the restore may have been meant to undo it.
 
-**Cost.** Two numbers in the cluster state for each such drop. The backup fails too if the purged documents were newer than the archive. Earlier drops, and those of another cluster, are not known.
+**Test.** `test_backups_fail_while_a_dropped_collection_has_purged_content`, `test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks`.
+
+**Cost.** Two numbers in the cluster state for each such drop, and up to 4,096 hashes of five bytes for each collection with purges. Of a larger purge a sample of 256 is kept, so a repeat that leaves out a few of its ids may pass. The backup fails too if the purged documents were newer than the archive. Earlier drops, and those of another cluster, are not known.

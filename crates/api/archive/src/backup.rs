@@ -23,6 +23,7 @@ use crate::encryption::Recipients;
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{are_copies, kind_of, last_write_in};
+use crate::outdated;
 use crate::plan::{Progress, make_purges_wait, plan, repeat};
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
@@ -70,6 +71,8 @@ pub struct BackupSummary {
     pub unerased: u64,
     /// Whether the collection has had a purge since the seal, whose content the archive may therefore hold.
     pub lacks_a_purge: bool,
+    /// See [`Plan::undone_purge`].
+    pub undone_purge: Option<Snapshot>,
     /// How many files that are no longer needed, and hold nothing purged, the store would not delete.
     pub undeleted: u64,
     /// Whether the store keeps old versions of runs that this backup has deleted, purged content included.
@@ -396,6 +399,8 @@ impl Backup<'_> {
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
         ensure!(are_all_there, Overtaken);
+        let outdated =
+            outdated::note(archive, collection, &mut files, is_newly_encrypted && old.is_some()).await?;
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
         self.reading_key.forget();
         // Version 1 has its keys under a name without a digest.
@@ -410,7 +415,12 @@ impl Backup<'_> {
                 (Ok(()), run) => {
                     self.summary.keeps_old_versions |= run.is_some() && self.claim.keeps_old_versions()
                 }
-                (Err(error), Some(last_write)) if must_erase(name, last_write) => {
+                (Err(error), Some(last_write))
+                    if must_erase(name, last_write)
+                        || outdated.contains(name)
+                        || !manifest.recipients.is_empty()
+                            && outdated::may_be_plain(archive, collection, name, files[name]).await =>
+                {
                     return Err(error.context(NotErased(manifest.seal)));
                 }
                 (Err(_), _) => self.summary.undeleted += 1,
@@ -419,6 +429,7 @@ impl Backup<'_> {
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,
             lacks_a_purge: self.has_purge_after(&manifest.seal).await,
+            undone_purge: plan.undone_purge,
             is_encrypted: !manifest.recipients.is_empty(),
             seal: manifest.seal,
             by_nodes: (plan.nodes > 0).then(|| failure_of_nodes.get().cloned().map_or(Ok(()), Err)),

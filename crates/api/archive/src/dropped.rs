@@ -14,9 +14,8 @@ use crate::wire::{Dropped, PlanRequest};
 /// Fails if the archive may hold content that was purged from a collection which the cluster has since dropped.
 pub async fn require_purges_of_dropped(nodes: &Failover, collection: &str, archive: &Archive) -> Result<()> {
     let request = PlanRequest {
-        location: archive.address()?,
         dropped: Some(describe(archive, collection).await?),
-        purges_wait: None,
+        ..PlanRequest::new(archive.address()?)
     };
     let Err(failure) = repeat(nodes, |node| ask(node, collection, "plan", &request)).await else {
         return Ok(());
@@ -33,12 +32,12 @@ pub async fn require_purges_of_dropped(nodes: &Failover, collection: &str, archi
 
 async fn describe(archive: &Archive, collection: &str) -> Result<Dropped> {
     let Ok(reader) = archive.reader(collection).await else {
-        return Ok(Dropped { created: None, erased_through: Snapshot(0) });
+        return Ok(Dropped { created: None, erased_through: Snapshot(0), lost: Vec::new() });
     };
     let mut leftovers = archive.files(collection).await?;
     reader.files().iter().for_each(|(name, _)| _ = leftovers.remove(name));
     let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
     let listed = if owes_erasure { Snapshot(0) } else { reader.seal().last_write };
     let erased_through = leftovers.keys().filter_map(|name| last_write_in(name)).fold(listed, Snapshot::min);
-    Ok(Dropped { created: Some(reader.seal().created), erased_through })
+    Ok(Dropped { created: Some(reader.seal().created), erased_through, lost: reader.seal().lost.clone() })
 }

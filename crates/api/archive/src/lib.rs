@@ -22,6 +22,7 @@ mod keys;
 mod manifest;
 mod merge;
 mod names;
+mod outdated;
 mod partition;
 mod plan;
 mod reader;

@@ -60,16 +60,39 @@ pub async fn ask_with_retries(
     match repeat(nodes, |node| ask(node, collection, step, request)).await {
         Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
             repeat(nodes, |node| async move { node.collection(collection).await }).await?;
-            let message = "the node at --url is of an earlier release: name an upgraded one, or use that release's command";
-            Err(Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message)))
+            Err(of_earlier_release())
         }
         reply => reply,
     }
 }
 
 pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
-    let request = PlanRequest { location: archive.address()?, dropped: None, purges_wait: None };
-    Ok(serde_json::from_slice(&ask_with_retries(nodes, collection, "plan", &request).await?)?)
+    match ask_with_retries(nodes, collection, "plan", &PlanRequest::new(archive.address()?)).await {
+        Err(failure) if is_from_0_7(&failure) => Err(of_earlier_release().into()),
+        reply => Ok(serde_json::from_slice(&reply?)?),
+    }
+}
+
+/// Unlike a backup, a restore also works with a node of 0.7.0.
+pub async fn plan_restore(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
+    let request = PlanRequest::new(archive.address()?);
+    let reply = match ask_with_retries(nodes, collection, "plan", &request).await {
+        Err(failure) if is_from_0_7(&failure) => {
+            ask_with_retries(nodes, collection, "plan", &PlanRequest { release: None, ..request }).await
+        }
+        reply => reply,
+    };
+    Ok(serde_json::from_slice(&reply?)?)
+}
+
+fn is_from_0_7(failure: &Failure) -> bool {
+    failure.code() == Some(ErrorCode::InvalidRequest) && failure.to_string().contains("unknown field")
+}
+
+fn of_earlier_release() -> Failure {
+    let message =
+        "the node at --url is of an earlier release: name an upgraded one, or use that release's command";
+    Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message))
 }
 
 /// Asks once that purges wait, or go on. There is no plan if that fails, as it does on a node of an earlier release.
@@ -79,6 +102,6 @@ pub async fn make_purges_wait(
     archive: &Archive,
     wait: bool,
 ) -> Option<Plan> {
-    let request = PlanRequest { location: archive.address().ok()?, dropped: None, purges_wait: Some(wait) };
+    let request = PlanRequest { purges_wait: Some(wait), ..PlanRequest::new(archive.address().ok()?) };
     serde_json::from_slice(&nodes.ask_each(|node| ask(node, collection, "plan", &request)).await.ok()?).ok()
 }

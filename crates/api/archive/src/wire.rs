@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_model::{DocId, NodeId, Snapshot};
+use tideline_model::{DocId, NodeId, Snapshot, Version};
 
 use crate::binary::{Input, Output};
 use crate::encryption::Recipients;
@@ -20,6 +20,9 @@ pub const JOB_LEASE: Duration = Duration::from_secs(10);
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PlanRequest {
+    /// The newest cluster version that the command's release knows. That of 0.7.0 sends none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<Version>,
     /// The archive, as an absolute path or a URL.
     pub location: String,
     /// With this, the reply is `conflict` if the collection was dropped with a purge that the archive lacks.
@@ -30,6 +33,12 @@ pub struct PlanRequest {
     pub purges_wait: Option<bool>,
 }
 
+impl PlanRequest {
+    pub fn new(location: String) -> Self {
+        Self { release: Some(Version::V6), location, dropped: None, purges_wait: None }
+    }
+}
+
 /// What an archive has of a collection that the cluster doesn't.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +47,8 @@ pub struct Dropped {
     pub created: Option<Snapshot>,
     /// No file holds anything that a purge up to this write erases.
     pub erased_through: Snapshot,
+    /// The exceptions: the first and last of each range of writes that the archived history has lost by a restore.
+    pub lost: Vec<(Snapshot, Snapshot)>,
 }
 
 /// What a command must know of the cluster to divide its work.
@@ -50,6 +61,9 @@ pub struct Plan {
     pub last_write: Snapshot,
     /// It is 0 if there has been none.
     pub last_purge: Snapshot,
+    /// A purge that the collection's restore has undone, and that nobody has repeated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undone_purge: Option<Snapshot>,
     /// The first and last of each range of positions that a forced recovery has given up.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub given_up: Vec<(Snapshot, Snapshot)>,

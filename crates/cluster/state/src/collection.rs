@@ -194,6 +194,9 @@ pub struct Ancestor {
     pub(crate) keys_end_at_tick: u64,
 }
 
+/// The numbers of purges, oldest first, each with some of its ids that no later one has named.
+pub(crate) type PurgedIds = Vec<(Snapshot, crate::IdHashes)>;
+
 /// What is remembered of the dropped collections of one name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Namesakes {
@@ -204,4 +207,7 @@ pub(crate) struct Namesakes {
     /// The last purge of each that had one and was dropped from version 6 on, by the snapshot of its creation.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) last_purges: BTreeMap<Snapshot, Snapshot>,
+    /// Likewise the latest purges, also of the collection that has the name now.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) purged_ids: BTreeMap<Snapshot, Arc<PurgedIds>>,
 }

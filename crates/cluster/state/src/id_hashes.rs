@@ -89,6 +89,16 @@ impl IdHashes {
         self.0.as_chunks().0
     }
 
+    /// The first hashes are those of a random sample of the ids.
+    pub(crate) fn sample(&self, count: usize) -> Self {
+        Self(self.0[..self.bytes().min(count * HASH_BYTES)].into())
+    }
+
+    pub(crate) fn without(&self, other: &Self) -> Self {
+        let stays = |hash: &[u8; HASH_BYTES]| other.hashes().binary_search(hash).is_err();
+        Self(Vec::from_iter(self.hashes().iter().copied().filter(stays)).as_flattened().into())
+    }
+
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         let (few, many) = if self.bytes() <= other.bytes() { (self, other) } else { (other, self) };
         let (few, many) = (few.hashes(), many.hashes());

@@ -64,6 +64,19 @@ struct Generation {
     by_collection: KeysByCollection,
 }
 
+/// The collection whose restore the command would have go on to other writes. It must then take its keys from the new
+/// archive alone, since that may be of a fork.
+fn redirected_restore(state: &ClusterState, command: &Command) -> Option<CollectionId> {
+    let (Command::BeginRestore { spec, origin, .. } | Command::BeginRestoreInGroups { spec, origin, .. }) =
+        command
+    else {
+        return None;
+    };
+    let collection = state.collection(&spec.name).ok().filter(|_| state.version() >= Version::V6)?;
+    (collection.can_go_on_to(origin) && collection.origin.as_ref()?.chain != origin.chain)
+        .then_some(collection.id)
+}
+
 impl IdempotencyTable {
     /// Like [`ClusterState::apply`], except that a command with a known ticket, or a commit with a known key,
     /// changes nothing and gets its first outcome again.
@@ -81,7 +94,12 @@ impl IdempotencyTable {
                 None => state.check_scope_links(commit)?,
             }
         }
+        let redirected = redirected_restore(state, command);
         let effective = state.apply(at, command)?;
+        if let Some(id) = redirected {
+            let groups = self.restored.values_mut().filter(|group| group.contains_key(&id));
+            groups.for_each(|group| _ = Arc::make_mut(group).remove(&id));
+        }
         match command {
             Command::Commit(commit) | Command::Purge(commit) => self.remember(state, commit, at),
             Command::RestoreKeys { collection, keys, .. } if effective == at => {

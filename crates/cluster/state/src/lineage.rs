@@ -13,10 +13,13 @@ use tideline_signature::PublicKey;
 
 use crate::collection::Namesakes;
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
-use crate::{Ancestor, ClusterState, Collection, IdempotencyHash, Origin, Outcome, SnapshotRange};
+use crate::{Ancestor, ClusterState, Collection, Commit, IdempotencyHash, Origin, Outcome, SnapshotRange};
 
 /// A key outlasts this many restores within its day.
 const MAX_SALTS: usize = 64;
+/// How many hashes of purged ids are kept for one collection, and for one of its purges.
+const PURGED_IDS: usize = 4096;
+const IDS_OF_A_PURGE: usize = 256;
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
@@ -72,10 +75,55 @@ impl ClusterState {
         Ok(at)
     }
 
-    /// The last purge of the dropped collection that had this name and was `created` then, or else of any with the name.
-    pub fn last_purge_of_dropped(&self, name: &str, created: Option<Snapshot>) -> Option<Snapshot> {
-        let purges = &self.namesakes.get(name)?.last_purges;
-        created.map_or_else(|| purges.values().max(), |created| purges.get(&created)).copied()
+    /// A purge of the dropped collection that had this name and was `created` then, or else of any with the name, which an
+    /// archive lacks. That has the purges up to `through`, except for the `lost` ones.
+    pub fn purge_missing_from(
+        &self,
+        name: &str,
+        created: Option<Snapshot>,
+        through: Snapshot,
+        lost: &[SnapshotRange],
+    ) -> Option<Snapshot> {
+        let namesakes = self.namesakes.get(name)?;
+        let purges = &namesakes.last_purges;
+        let last = *created.map_or_else(|| purges.values().max(), |created| purges.get(&created))?;
+        if last > through || is_among(last, lost) { Some(last) } else { namesakes.unrepeated(created?, lost) }
+    }
+
+    /// A purge of this cluster that the collection's archive lacked, and that has not been repeated since its restore.
+    pub fn undone_purge(&self, collection: &Collection) -> Option<Snapshot> {
+        self.namesakes
+            .get(&*collection.name)?
+            .unrepeated(created(collection), &self.lost_snapshots(collection))
+    }
+
+    /// Remembers enough of a purge's ids to tell whether it has been repeated, if a restore should undo it.
+    pub(crate) fn remember_purge(&mut self, at: Snapshot, commit: &Commit) {
+        if self.version < Version::V6 {
+            return;
+        }
+        let collection = self.collections[&commit.collection].clone();
+        let purges =
+            Arc::make_mut(self.namesakes_of(&collection).purged_ids.entry(created(&collection)).or_default());
+        // A purge with too many ids for hashes counts as naming all.
+        let Some(ids) = &commit.ids else { return purges.clear() };
+        purges.iter_mut().filter(|it| it.1.overlaps(ids)).for_each(|it| it.1 = it.1.without(ids));
+        purges.push((at, ids.sample(IDS_OF_A_PURGE)));
+        let mut left: usize = purges.iter().map(|it| it.1.count()).sum();
+        purges.retain(|(_, ids)| {
+            let fits = left <= PURGED_IDS;
+            left -= ids.count();
+            fits && ids.count() > 0
+        });
+    }
+
+    fn namesakes_of(&mut self, collection: &Collection) -> &mut Namesakes {
+        let name = collection.name.to_string();
+        // Nothing is known of the collections that were dropped under an earlier version.
+        let first_created = if self.dropped.contains_key(&name) { Snapshot(0) } else { created(collection) };
+        Arc::make_mut(&mut self.namesakes)
+            .entry(name)
+            .or_insert(Namesakes { first_created, ..Namesakes::default() })
     }
 
     /// Remembers a collection that is being dropped, before its name is marked as dropped.
@@ -83,15 +131,10 @@ impl ClusterState {
         if self.version < Version::V4 {
             return;
         }
-        let name = collection.name.to_string();
-        let created = collection.origin.as_ref().map_or(Snapshot(collection.id.0), |origin| origin.created);
-        // Nothing is known of the collections that were dropped under an earlier version.
-        let first_created = if self.dropped.contains_key(&name) { Snapshot(0) } else { created };
-        let ticks = self.ticks;
+        let (created, ticks, version) = (created(collection), self.ticks, self.version);
         let is_recent = |ancestor: &Ancestor| ticks < ancestor.keys_end_at_tick;
-        let namesakes = Arc::make_mut(&mut self.namesakes).entry(name);
-        let namesakes = namesakes.or_insert(Namesakes { first_created, ..Namesakes::default() });
-        if self.version >= Version::V6 && collection.last_purge() > Snapshot(0) {
+        let namesakes = self.namesakes_of(collection);
+        if version >= Version::V6 && collection.last_purge() > Snapshot(0) {
             let last_purge = namesakes.last_purges.entry(created).or_default();
             *last_purge = collection.last_purge().max(*last_purge);
         }
@@ -128,7 +171,19 @@ impl ClusterState {
     }
 }
 
+fn created(collection: &Collection) -> Snapshot {
+    collection.origin.as_ref().map_or(Snapshot(collection.id.0), |origin| origin.created)
+}
+
+fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
+    ranges.iter().any(|&(first, last)| (first..=last).contains(&number))
+}
+
 impl Namesakes {
+    fn unrepeated(&self, created: Snapshot, lost: &[SnapshotRange]) -> Option<Snapshot> {
+        self.purged_ids.get(&created)?.iter().map(|it| it.0).find(|&number| is_among(number, lost))
+    }
+
     /// The collection that had the name at the position `through`, and its ancestors.
     fn as_of(&self, through: Snapshot) -> Option<Vec<Ancestor>> {
         let existed = |dropped: &Ancestor| (Snapshot(dropped.id.0)..dropped.through).contains(&through);

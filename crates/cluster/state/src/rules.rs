@@ -366,6 +366,7 @@ impl ClusterState {
         self.check_commit(commit)?;
         if commit.purges {
             collection.allows_purge(commit.checked_at)?;
+            self.remember_purge(at, commit);
         }
         let collection = self.collection_mut(commit.collection);
         collection.last_write = at;

@@ -104,26 +104,33 @@ impl Archiving {
     }
 
     pub async fn plan(&self, name: &str, request: &PlanRequest) -> Result<Plan> {
-        let PlanRequest { location, dropped, purges_wait } = request;
+        let PlanRequest { release, location, dropped, purges_wait } = request;
         if let Some(must_wait) = *purges_wait {
             self.make_purges_wait(name, must_wait).await;
         }
         let cluster_state = self.node.log.read_index().await?;
         if let Some(dropped) = dropped
-            && let Some(purge) = cluster_state.last_purge_of_dropped(name, dropped.created)
-            && purge > dropped.erased_through
+            && let Some(purge) =
+                cluster_state.purge_missing_from(name, dropped.created, dropped.erased_through, &dropped.lost)
         {
             let message =
                 format!("it was dropped before its purge at write {purge} had reached this archive");
             return Err(Error::new(ErrorCode::Conflict, message));
         }
         let collection = cluster_state.collection(name)?;
+        // A restore asks only once it has made its collection, and so may as well finish.
+        if release.is_none() && !collection.is_restoring {
+            return Err(Error::invalid(
+                "this command is of an earlier release than the node: use the node's own",
+            ));
+        }
         let is_allowed = self.archives.allows(location) && cluster_state.version() >= Version::V5;
         Ok(Plan {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
             last_write: collection.last_write,
             last_purge: collection.last_purge(),
+            undone_purge: cluster_state.undone_purge(collection),
             given_up: cluster_state.given_up_for(collection).collect(),
             nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
             streams: self.stream_count,

@@ -75,16 +75,17 @@ impl Archiving {
             (self.node.collection(name).await?, lost);
         let shard =
             collection.shards.get(index as usize).ok_or_else(|| Error::invalid("there is no such shard"))?;
-        // Any later writes may still be in the replicas' parts.
+        let reply: BatchReply = self.send(vec![shard.replicas[0].node], name, Errand::Refill(batch)).await?;
+        // The first batch is empty, so nothing has changed yet. Any later writes may still be in the replicas' parts.
         let needed = shard.trimmed.number;
-        if end < needed {
+        if end < needed && reply.lost_shard_has.is_some() {
             let message = format!(
                 "shard {index} needs the writes up to {needed}, and the archive ends with {end}. \
                  Use a newer archive, or drop the collection and restore all of it"
             );
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        self.send(vec![shard.replicas[0].node], name, Errand::Refill(batch)).await
+        Ok(reply)
     }
 
     pub(super) async fn refill_here(&self, name: &str, batch: Bytes) -> Result<BatchReply> {

@@ -190,6 +190,9 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
             seal.last_write
         );
     }
+    if let Some(purge) = summary.undone_purge {
+        eprintln!("{name}: its restore has undone the purge at write {purge}: purge those documents again");
+    }
     if keeps_old_versions {
         eprintln!(
             "{name}: the bucket keeps old versions of the replaced files, with any purged content, until you delete them"

@@ -89,6 +89,14 @@ pub(super) fn better_votes(nodes: &[&NodeSpec], voters: &BTreeSet<NodeId>) -> Op
     Some(voters.iter().map(|&voter| if voter == from { to } else { voter }).collect())
 }
 
+/// The zone that would have three of any five votes, although the others have a node each for two of three.
+pub(super) fn zone_with_most_of_five(state: &ClusterState) -> Option<Vec<NodeId>> {
+    let mut zones = Vec::from_iter(nodes_by_zone(state).into_values());
+    zones.sort_by_key(Vec::len);
+    let is_lopsided = zones.len() == 3 && zones[1].len() == 1 && zones[2].len() >= 3;
+    zones.pop().filter(|_| is_lopsided && state.nodes().all(|node| node.may_hold_replicas()))
+}
+
 /// Of four voters, three that lie on three machines or in three zones, if the four don't lie on four. Two of four
 /// votes are indispensable, whereas one of three is not.
 pub(super) fn three_of_four(nodes: &[&NodeSpec], voters: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tideline_model::NodeId;
 
 use super::absences::Health;
-use super::spread::{better_votes, three_of_four};
+use super::spread::{better_votes, three_of_four, zone_with_most_of_five};
 use crate::ClusterState;
 use crate::placement::crowding;
 
@@ -17,7 +17,7 @@ const NODES_FOR_FIVE_VOTERS: usize = 10;
 /// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
 /// the set grows to `count`, or else to three or two, if there are enough live nodes. If nobody can replace a voter
 /// that has left, the set shrinks. If nothing else is to be done, one vote moves to spread them better,
-/// or a fourth that is in the way is given up.
+/// or a fifth or fourth that is in the way is given up.
 pub fn plan_voters(
     state: &ClusterState,
     health: impl Fn(NodeId) -> Health,
@@ -29,6 +29,10 @@ pub fn plan_voters(
     }
     let is_large = state.nodes().filter(|node| !node.draining).count() >= NODES_FOR_FIVE_VOTERS;
     let count = if is_large { count.max(5) } else { count };
+    let large_zone = zone_with_most_of_five(state).filter(|zone| {
+        voters.iter().filter(|it| !zone.contains(it) && state.node(**it).is_some()).count() == 2
+    });
+    let count = if large_zone.is_some() { count.min(SAFE_VOTERS) } else { count };
     let is_fit = |id| health(id) == Health::Alive && !state.is_leaving(id);
     let fit = Vec::from_iter(state.nodes().map(|node| &node.spec).filter(|node| is_fit(node.id)));
     let is_unfit = |&&id: &&NodeId| health(id) == Health::Dead || state.is_leaving(id);
@@ -45,7 +49,11 @@ pub fn plan_voters(
     let planned = [count, SAFE_VOTERS, 2, 0].into_iter().find_map(|size| fill(size.max(voters.len())));
     let planned = planned.or_else(|| without_a_leaver(state, &health, voters)).filter(|it| it != voters);
     let are_all_fit = fit.iter().filter(|node| voters.contains(&node.id)).count() == voters.len();
-    let spread = || better_votes(&fit, voters).or_else(|| three_of_four(&fit, voters));
+    let four_of_five = || {
+        let last = *large_zone.as_ref()?.iter().rfind(|node| voters.contains(node))?;
+        (voters.len() >= 5).then(|| voters - &BTreeSet::from([last]))
+    };
+    let spread = || better_votes(&fit, voters).or_else(four_of_five).or_else(|| three_of_four(&fit, voters));
     planned.or_else(|| spread().filter(|_| are_all_fit)).unwrap_or_else(|| voters.clone())
 }
 

@@ -107,3 +107,18 @@ fn a_fourth_vote_is_given_up_only_if_that_makes_each_zone_dispensable() {
         assert_eq!(planned(&zones), [1, 2, 3, 4]);
     }
 }
+
+#[test]
+fn no_one_of_three_zones_keeps_most_of_the_votes() {
+    let settled = |zones: &[u8], count: u32| {
+        let state = zoned(zones, &[]);
+        let next = |voters: &_| plan_voters(&state, |_| Health::Alive, voters, 5);
+        let voters = (0..9).fold((1..=count).map(|it| NodeId(it as _)).collect(), |voters, _| next(&voters));
+        assert_eq!(next(&voters), voters);
+        Vec::from_iter(voters.into_iter().map(|node| zones[node.0 as usize - 1]))
+    };
+    assert_eq!(settled(&[1, 2, 0, 0, 0], 5), [1, 2, 0]);
+    assert_eq!(settled(&[0, 0, 0, 0, 0, 0, 0, 0, 1, 2], 5), [0, 1, 2]);
+    assert_eq!(settled(&[1, 2, 0, 0, 0, 1], 3), [1, 2, 0, 0, 1]);
+    assert_eq!(settled(&[1, 1, 0, 0, 0], 5), [1, 1, 0, 0, 0]);
+}
