@@ -119,8 +119,8 @@ impl From<SyntaxBody> for Syntax {
 
 impl TermsRequest {
     /// The term on each of a list's lines, or why it can't be told. There must be no blank lines or comments.
-    pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
-        term_list::terms_in(lines)
+    pub fn terms_in(lines: &[impl AsRef<str>], syntax: Syntax) -> Vec<Result<String>> {
+        term_list::terms_in(lines, syntax)
     }
 
     fn is_too_long(&self) -> bool {
@@ -173,7 +173,8 @@ impl ReportRequest {
         if asked.is_too_long() || !is_pasted && asked.terms.iter().all(|term| Match::parse(term).is_ok()) {
             return Ok(self);
         }
-        let lines = Vec::from_iter(TermsRequest::terms_in(&asked.terms).into_iter().zip(&asked.terms));
+        let lines =
+            Vec::from_iter(TermsRequest::terms_in(&asked.terms, syntax).into_iter().zip(&asked.terms));
         // The terms are parsed here too, so that one error names every bad one.
         asked.terms = TermReport::each_term(&lines, |(plain, given)| {
             let term =

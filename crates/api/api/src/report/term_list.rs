@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
-use tideline_model::{Error, Result};
+use tideline_model::{Error, Match, Result, Syntax};
 
 /// A number or a letter that counts the items of a list.
 const COUNTER: &str = r"(?:\d{1,4}(?:\.\d{1,3})*[a-z]?|[a-z]|[ivx]{2,6})";
@@ -44,7 +44,40 @@ fn pattern(source: &str) -> Regex {
     Regex::new(&format!("(?i){source}")).expect("the pattern is well formed")
 }
 
-pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
+pub fn terms_in(lines: &[impl AsRef<str>], syntax: Syntax) -> Vec<Result<String>> {
+    let terms = without_layout(lines);
+    // A node reads the terms that the command line has found as a list again, which must change none.
+    let found: Vec<&str> = terms.iter().map(|term| term.as_deref().unwrap_or_default()).collect();
+    let again = without_layout(&found);
+    let term = |at: usize| match terms[at].clone()? {
+        term if again[at].as_ref().is_ok_and(|again| *again != term) => Err(
+            "it has a second number or bullet, which may be a part of the term. Take it off, or put the words in quotes",
+        ),
+        term if may_be_a_quoted_cell(lines[at].as_ref(), &term, syntax) => {
+            Err("its quotes may be a phrase's, or those that a spreadsheet puts around a cell with a comma. \
+            Take them off, or put the phrase in parentheses")
+        }
+        term => Ok(term),
+    };
+    (0..lines.len()).map(|at| term(at).map_err(Error::invalid)).collect()
+}
+
+/// Whether a spreadsheet may have added the term's quotes, and it means something else without them. Doubled quotes
+/// in its line show that they are the term's own.
+fn may_be_a_quoted_cell(line: &str, term: &str, syntax: Syntax) -> bool {
+    let Some(inside) = between_quotes(term) else { return false };
+    let unpunctuated = inside.replace(", ", " ").replace("; ", " ");
+    inside.contains([',', ';'])
+        && !inside.contains('"')
+        && !line.contains("\"\"")
+        && Match::parse_as(&unpunctuated, syntax).is_ok_and(|bare| Match::parse_as(term, syntax) != Ok(bare))
+}
+
+fn between_quotes(text: &str) -> Option<&str> {
+    text.strip_prefix('"')?.strip_suffix('"')
+}
+
+fn without_layout(lines: &[impl AsRef<str>]) -> Vec<Result<String, &'static str>> {
     let lines: Vec<String> = lines.iter().map(|line| cell(line.as_ref())).collect();
     let unlabelled: Vec<Option<&str>> = lines.iter().map(|line| without_label(line)).collect();
     let labels = unlabelled.iter().flatten().count();
@@ -76,13 +109,13 @@ pub fn terms_in(lines: &[impl AsRef<str>]) -> Vec<Result<String>> {
         }
         None => checked(lines[at].clone()),
     };
-    (0..lines.len()).map(|at| term(at).map_err(Error::invalid)).collect()
+    (0..lines.len()).map(term).collect()
 }
 
 /// Takes off the empty cells around a line, and the quotes that a spreadsheet puts around a cell with quotes in it.
 fn cell(line: &str) -> String {
     let line = line.trim_matches(|c: char| c.is_whitespace() || c == ',' || c == ';');
-    match line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+    match between_quotes(line) {
         Some(inside) if inside.contains("\"\"") && !inside.replace("\"\"", "").contains('"') => {
             inside.replace("\"\"", "\"")
         }
@@ -151,8 +184,12 @@ fn checked(term: String) -> Result<String, &'static str> {
     let pieces: Vec<&str> = term.split(['"', '“', '”']).collect();
     let has_separator = |piece: &&str| {
         let is_in_number = |at: usize| {
-            let is_digit = |c: char| c.is_numeric() || "=?*".contains(c);
-            piece[..at].ends_with(is_digit) && piece[at + 1..].starts_with(is_digit)
+            let is_wildcard = |c: char| "=?*".contains(c);
+            let is_digit = |c: char| c.is_numeric() || is_wildcard(c);
+            let (before, after) = (&piece[..at], &piece[at + 1..]);
+            let is_beside_word = before.trim_end_matches(is_wildcard).ends_with(char::is_alphabetic)
+                || after.trim_start_matches(is_wildcard).starts_with(char::is_alphabetic);
+            before.ends_with(is_digit) && after.starts_with(is_digit) && !is_beside_word
         };
         piece.match_indices(',').any(|(at, _)| !is_in_number(at))
     };
@@ -194,7 +231,7 @@ mod tests {
     use super::*;
 
     fn read(list: &str) -> Vec<Result<String>> {
-        terms_in(&list.lines().collect::<Vec<_>>())
+        terms_in(&list.lines().collect::<Vec<_>>(), Syntax::DtSearch)
     }
 
     #[test]
@@ -252,8 +289,35 @@ mod tests {
             "terms",
             "price\tand (\tbid )",
             "*@firm.com",
+            "\"Smith, John\"",
+            "\"Acme Holdings, Inc.\"",
+            "\"10,000\"",
+            "\"$10,000 in cash\"",
+            "(\"Smith, Jones and Co\")",
+            "1?,???",
+            "*,000",
         ];
-        assert_eq!(terms_in(&terms), terms.map(|term| Ok(term.to_owned())));
+        for syntax in [Syntax::DtSearch, Syntax::Tideline] {
+            assert_eq!(terms_in(&terms, syntax), terms.map(|term| Ok(term.to_owned())));
+        }
+    }
+
+    #[test]
+    fn quotes_that_a_spreadsheet_may_have_added_make_no_phrase() {
+        for (term, syntax) in [
+            ("bribe and 10,000", Syntax::DtSearch),
+            ("(bribe or kickback) and not 1,000", Syntax::DtSearch),
+            ("“price fixing” AND 10,000", Syntax::DtSearch),
+            ("subject contains (10,000)", Syntax::DtSearch),
+            ("Smith, John or Lay, Ken", Syntax::DtSearch),
+            ("bribe W/5 10,000", Syntax::Tideline),
+            ("subject:10,000", Syntax::Tideline),
+        ] {
+            for line in [format!("\"{term}\""), format!("1,\"{term}\",")] {
+                assert!(terms_in(&[&line], syntax)[0].is_err(), "{line}");
+            }
+        }
+        assert_eq!(read("\"\"\"Smith, Jones and Co\"\"\""), [Ok("\"Smith, Jones and Co\"".into())]);
     }
 
     #[test]
@@ -274,6 +338,8 @@ mod tests {
             ("price\t12", 0),
             ("price or bid\tagreed", 0),
             ("price,bid", 0),
+            ("fraud*,2", 0),
+            ("1. 3. Quartal\n2. 4. Quartal", 0),
             ("(713) 555-0100\n(646) 555-0199", 0),
             ("(212) 555-0100\n(213) 555-0199", 0),
             ("(713) 555-0100", 0),

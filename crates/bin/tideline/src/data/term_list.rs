@@ -30,7 +30,7 @@ pub fn read(path: &Path, encoding: Option<&str>, syntax: Syntax, schema: &Schema
         text.split(LINE_ENDS).zip(1..).filter(|(line, _)| has_term(line)).unzip();
     let mut terms = Vec::new();
     let mut faults = Vec::new();
-    for (written, line) in TermsRequest::terms_in(&lines).into_iter().zip(numbers) {
+    for (written, line) in TermsRequest::terms_in(&lines, syntax).into_iter().zip(numbers) {
         let parsed = written.and_then(|written| {
             let expression = Match::parse_as(&written, syntax)?;
             expression.validate(schema).map(|_| ListedTerm { line, written, expression })
