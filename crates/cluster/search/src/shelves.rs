@@ -51,6 +51,7 @@ impl Shelves {
                 )
             })?;
             self.env.compute(0, move || file.load().map(|()| drop(loading))).await?;
+            memory.note_cached();
         }
         Ok(())
     }

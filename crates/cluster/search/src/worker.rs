@@ -81,6 +81,8 @@ struct LeafTask {
     has_waited: AtomicBool,
     /// Where it reserves the memory that it works in.
     room: Room,
+    /// See [`View::keep_history`].
+    history: Mutex<Vec<Arc<()>>>,
 }
 
 /// A shard that is ready to be scanned, with its share of the statistics.
@@ -228,7 +230,15 @@ impl LeafTask {
         room: Room,
     ) -> Self {
         worker.running.fetch_add(ask.shard_requests.len(), Ordering::Relaxed);
-        Self { worker, channel, ask, began, has_waited: AtomicBool::new(false), room }
+        Self {
+            worker,
+            channel,
+            ask,
+            began,
+            has_waited: AtomicBool::new(false),
+            room,
+            history: Mutex::default(),
+        }
     }
 
     async fn run(&self, task: Result<(Task, Held)>) {
@@ -351,7 +361,9 @@ impl LeafTask {
             }
         };
         for (part, view) in self.ask.shard_requests.iter().zip(views) {
-            match view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok()) {
+            let view = view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok());
+            self.history.lock().extend(view.iter().flat_map(View::keep_history));
+            match view {
                 Some(view) if is_ready(&view) => ready.push((part, view)),
                 _ => others.push(part),
             }
@@ -474,6 +486,7 @@ impl LeafTask {
     /// A view for work that goes through all of its segments.
     async fn view_to_scan(&self, part: &ShardRequest) -> Result<View> {
         let view = self.view(part).await?;
+        self.history.lock().extend(view.keep_history());
         self.worker.shelves.load_history(&view).await?;
         Ok(view)
     }

@@ -12,7 +12,10 @@ pub type Reserved = Box<dyn Send + Sync>;
 
 /// Where memory is reserved. The default has no limit.
 #[derive(Clone, Default)]
-pub struct Room(Option<Arc<dyn Fn(usize) -> Result<Reserved> + Send + Sync>>);
+pub struct Room(Option<Arc<Reserve>>);
+
+/// Takes a number of bytes, and whether they are for a cache.
+type Reserve = dyn Fn(usize, bool) -> Result<Reserved> + Send + Sync;
 
 /// A reservation in a [`Room`] that grows with its work, and ends when it is dropped.
 #[derive(Default)]
@@ -26,7 +29,17 @@ pub struct Held {
 impl Room {
     /// `reserve` takes a number of bytes, and fails if there is no room for them.
     pub fn new(reserve: impl Fn(usize) -> Result<Reserved> + Send + Sync + 'static) -> Self {
+        Self::with_caches(move |bytes, _| reserve(bytes))
+    }
+
+    /// Like [`Self::new`], but `reserve` is also told whether [`Self::hold_for_cache`] has asked.
+    pub fn with_caches(reserve: impl Fn(usize, bool) -> Result<Reserved> + Send + Sync + 'static) -> Self {
         Self(Some(Arc::new(reserve)))
+    }
+
+    /// Reserves for reading something that stays in memory after the work. Keep the result until it has been read.
+    pub fn hold_for_cache(&self, bytes: usize) -> Result<Option<Reserved>> {
+        self.0.as_ref().filter(|_| bytes > UNIT_BYTES).map(|reserve| reserve(bytes, true)).transpose()
     }
 
     /// A reservation that is still empty.
@@ -55,7 +68,7 @@ impl Held {
             && let Some(reserve) = &self.room.0
         {
             let more = (bytes - self.reserved_bytes).next_multiple_of(UNIT_BYTES);
-            self.reserved.push(reserve(more)?);
+            self.reserved.push(reserve(more, false)?);
             self.reserved_bytes += more;
         }
         self.bytes = self.bytes.max(bytes);

@@ -9,7 +9,7 @@ use std::fmt::Display;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -53,6 +53,7 @@ pub struct Memory {
     uncharged_bytes: Arc<AtomicU64>,
     /// The part of `charged` that [`Self::on_shortage`] would get back.
     lent_bytes: Arc<AtomicU64>,
+    has_cached: Arc<AtomicBool>,
     process: Arc<OnceLock<Process>>,
     reclaim: Arc<OnceLock<Reclaim>>,
 }
@@ -92,6 +93,7 @@ impl Memory {
             limit_bytes,
             uncharged_bytes: Arc::default(),
             lent_bytes: Arc::default(),
+            has_cached: Arc::default(),
             process: Arc::default(),
             reclaim: Arc::default(),
         }
@@ -259,8 +261,10 @@ impl Memory {
         reserve: impl Fn(&Self, u64) -> Result<T> + Send + Sync + 'static,
     ) -> Room {
         let (memory, request) = (self.clone(), RequestContext::current().memory.clone());
-        Room::new(move |bytes| {
-            let reserved = reserve(&memory, bytes as u64);
+        Room::with_caches(move |bytes, is_for_cache| {
+            // However small each is, they add up, and the pool for searches has room again after each.
+            let fits = if is_for_cache { memory.check_process_for_cache(bytes as u64) } else { Ok(()) };
+            let reserved = fits.and_then(|()| reserve(&memory, bytes as u64));
             let reserved =
                 reserved.map_err(|refusal| memory.final_if_hopeless(refusal, &request, bytes as u64))?;
             Ok(Box::new((request.count_for_search(bytes as u64), reserved)))
@@ -306,6 +310,20 @@ impl Memory {
     pub fn check_room_for_search(&self, bytes: u64, all_bytes: u64) -> Result<()> {
         let checked = self.check_process_for_search(bytes, all_bytes);
         checked.map_err(|refusal| self.final_if_hopeless(refusal, &RequestContext::current().memory, bytes))
+    }
+
+    fn check_process_for_cache(&self, bytes: u64) -> Result<()> {
+        self.check_process_for_search(bytes, u64::MAX).inspect(|()| self.note_cached())
+    }
+
+    /// Says that a search may have left files of history in memory.
+    pub fn note_cached(&self) {
+        self.has_cached.store(true, Relaxed);
+    }
+
+    /// Whether that was said since the last call.
+    pub fn take_cached(&self) -> bool {
+        self.has_cached.swap(false, Relaxed)
     }
 
     fn check_process_for_search(&self, bytes: u64, all_bytes: u64) -> Result<()> {

@@ -61,14 +61,14 @@ impl View {
         let now = self.snapshot();
         let attributes = filter.own_attributes();
         let mut to_judge = BTreeMap::<u32, Vec<u32>>::new();
-        for (place, segment) in (0..).zip(segments) {
+        for (place, segment) in (0..).zip(segments).filter(|(_, it)| it.rows.first_number <= earlier) {
             let removed = segment.removals.between(earlier, now)?.into_iter().map(|(_, ordinal)| ordinal);
             let removed: DocSet = removed.collect();
             let changed = self.patch_log(place, now)?.patched_between(&attributes, earlier, now).or(&removed);
             if changed.is_empty() {
                 continue;
             }
-            let loading = pace.room.hold(segment.memory_to_load() as usize)?;
+            let loading = pace.room.hold_for_cache(segment.memory_to_load() as usize)?;
             let upserts = segment.upserts()?;
             drop(loading);
             let run = scope.map_or(Ok(0..u32::MAX), |it| segment.run_of(&it.attribute, &it.value.key()))?;
@@ -115,7 +115,8 @@ impl View {
         if versions.is_empty() {
             return Ok(versions);
         }
-        let _loading = pace.room.hold(self.all_segments()[place as usize].memory_to_load() as usize)?;
+        let _loading =
+            pace.room.hold_for_cache(self.all_segments()[place as usize].memory_to_load() as usize)?;
         self.showing(place, versions, snapshot)?.passing_in_steps(Some(filter), pace).await
     }
 }

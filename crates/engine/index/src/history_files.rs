@@ -36,11 +36,19 @@ impl View {
         Ok(files)
     }
 
-    /// Frees the shard's files of history that only other snapshots need.
+    /// Keeps the view's files of history from being freed for lack of room, until the results are dropped. The
+    /// view would otherwise read them again, without a reservation.
+    pub fn keep_history(&self) -> impl Iterator<Item = Arc<()>> {
+        let history =
+            self.all_segments().iter().filter(|it| it.removals.is_history() && self.is_in_time_of(it));
+        history.map(|it| it.mark_in_use())
+    }
+
+    /// Frees the shard's files of history that only other snapshots need, unless those are being searched.
     pub fn release_other_history(&self) {
         self.all_segments()
             .iter()
             .filter(|it| !self.is_in_time_of(it))
-            .for_each(|it| it.release_if_history());
+            .for_each(|it| _ = it.release_if_unused());
     }
 }

@@ -29,8 +29,13 @@ impl SegmentView {
     }
 
     /// Works those patches into a column, in steps. Reading the attribute would do the same, but couldn't
-    /// pause or stop.
+    /// pause or stop, nor reserve the memory for the column.
     pub async fn fold_patches(&self, attribute: &str, pace: &mut Pacer) -> Result<()> {
+        if let Some(_reading) =
+            pace.room.hold_for_cache(self.segment.memory_to_read_column(attribute) as usize)?
+        {
+            self.segment.column(attribute)?;
+        }
         self.patched().fold_in_steps(attribute, self.snapshot, self.max_unfolded_patches, pace).await
     }
 

@@ -22,6 +22,8 @@ pub(super) const BYTES_PER_MERGED_ROW: u64 = 160;
 const COPIES_OF_POSTINGS: u64 = 3;
 /// A merge holds the old column and the new one, which are about twice as large in memory as they are stored.
 const COPIES_OF_COLUMNS: u64 = 5;
+/// While a column is read, it is in memory as it is stored, and as it is kept. The latter takes this much more for each row.
+const COLUMN_BYTES_PER_ROW: u64 = 8;
 /// While rows of format 1 are read, they are in memory as they are stored, and twice that size as they are decoded.
 const COPIES_OF_OLD_ROWS: u64 = 3;
 
@@ -93,6 +95,15 @@ impl Segment {
         let Self { sections, rows, .. } = self;
         let upserts = if self.resident_upserts().is_some() { 0 } else { memory_for_upserts(sections, rows) };
         upserts + sections.bytes(POSTINGS) + codes::memory_to_read(sections)
+    }
+
+    /// About the most that [`Self::column`] takes. It is 0 if the column is in memory, or the segment has none.
+    pub fn memory_to_read_column(&self, name: &str) -> u64 {
+        if self.resident.columns.get(name).is_none_or(|column| column.peek().is_some()) {
+            return 0;
+        }
+        2 * self.sections.bytes(&format!("{COLUMN}{name}"))
+            + COLUMN_BYTES_PER_ROW * u64::from(self.rows.documents())
     }
 
     /// The part of the postings that a rewrite streams. Finding it out may load them, so that is done only

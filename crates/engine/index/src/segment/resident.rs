@@ -31,6 +31,8 @@ pub(super) struct Resident {
     pub row_map: Cached<RowMap>,
     /// It has an entry for each of the segment's attributes.
     pub columns: BTreeMap<String, Cached<Column>>,
+    /// Each search that is about to read this file of history has a clone.
+    users: Arc<()>,
 }
 
 /// The parts of a segment that a scan reads, already verified.
@@ -155,7 +157,7 @@ impl Segment {
     /// Frees all that can be read again, if only old snapshots can need it.
     pub fn release_if_history(&self) {
         if self.file.is_some() && self.removals.is_history() {
-            let Resident { upserts, readers, row_map, columns } = &self.resident;
+            let Resident { upserts, readers, row_map, columns, users: _ } = &self.resident;
             readers.release();
             upserts.release();
             row_map.release();
@@ -163,6 +165,20 @@ impl Segment {
             self.all_sections().for_each(Section::release);
             self.removals.release();
         }
+    }
+
+    /// Keeps [`Self::release_if_unused`] from freeing anything until the result is dropped.
+    pub fn mark_in_use(&self) -> Arc<()> {
+        self.resident.users.clone()
+    }
+
+    /// Like [`Self::release_if_history`], unless the segment is marked as in use. Returns whether it is.
+    pub fn release_if_unused(&self) -> bool {
+        let is_in_use = Arc::strong_count(&self.resident.users) > 1;
+        if !is_in_use {
+            self.release_if_history();
+        }
+        is_in_use
     }
 
     /// Like [`Self::release_if_history`], unless a view has searched the segment since the last call.

@@ -36,6 +36,11 @@ impl ShardStore {
         self.state().segments.iter().for_each(|segment| segment.unpin_planes());
     }
 
+    /// Frees the files of history that no search is reading. Returns whether it had to leave any.
+    pub fn release_unused_history(&self) -> bool {
+        self.state().segments.iter().filter(|segment| segment.release_if_unused()).count() > 0
+    }
+
     /// Frees the columns and the old segments that nothing has used since the last call.
     pub fn release_unused(&self) {
         self.state().segments.iter().for_each(|segment| segment.release_idle_columns());

@@ -27,8 +27,10 @@ struct Borrowers(Mutex<Vec<Weak<Replica>>>);
 impl Replication {
     pub(crate) async fn keep_pinning(self: Arc<Self>) {
         let (memory, borrowers) = (&self.env.memory, Arc::<Borrowers>::default());
-        let reclaimed = borrowers.clone();
-        memory.on_shortage(move || reclaimed.take_back());
+        let (reclaimed, node) = (borrowers.clone(), Arc::downgrade(&self));
+        memory.on_shortage(move || {
+            reclaimed.take_back() | node.upgrade().is_some_and(|it| it.release_history())
+        });
         let mut released_at = Instant::now();
         loop {
             sleep(INTERVAL).await;
@@ -48,6 +50,22 @@ impl Replication {
                 }
             }
         }
+    }
+
+    /// Frees the files of history that no search is reading, and returns whether there may have been any.
+    fn release_history(&self) -> bool {
+        let memory = &self.env.memory;
+        if !memory.take_cached() {
+            return false;
+        }
+        for replica in self.replicas() {
+            if replica.index().is_some_and(|index| index.release_unused_history()) {
+                memory.note_cached();
+            }
+            replica.update_memory();
+        }
+        memory.refresh();
+        true
     }
 
     async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) {

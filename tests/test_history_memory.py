@@ -1,0 +1,52 @@
+"""What searches of old snapshots leave in memory must stay within the limit, and give way to writes."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from test_small_requests import MAIL, key_with, must, when_there_is_room
+from test_strangers_and_audit import CASES, Node, wait_until_idle
+
+LIMIT_MIB, DOCUMENTS = 64, 16_000
+
+
+@pytest.fixture(scope="module")
+def rewritten(tmp_path_factory):
+    """A node whose history, and the column `path` of it, are each more than it can hold; and its snapshots."""
+    with Node(tmp_path_factory.mktemp("node"), "--memory-limit", f"{LIMIT_MIB}MiB") as node:
+        must(node, f"PUT {MAIL}", {"shards": 4, "attributes": {"path": "keyword", "privileged": "boolean"}})
+        ids, snapshots = [os.urandom(125).hex() for _ in range(DOCUMENTS)], []
+        for _ in range(16):
+            for first in range(0, len(ids), 1000):
+                some = [
+                    {"id": id, "attributes": {"path": os.urandom(120).hex()}}
+                    for id in ids[first : first + 1000]
+                ]
+                when_there_is_room(node, "write", {"upsert": some})
+            snapshots.append(must(node, f"GET {MAIL}")["snapshot"])
+        wait_until_idle(Path(f"/proc/{node.process.pid}"))
+        yield node, snapshots
+
+
+@pytest.mark.parametrize("asker", ["confined key", "filter"])
+def test_old_snapshots_keep_a_node_within_its_limit(rewritten, asker):
+    node, snapshots = rewritten
+    key, search = node.key, {"filter": {"exists": "path"}}
+    if asker == "confined key":
+        key, search = key_with(node, {"not": {"eq": {"privileged": True}}}), {}
+    Path(f"/proc/{node.process.pid}/clear_refs").write_text("5")
+    answers = [
+        node.ask(key, f"POST {MAIL}/search", {"snapshot": it, "count": True} | search) for it in snapshots
+    ]
+    assert node.peak_mib() - node.file_pages_mib() < LIMIT_MIB
+    assert {status for status, _ in answers} <= {200, 429}
+    assert {json.loads(answer)["count"] for status, answer in answers[:-1] if status == 200} == {DOCUMENTS}
+
+
+def test_the_files_of_old_snapshots_give_way_to_writes(rewritten):
+    node, snapshots = rewritten
+    for snapshot in snapshots:
+        assert must(node, f"POST {MAIL}/search", {"snapshot": snapshot, "count": True})["count"] == DOCUMENTS
+        must(node, f"POST {CASES}/write", {"upsert": [{"id": str(snapshot)}]})
