@@ -37,7 +37,13 @@ impl App {
         read: impl FnOnce(Body) -> F,
     ) -> Result<(T, Option<Permit>)> {
         let demand = Demand::Write { bytes: body.size_hint().lower() };
-        let mut permit = match self.node.searcher.admission.admit(demand).await {
+        let admission = &self.node.searcher.admission;
+        if admission.waiting(demand) > 0
+            && self.node.log.cluster_state().collections().any(|it| it.splitting_into().is_some())
+        {
+            admission.note_split();
+        }
+        let mut permit = match admission.admit(demand).await {
             Ok(permit) => Some(permit),
             Err(refusal) => {
                 discard(body).await;

@@ -128,8 +128,14 @@ impl Load {
     /// of a cluster that is not full understates what it can do, which the headroom makes up for. It never lowers
     /// the result: the waits that were measured are of searches that began earlier, and following them
     /// would leave the cluster half empty after each burst.
-    pub fn concurrency_for(&self, wait: Duration, target_share: f64, now: Instant) -> f64 {
-        self.ending_within(target_share, now).max(1.0) * self.headroom(wait, target_share).max(1.0)
+    ///
+    /// The count of searches is taken to be so many standard `deviations` too low by chance, unless the wait
+    /// is beyond its target. Hundreds of coordinators would otherwise let far too many in together.
+    pub fn concurrency_for(&self, wait: Duration, target_share: f64, deviations: f64, now: Instant) -> f64 {
+        let ending = self.ending_within(target_share, now);
+        let headroom = self.headroom(wait, target_share);
+        let allowance = if headroom > 1.0 { deviations * ending.sqrt() } else { 0.0 };
+        (ending + allowance).max(1.0) * headroom.max(1.0)
     }
 
     /// How many searches end within [`Self::target_wait`].

@@ -67,6 +67,11 @@ impl Admission {
         self.policy.lock().coordinators = nodes.max(1);
     }
 
+    /// Call for each write that finds others waiting while a split is under way.
+    pub fn note_split(&self) {
+        self.policy.lock().small_writes.note_split(Instant::now());
+    }
+
     /// Call for each connection that a client opens.
     pub fn note_connection(&self) {
         self.policy.lock().threads.note_connection();

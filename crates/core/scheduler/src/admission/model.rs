@@ -397,11 +397,12 @@ fn searches_that_wait_for_a_lost_shard_are_in_nobodys_way() {
 }
 
 #[test]
-#[should_panic = "a known issue"]
 fn no_coordinator_refuses_searches_by_chance_below_the_highest_rate() {
-    let run = Run { coordinators: 100, load: 0.9, ..at_highest_rate(CLUSTERS[3], 0.0, 3) };
-    for (lead_in, quiet) in [(0.7, LEAD_IN), (2.0, 3.0)] {
-        assert_eq!(play(Run { lead_in, quiet, ..run }).refused, 0, "a known issue: see docs/known-issues.md");
+    for seed in [3, 5, 7] {
+        let run = Run { coordinators: 100, load: 0.9, ..at_highest_rate(CLUSTERS[3], 0.0, seed) };
+        for (lead_in, quiet) in [(0.7, LEAD_IN), (2.0, 3.0)] {
+            assert_eq!(play(Run { lead_in, quiet, ..run }).refused, 0, "seed {seed}");
+        }
     }
 }
 
@@ -415,7 +416,6 @@ fn a_slight_overload_gets_refusals_and_not_late_answers() {
 
 /// During a measured split at half of the highest rate, a coordinator got 50 writes a second, and syncs took up to 0.4 s.
 #[test]
-#[should_panic = "a known issue"]
 fn small_writes_that_a_split_has_slowed_are_not_refused() {
     let (start, gap, write_time) = (Instant::now(), Duration::from_millis(20), Duration::from_millis(400));
     let (mut policy, mut running, mut waiting) = (Policy::new(GOAL, start), VecDeque::new(), VecDeque::new());
@@ -433,6 +433,7 @@ fn small_writes_that_a_split_has_slowed_are_not_refused() {
         // Twenty searches are always running, so their waits are taken for queueing.
         policy.begin(Request { demand: Demand::Read, number: u64::MAX - write.number, ..write }, now);
         policy.end(u64::MAX - write.number.saturating_sub(20));
+        policy.small_writes.note_split(now);
         policy.enqueue(write, write.number, now);
         waiting.push_back(now);
         while let Some(admitted) = policy.admit_next(now) {
@@ -440,6 +441,7 @@ fn small_writes_that_a_split_has_slowed_are_not_refused() {
             running.push_back((now + write_time, admitted));
         }
         let is_in_time = |&since: &Instant| now - since < policy.queue_timeout(write, now);
-        assert!(waiting.front().is_none_or(is_in_time), "a known issue: see docs/known-issues.md");
+        assert!(waiting.front().is_none_or(is_in_time));
+        assert!(waiting.front().is_none_or(|&since| now - since < 3 * GOAL));
     }
 }

@@ -28,6 +28,9 @@ const QUEUEING_TARGET_WHILE_BEHIND: f64 = 0.55;
 /// While the mean search queues for more than this share of the goal, the cluster has no time to spare.
 /// `journal/a-split-in-spare-time.md` has the runs with other values.
 const BUSY_QUEUEING: f64 = 0.2;
+/// One coordinator of many sees few searches, so its rate is often low by chance, and a queue would form behind a
+/// limit that followed it. Until there are signs of an overload, the limit allows for this many standard deviations.
+const CHANCE_DEVIATIONS: f64 = 0.6;
 /// So many searches may always run in the whole cluster, however slow they are.
 const LEAST_SEARCHES: usize = 16;
 /// No more than so many run in the whole cluster, unless more than that end within the target. Otherwise
@@ -245,6 +248,7 @@ impl<W> Policy<W> {
     ) -> bool {
         let limit = match demand {
             Demand::Read => self.search_limit(account, now),
+            _ if request.is_small_write() && self.small_writes.is_late_by_split(waited, now) => MOST_WRITES,
             // Much of a write's cost is outside any scheduler, so writes give way sooner than searches.
             Demand::Write { .. } => {
                 let headroom = self.load.headroom(self.load.mean_wait(now), QUEUEING_TARGET);
@@ -259,13 +263,13 @@ impl<W> Policy<W> {
 
     /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let target = match (self.threads.are_behind(now), self.is_shedding(account, now)) {
-            (true, _) => QUEUEING_TARGET_WHILE_BEHIND,
-            (_, true) => QUEUEING_TARGET_WHILE_SHEDDING,
-            _ => QUEUEING_TARGET,
+        let (target, deviations) = match (self.threads.are_behind(now), self.is_shedding(account, now)) {
+            (true, _) => (QUEUEING_TARGET_WHILE_BEHIND, 0.0),
+            (_, true) => (QUEUEING_TARGET_WHILE_SHEDDING, 0.0),
+            _ => (QUEUEING_TARGET, CHANCE_DEVIATIONS),
         };
         let mean_target = target / self.load.tail_factor(now);
-        let concurrency = self.load.concurrency_for(self.wait_of(account, now), mean_target, now);
+        let concurrency = self.load.concurrency_for(self.wait_of(account, now), mean_target, deviations, now);
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
         let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
         concurrency.min(most).max(self.least_searches() as f64)

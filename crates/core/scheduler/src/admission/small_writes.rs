@@ -4,6 +4,9 @@
 //! Small ones mostly come from many people, who send no fewer for that. If more come than are let in, their queue
 //! grows until each of them has waited longer than its client does. So they give way to searches only for as long as
 //! a burst lasts. Then they get a share of their own, and what keeps exceeding that is refused.
+//!
+//! A split makes each write take longer, so that the same people exceed that share. It is no overload of their making,
+//! so during a split a late write is let in, and none is shed.
 
 use std::time::Duration;
 
@@ -22,11 +25,22 @@ pub(super) struct SmallWrites {
     /// that a stall lasts doesn't count.
     late: Option<(Instant, Instant)>,
     shedding_until: Instant,
+    splitting_until: Instant,
 }
 
 impl SmallWrites {
     pub fn new(goal: Duration, now: Instant) -> Self {
-        Self { goal, late: None, shedding_until: now }
+        Self { goal, late: None, shedding_until: now, splitting_until: now }
+    }
+
+    /// It counts until the writes that the split has held up have had their grace.
+    pub fn note_split(&mut self, now: Instant) {
+        self.splitting_until = now + self.goal * GRACE_GOALS;
+        (self.late, self.shedding_until) = (None, now);
+    }
+
+    pub fn is_late_by_split(&self, waited: Duration, now: Instant) -> bool {
+        now < self.splitting_until && waited > self.goal * LATE_GOALS
     }
 
     /// Whether a write that has waited so long no longer gives way to searches.
@@ -35,7 +49,7 @@ impl SmallWrites {
     }
 
     pub fn note_admitted(&mut self, waited: Duration, now: Instant) {
-        if waited <= self.goal * LATE_GOALS {
+        if waited <= self.goal * LATE_GOALS || self.is_late_by_split(waited, now) {
             return;
         }
         let first = self.late.filter(|&(_, last)| now <= last + self.goal).map_or(now, |(first, _)| first);
