@@ -324,7 +324,7 @@ async fn a_search_reserves_the_memory_to_replay_old_patches() {
     };
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(1));
     assert_eq!(count(599).await, Ok(1));
-    assert_eq!(count(100).await, Err(ErrorCode::TooLarge));
+    assert_eq!(count(100).await, Err(ErrorCode::Overloaded));
     // A fetch needs no hash chain, so only its replay can be what is refused.
     let fetched = node.searcher.document(MAIL, "a".into(), Some(snapshots[100])).await;
     assert_eq!(fetched.map(drop).map_err(|error| error.code), Err(ErrorCode::TooLarge));
