@@ -14,7 +14,7 @@ LIMIT_MIB, DOCUMENTS = 64, 16_000
 
 @pytest.fixture(scope="module")
 def rewritten(tmp_path_factory):
-    """A node whose history, and the column `path` of it, are each more than it can hold; and its snapshots."""
+    """A node with more history than it can hold, in ids and in the column `path`; and its snapshots."""
     with Node(tmp_path_factory.mktemp("node"), "--memory-limit", f"{LIMIT_MIB}MiB") as node:
         must(node, f"PUT {MAIL}", {"shards": 4, "attributes": {"path": "keyword", "privileged": "boolean"}})
         ids, snapshots = [os.urandom(125).hex() for _ in range(DOCUMENTS)], []
