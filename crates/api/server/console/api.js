@@ -47,7 +47,7 @@ export function post(collection, route, body, signal) {
 
 export function pageAfter(collection, request, hit, signal) {
   const place = request.sort ? { sort: hit?.sort ?? null } : { score_bits: hit?.score_bits };
-  return post(collection, "search", { ...request, after: hit && { ...place, id: hit.id } }, signal);
+  return post(collection, "search", { ...request, after: hit ? { ...place, id: hit.id } : request.after }, signal);
 }
 
 // The id goes in the query, because a browser drops the ids "." and ".." from a path.

@@ -31,34 +31,56 @@ export const hint = (...children) => element("p", { className: "hint" }, ...chil
 
 export const button = (label, onclick, properties) => element("button", { type: "button", onclick, ...properties }, ...[label].flat());
 
+// How many actions are running on each page.
+const actions = new Map();
+
+function countActions(page, change) {
+  actions.set(page, (actions.get(page) ?? 0) + change);
+  page.ariaBusy = actions.get(page) > 0 ? "true" : null;
+}
+
 // Returns a function that cancels the running action, starts another, and shows its failure in `errorBox`. Cancelling
 // closes the request, which also stops its search on the shards.
 export function oneAtATime(page, errorBox) {
-  let running = new AbortController();
+  let running = null;
   return async (action) => {
-    running.abort();
+    if (running) running.abort();
+    else countActions(page, 1);
     const { signal } = (running = new AbortController());
     showError(errorBox, null);
-    page.ariaBusy = "true";
     await action(signal).catch((error) => signal.aborted || showError(errorBox, error));
     if (signal.aborted) return;
-    page.ariaBusy = null;
+    running = null;
+    countActions(page, -1);
     if (!errorBox.hidden) errorBox.scrollIntoView({ block: "nearest" });
   };
 }
 
-// Opens a dialog, which stays open and says why if `submit` fails.
+// Opens a dialog, which stays open and says why if `submit` fails. That calls `commit` before it sends a change, which
+// throws if the user has cancelled. Nothing can take the change back afterwards, so the dialog stays until it has ended.
 export function openDialog(dialog, submit) {
-  const [errorBox, primary] = [".error", ".primary"].map((part) => dialog.querySelector(part));
-  showError(errorBox, null);
-  dialog.querySelector(".cancel").onclick = () => dialog.close();
-  dialog.onsubmit = async (event) => {
+  const [errorBox, primary, cancel] = [".error", ".primary", ".cancel"].map((part) => dialog.querySelector(part));
+  const isOpenedAnew = () => dialog.onsubmit !== onsubmit;
+  const onsubmit = async (event) => {
     event.preventDefault();
     primary.disabled = true;
-    await submit().then(() => dialog.close(), (error) => showError(errorBox, error));
-    primary.disabled = false;
+    const failure = await submit(commit).then(() => null, (error) => error);
+    if (isOpenedAnew()) return;
+    if (failure) keepOpen();
+    else dialog.close();
+    primary.disabled = cancel.disabled = false;
+    showError(errorBox, failure);
   };
-  dialog.showModal();
+  const commit = () => {
+    if (isOpenedAnew() || !(dialog.open || cancel.disabled)) throw new Error("It was cancelled.");
+    cancel.disabled = true;
+  };
+  // A page can't refuse a second Escape.
+  const keepOpen = () => cancel.disabled && dialog.showModal();
+  showError(errorBox, null);
+  primary.disabled = cancel.disabled = false;
+  cancel.onclick = () => dialog.close();
+  Object.assign(dialog, { onsubmit, onclose: keepOpen }).showModal();
 }
 
 export const number = (value) => value.toLocaleString("en");

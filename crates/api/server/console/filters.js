@@ -53,6 +53,13 @@ export function withholdingsOf(query, { family }) {
   return [...documents, ...families];
 }
 
+// The families that a receipt's filter withholds, in the same form.
+export function familiesWithheldBy(filter = {}) {
+  if (filter.and) return filter.and.flatMap(familiesWithheldBy);
+  if (filter.not?.or) return filter.not.or.flatMap((not) => familiesWithheldBy({ not }));
+  return filter.not?.related ? [{ filter, familiesOf: "in a way that this search withholds" }] : [];
+}
+
 // The first and last day of a year, a month or a day.
 function daysOf(period) {
   const [year, month, day] = period.split("-");

@@ -99,8 +99,10 @@ async function rerun(file, signal) {
   if (keysWritten(text) !== keysKept(saved)) throw new Error(`${file.name} has a field twice.`);
   const answer = await rerunSaved(saved[0], signal);
   // An export has a receipt for each page. All must hold, although only the first page is shown.
-  for (const later of saved.slice(1)) await rerunSaved(later, signal);
-  if (!receipt.kind) return showRerun(receipt, answer, receipts.length, signal);
+  const idsIn = ({ hits = [] }) => hits.map(({ id }) => id);
+  const pages = [idsIn(answer)];
+  for (const later of saved.slice(1)) pages.push(idsIn(await rerunSaved(later, signal)));
+  if (!receipt.kind) return showRerun(receipts, answer, pages, signal);
   turnTo("terms");
   return rerunReport(receipt, answer);
 }

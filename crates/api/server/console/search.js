@@ -5,7 +5,7 @@ import { showCost } from "./cost.js";
 import { button, byId, element, hint, number, oneAtATime, openDialog, plural } from "./dom.js";
 import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
-import { conditionsOf, withholdingsOf } from "./filters.js";
+import { conditionsOf, familiesWithheldBy, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
 import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
@@ -178,19 +178,31 @@ const isHybrid = ({ text, vector }) => text !== undefined && vector !== undefine
 
 const doubt = (text) => element("div", { className: "warning", role: "alert" }, text);
 
-export async function showRerun(receipt, answer, receiptCount, signal) {
+// No receipt has the size of its sample, so that is taken to end with the last page that follows on from the first.
+function sampleIn(receipts, pages) {
+  const end = receipts.findIndex(({ request }, at) => at > 0 && fromJson(request).after?.id !== pages[at - 1].at(-1));
+  return new Set(pages.slice(0, end < 0 ? undefined : end).flat());
+}
+
+// `answer` is that of the first receipt, and `pages` has the ids of each.
+export async function showRerun(receipts, answer, pages, signal) {
   if (layouts.length === 0) await loadCollections(signal);
+  const [receipt] = receipts;
   const request = fromJson(receipt.request);
+  const sample = request.sort?.sample === undefined ? undefined : sampleIn(receipts, pages);
+  // Any other export begins with the first match, whichever page the receipt is for.
+  if (!sample) request.after = undefined;
   // A new search would read the expression by today's syntax, and might find other documents.
   const isFirstSyntax = !receipt.syntax && receipt.request.includes('"match":');
-  const others = receiptCount > 1 ? `. All ${number(receiptCount)} receipts hold, and this is the first` : "";
+  const others = receipts.length > 1 ? `. All ${number(receipts.length)} receipts hold, and this is the first` : "";
   const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores${others}`;
-  show({ collection: receipt.collection, request, isRerun: true, isFirstSyntax }, answer, basis);
+  show({ collection: receipt.collection, request, sample, withholdings: familiesWithheldBy(request.filter), isRerun: true, isFirstSyntax }, answer, basis);
   // The form still shows another search, so this line says what the receipt's search was.
   const { text, vector, filter } = request;
   const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
   const syntax = isFirstSyntax ? ", in the first syntax, which only a rerun still reads" : "";
-  showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}`);
+  const extent = sample ? `. The file covers ${plural(sample.size, "document")} of a sample, which may have had more pages` : "";
+  showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}${extent}`);
 }
 
 function show(planned, { snapshot, count, receipt, profile, hits: page }, basis) {
@@ -367,9 +379,16 @@ function onKey(event) {
   action();
 }
 
+// An export has its own result and snapshot, so it goes on while the reviewer reads further or searches again.
+async function runExport(action) {
+  byId("export").disabled = true;
+  await oneAtATime(byId("search"), byId("search-error"))(action);
+  byId("export").disabled = false;
+}
+
 byId("export").onclick = () =>
   askToExport(shown, {
-    run: attempt,
+    run: runExport,
     // The marks may be newer than the result, so the search is made again at the newest snapshot.
     onWithhold: async (field, name) => {
       await revise((fields) => {

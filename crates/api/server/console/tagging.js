@@ -156,7 +156,8 @@ function flagRow({ flags, mayAddField }, now, patch) {
 
 export function askForField(layout, onAdded) {
   byId("field-name").value = Object.hasOwn(layout.kinds, "tags") ? "" : "tags";
-  openDialog(byId("field-dialog"), async () => {
+  openDialog(byId("field-dialog"), async (commit) => {
+    commit();
     await send("PATCH", collectionPath(layout.name), { attributes: { [byId("field-name").value.trim()]: byId("field-kind").value } });
     await onAdded();
   });
@@ -188,33 +189,37 @@ export function askToTagAll(result, onTagged) {
     .then((lists) => byId("known-tags").replaceChildren(...lists.flatMap((list) => [...list].map((tag) => new Option(tag)))));
   // A second try after a lost answer gets the same idempotency key, so the change takes effect only once.
   const keys = new Map();
-  openDialog(dialog, async () => {
+  openDialog(dialog, async (commit) => {
     const change = changes[choice.selectedIndex].make(byId("tag-value").value.trim());
     if (!keys.has(toJson(change))) keys.set(toJson(change), newKey());
-    const count = await patchAll(result, change, keys.get(toJson(change)));
+    const count = await patchAll(result, change, keys.get(toJson(change)), commit);
     for (const [name, [tag]] of Object.entries(change.add ?? {})) offers.get(toJson([result.collection, request.scope, name]))?.add(tag);
     onTagged(count);
   });
 }
 
 // A patch by filter would run under another grant than the search did, and choose other documents.
-async function patchEachOrNone(result, change, key) {
+async function patchEachOrNone(result, change, key, commit) {
   const ids = result.sample ? [...result.sample] : (await fetchAll(result, { attributes: [] }, PAGE_OF_IDS)).hits.map(({ id }) => id);
+  commit();
   await post(result.collection, "write", { patch: ids.map((id) => ({ id, ...change })), idempotency_key: key }).catch((error) => {
     throw error.code === "not_found" ? new Error(`Nothing was tagged, because you may not change all of these documents (${error.message}).`) : error;
   });
   return ids.length;
 }
 
-async function patchAll(result, change, key) {
+async function patchAll(result, change, key, commit) {
   const { collection, request, sample, hits, total } = result;
-  const patch = async (more) => (await post(collection, "patch", { scope: request.scope, snapshot: request.snapshot, ...change, idempotency_key: key, ...more })).count;
+  const patch = async (more) => {
+    commit();
+    return (await post(collection, "patch", { scope: request.scope, snapshot: request.snapshot, ...change, idempotency_key: key, ...more })).count;
+  };
   const byIds = (ids) => patch({ filter: { in: { _id: ids } }, idempotency_key: `${key}-ids` });
   if (result.withholdings?.some(({ familiesOf }) => familiesOf) && (await isFiltered(collection, request.scope))) {
     throw new Error("Nothing was tagged, because documents may have been hidden from you, and their families would not be withheld. Ask someone who sees all documents.");
   }
   const [name] = change.unset ?? Object.keys(Object.values(change)[0]);
-  if (patchesLessThanShown(result, name)) return patchEachOrNone(result, change, key);
+  if (patchesLessThanShown(result, name)) return patchEachOrNone(result, change, key, commit);
   if (sample) return byIds([...sample]);
   if (hasFamilies(result) && hits.length === total) return byIds(hits.map(({ id }) => id));
   const { filter = { and: [] } } = await unranked(collection, request);
