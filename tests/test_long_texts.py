@@ -40,6 +40,20 @@ def test_every_message_of_a_chat_is_embedded(node, endpoint):  # noqa: F811
     assert [request["input"] for request in endpoint.requests] == [["\n".join(messages)]]
 
 
+def test_sent_and_received_are_embedded_unless_they_say_only_when_or_by_which_server(node, endpoint):  # noqa: F811
+    headers = [
+        "Received: from mx.firm.com by mail.firm.com with ESMTP; Fri, 7 Dec 2001 10:00:00 -0800 (PST)",
+        "From: +1 555 0100",
+        "Sent: Friday, December 7th, 2001 at 10:00 a.m. Eastern Standard Time",
+        "Received: 2001-12-07T15:00:00Z",
+        "To: +1 555 0101",
+    ]
+    chat = ["Sent: fix the bids", "Received: from now on; OK", "Sent: 10:02 SELL IT", "Received: 31.25"]
+    endpoint.requests.clear()
+    node.client().collection("mail").upload([{"id": "phone", "text": "\n".join(headers + chat)}])
+    assert [request["input"] for request in endpoint.requests] == [["\n".join(chat)]]
+
+
 def test_an_upload_that_is_run_again_embeds_the_later_record_of_a_repeated_id(node, endpoint):  # noqa: F811
     records = [{"id": "a", "text": "draft"}, {"id": "a", "text": SENTENCE * 10}]
     mail, calls = node.client(retry_for_s=0).collection("mail"), itertools.count()

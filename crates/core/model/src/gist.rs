@@ -24,6 +24,10 @@ const TRANSPORT_PREFIXES: [&str; 11] = [
     "thread-index",
     "dkim-",
 ];
+/// A time is written with these words, or with their first three letters or more.
+const WORDS_OF_TIME: &str = "monday tuesday wednesday thursday friday saturday sunday january february march \
+    april may june july august september october november december today yesterday now at st nd rd th am pm a.m p.m \
+    t z utc gmt est edt cst cdt mst mdt pst pdt bst cet cest eastern central mountain pacific standard daylight time";
 
 /// A text without its messages' headers, but for their subjects. A block of headers may also come after a banner, or
 /// begin a forwarded message. Any line among them that could be prose stays, since a search by meaning would miss
@@ -128,6 +132,8 @@ impl<'a> Block<'a> {
             let lines = block.rest[..block.rest.len() - rest.len()].split_inclusive('\n');
             if name == "subject" {
                 block.said.push(value.trim());
+            } else if ["sent", "received"].contains(&name.as_str()) && !is_stamp(value) {
+                block.said.extend(lines);
             } else if ROUTING_HEADERS.contains(&name.as_str()) {
                 let pairs = lines.clone().zip(lines.skip(1));
                 block.said.extend(pairs.filter(|(above, line)| !continues_list(above, line)).map(|it| it.1));
@@ -143,6 +149,27 @@ impl<'a> Block<'a> {
     fn is_of_message(&self) -> bool {
         self.headers >= 2 && self.has_address
     }
+}
+
+/// Whether the value of `Sent:` or `Received:` says only when, or by which mail server. In the export of a phone's
+/// chat it is the message itself.
+fn is_stamp(value: &str) -> bool {
+    let names_server = ["from ", "by ", "("].iter().any(|start| value.trim_start().starts_with(start));
+    let ends_in_time = || value.rsplit_once(';').is_some_and(|(_, end)| end.contains(':') && is_time(end));
+    is_time(value.lines().next().unwrap_or_default()) || (names_server && ends_in_time())
+}
+
+fn is_time(text: &str) -> bool {
+    let is_known = |word: &str| {
+        WORDS_OF_TIME.split(' ').any(|known| known == word || (word.len() >= 3 && known.starts_with(word)))
+    };
+    let text = text.to_ascii_lowercase();
+    let pieces = text.split(|it: char| !it.is_alphabetic() && it != '.');
+    let mut words = pieces.map(|piece| piece.trim_matches('.')).filter(|word| !word.is_empty()).peekable();
+    let numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|number| !number.is_empty()).count();
+    // One or two bare numbers may be a price.
+    let is_dated = words.peek().is_some() || numbers >= 3 || (numbers == 2 && text.contains(':'));
+    text.trim().is_empty() || (is_dated && words.all(is_known))
 }
 
 /// A message can look like a list too, so the line above must show that its list goes on.
