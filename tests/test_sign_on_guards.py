@@ -15,6 +15,15 @@ def test_a_token_whose_issuer_is_a_list_gets_a_401(firm):  # noqa: F811
     assert send(cluster, token).status_code == 401
 
 
+def test_a_new_key_under_an_old_id_is_fetched_for_its_first_token(own_firm):  # noqa: F811
+    cluster, provider = own_firm
+    old, key = provider.token("staff"), SigningKey()
+    assert send(cluster, old).status_code == 200
+    key.id = key.published["kid"] = provider.keys[0].id
+    provider.keys = [key]
+    assert [send(cluster, token).status_code for token in [provider.token("staff"), old]] == [200, 401]
+
+
 def test_a_fetch_that_hangs_keeps_no_new_key_out(own_firm, monkeypatch):  # noqa: F811
     cluster, provider = own_firm
     assert send(cluster, provider.token("staff")).status_code == 200

@@ -165,10 +165,8 @@ impl TokenChecker {
                 },
             ));
         }
-        match header.kid.is_some() && self.keys.iter().any(|key| is_named(&key)) {
-            true => Err(Rejection::Invalid("its signature or algorithm is wrong")),
-            false => Err(Rejection::UnknownKey),
-        }
+        // Even if the id is known, since some providers give a new key the id of the old one.
+        Err(Rejection::UnknownKey)
     }
 }
 
