@@ -88,3 +88,18 @@ def test_a_change_whose_answer_is_lost_is_not_sent_again(cluster, case, command)
     with Proxy(cluster, write_again_and_hang_up) as proxy:
         said = cluster.refuse(*words, "--yes", "--url", f"{proxy.url},{cluster.urls[1]}")
     assert "it may have taken effect" in said and case.found() == ["a"]
+
+
+@pytest.mark.parametrize("flag", ["--cancel", "1"])
+def test_neither_a_split_nor_its_cancellation_is_sent_again(cluster, case, flag):
+    paths = []
+
+    def lose_the_first(path, _, answer):
+        if not path.endswith(("/split", "/shards")):
+            return answer
+        paths.append(path)
+        return answer if len(paths) > 1 else None
+
+    with Proxy(cluster, lose_the_first) as proxy:
+        said = cluster.refuse("collection", "split", case.name, flag, "--url", proxy.url)
+    assert "it may have taken effect" in said and len(paths) == 1

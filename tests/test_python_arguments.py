@@ -19,6 +19,10 @@ from test_python_async import run
         lambda client, name: client.drop_collection(name),
         lambda client, name: client.collection(name).release_hold("suit"),
         lambda client, name: client.set_grant(name, role="read"),
+        lambda client, name: client.revoke_grant(name),
+        lambda client, name: client.collection(name).place_hold("suit"),
+        lambda client, name: client.collection(name).split(1),
+        lambda client, name: client.collection(name).cancel_split(),
     ],
 )
 def test_the_asynchronous_client_sends_no_change_again_behind_its_back(cluster, empty, change):
@@ -27,6 +31,23 @@ def test_the_asynchronous_client_sends_no_change_again_behind_its_back(cluster, 
         run(cluster, lambda client: change(client, empty.name), proxy.url)
     assert len(paths) == 1
     cluster.http.delete(f"{cluster.urls[0]}/v1/grants/{empty.name}")
+
+
+@pytest.mark.parametrize("call", ["write", "upload", "patch"])
+def test_a_generator_may_use_one_list_for_all_its_records(empty, call):
+    def records(field):
+        tags = []
+        for id in "ab":
+            tags[:] = [id]
+            yield {"id": id, field: {"tags": tags}}
+
+    empty.add_attributes({"tags": "keywords"})
+    if call == "patch":
+        empty.write([{"id": id} for id in "ab"])
+        empty.write(patch=records("add"))
+    else:
+        getattr(empty, call)(records("attributes"))
+    assert [empty.document(id).attributes["tags"] for id in "ab"] == [["a"], ["b"]]
 
 
 def test_a_ranking_keeps_to_the_search_that_it_was_given(cases):

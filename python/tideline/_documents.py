@@ -43,7 +43,15 @@ def document_body(record: Mapping[str, Any]) -> dict[str, Any]:
     )
     if twice := fields.keys() & nested.keys():
         raise ValueError(f"document {body['id']!r} gives {sorted(twice)} twice")
-    return body | {"attributes": {name: _restore_integer(value) for name, value in (fields | nested).items()}}
+    attributes = {name: copied(_restore_integer(value)) for name, value in (fields | nested).items()}
+    return body | {"attributes": attributes}
+
+
+def copied(value: Any) -> Any:
+    """A generator may fill one list anew for each record, before the earlier records are encoded."""
+    if isinstance(value, list | np.ndarray):
+        return value.copy()
+    return {name: copied(it) for name, it in value.items()} if isinstance(value, Mapping) else value
 
 
 def _are_passages(value: Any) -> bool:

@@ -2,6 +2,7 @@
 
 import ssl
 from collections import deque
+from contextlib import nullcontext
 
 import httpx
 
@@ -22,12 +23,17 @@ class Http1Transport(httpx.BaseTransport):
             pool = self._free.pop()
         except IndexError:
             pool = httpx.HTTPTransport(verify=self._trust, trust_env=False)
+            # If Ctrl-C comes just as this needless lock is taken, the pool's own clean-up hangs on it.
+            pool._pool._optional_thread_lock = nullcontext()  # type: ignore[assignment]
         try:
             response = pool.handle_request(request)
             response.read()
-            return response
-        finally:
-            self._free.append(pool)
+        except BaseException:
+            # An interrupt may have left a connection in any state.
+            pool.close()
+            raise
+        self._free.append(pool)
+        return response
 
     def close(self) -> None:
         for pool in self._free.copy():

@@ -3,7 +3,9 @@
 import asyncio
 import threading
 from collections.abc import Coroutine
+from contextlib import aclosing
 from functools import partial
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 import httpx
@@ -37,7 +39,7 @@ class Http2Client:
             raise RuntimeError("the client has been closed")
         request = self._http.build_request(method, url, headers=headers, content=content, timeout=timeout)
         is_large = len(content or b"") > LARGEST_SHARING_BODY
-        return self._run(self._send_alone(request) if is_large else self._http.send(request))
+        return self._run(self._send_alone(request) if is_large else _send(self._http, request))
 
     async def _send_alone(self, request: httpx.Request) -> httpx.Response:
         """On a shared connection, another request may read this one's window update and not wake it."""
@@ -50,16 +52,57 @@ class Http2Client:
     def close(self) -> None:
         if self._loop.is_closed():
             return
-        for client in [self._http, *self._free]:
-            self._run(client.aclose())
+        self._run(self._end_all())
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
 
+    async def _end_all(self) -> None:
+        """The thread of an interrupted upload may still wait for its request, and would outlast the loop."""
+        requests = asyncio.all_tasks() - {asyncio.current_task()}
+        for request in requests:
+            request.cancel()
+        await asyncio.gather(*requests, return_exceptions=True)
+        for client in [self._http, *self._free]:
+            await client.aclose()
+
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        """Ctrl-C can leave the lock of a future taken, and so stop the loop. This queue has no such lock."""
+        begun: list[asyncio.Task[T]] = []
+        ended: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+
+        def begin() -> None:
+            begun.append(asyncio.create_task(work))
+            begun[0].add_done_callback(ended.put)
+
         try:
-            return future.result()
-        finally:
+            self._loop.call_soon_threadsafe(begin)
+            task = ended.get()
+        except BaseException:
             # After Ctrl-C, the request would otherwise go on.
-            future.cancel()
+            self._loop.call_soon_threadsafe(lambda: begun and begun[0].cancel())
+            raise
+        if task.cancelled():
+            raise RuntimeError("the client has been closed")
+        return task.result()
+
+
+async def _send(client: httpx.AsyncClient, request: httpx.Request) -> httpx.Response:
+    """httpx times only the request that reads from the connection, and not those that wait behind it."""
+    limits, now = request.extensions["timeout"], asyncio.get_running_loop().time
+
+    async def note_progress(step: str, _: object = None) -> None:
+        if step in ("http2.send_request_body.complete", "chunk") and not silence.expired():
+            silence.reschedule(now() + limits["read"])
+
+    request.extensions["trace"] = note_progress
+    chunks = []
+    try:
+        async with asyncio.timeout(limits["connect"] + limits["write"]) as silence:
+            async with aclosing(await client.send(request, stream=True)) as response:
+                async for chunk in response.aiter_bytes():
+                    chunks.append(chunk)
+                    await note_progress("chunk")
+    except TimeoutError as fault:
+        raise httpx.ReadTimeout("timed out", request=request) from fault
+    return httpx.Response(response.status_code, content=b"".join(chunks))

@@ -6,9 +6,12 @@ and never suspends, so `finish` can run such a coroutine to its end without an e
 
 import os
 import ssl
+import threading
 import time
 from collections.abc import Awaitable, Coroutine, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+from contextvars import ContextVar
+from http.cookiejar import CookieJar
 from typing import Any, Protocol, TypeVar, cast
 
 import httpx
@@ -21,6 +24,9 @@ T = TypeVar("T")
 Outcome = TypeVar("Outcome", covariant=True)
 
 CONNECT_TIMEOUT_S = 3.0
+
+#: In the thread of a task, it says whether that has been cancelled.
+_cancelled: ContextVar[threading.Event] = ContextVar("cancelled")
 
 
 class Task(Awaitable[Outcome], Protocol[Outcome]):
@@ -42,6 +48,11 @@ class Io(Protocol):
     async def close(self) -> None: ...
 
 
+class _NoCookies(CookieJar):
+    def extract_cookies(self, response: object, request: object) -> None:
+        """Nodes set none, and Ctrl-C could leave the jar locked against all other threads."""
+
+
 class BlockingIo:
     def __init__(self, trust: ssl.SSLContext, *, http2: bool) -> None:
         self._trust, self._uses_http2 = trust, http2
@@ -50,7 +61,7 @@ class BlockingIo:
     def _new_pool(self) -> Http2Client | httpx.Client:
         if self._uses_http2:
             return Http2Client(verify=self._trust, trust_env=False)
-        return httpx.Client(transport=Http1Transport(self._trust), trust_env=False)
+        return httpx.Client(transport=Http1Transport(self._trust), cookies=_NoCookies(), trust_env=False)
 
     @property
     def _http(self) -> Http2Client | httpx.Client:
@@ -64,6 +75,8 @@ class BlockingIo:
     async def request(
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
     ) -> tuple[int, bytes]:
+        if (cancelled := _cancelled.get(None)) and cancelled.is_set():
+            raise CancelledError
         timeout = httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S)
         encoded = httpx.Headers(headers, encoding="utf-8")
         try:
@@ -86,17 +99,23 @@ class BlockingIo:
 
 class _ThreadTask(Task[T]):
     def __init__(self, work: Coroutine[Any, Any, T]) -> None:
-        thread = ThreadPoolExecutor(1, "tideline")
-        self._future = thread.submit(finish, work)
-        thread.shutdown(wait=False)
+        self._cancelled = threading.Event()
+        thread = ThreadPoolExecutor(1, "tideline", _cancelled.set, (self._cancelled,))
+        try:
+            self._future = thread.submit(finish, work)
+        except BaseException:
+            self.cancel()
+            raise
+        finally:
+            thread.shutdown(wait=False)
 
     def __await__(self) -> Any:
         yield from ()
         return self._future.result()
 
     def cancel(self) -> None:
-        """A thread can't be stopped, so this waits for it. Either way, nothing more is sent afterwards."""
-        self._future.exception()
+        """A request that is under way goes on, but no other follows it."""
+        self._cancelled.set()
 
 
 def finish(work: Awaitable[T]) -> T:

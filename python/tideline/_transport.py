@@ -126,9 +126,10 @@ class Transport:
                 return await self._send(method, self._nodes.urls[node] + path, content, timeout_s)
             except Error as failure:
                 failures.append(failure)
+                if failure.retryable:
+                    self._nodes.current = (node + 1) % len(self._nodes.urls)
                 if not failure.retryable or isinstance(failure, final):
                     raise
-                self._nodes.current = (node + 1) % len(self._nodes.urls)
                 if len(failures) % len(self._nodes.urls) != 0:
                     continue
                 # If no node has ever answered, a wrong address is more likely than an outage.

@@ -3,6 +3,7 @@
 import logging
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping
+from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
@@ -48,18 +49,29 @@ class Upload:
     async def send_all(self, batches: Iterable[list[Body]]) -> Uploaded:
         """Batches that share an id are sent in turn. So is the first, which shows most mistakes."""
         in_flight: deque[tuple[set[str], Task[None]]] = deque()
+
+        async def finish_oldest() -> None:
+            await in_flight[0][1]
+            in_flight.popleft()
+
         try:
             for number, batch in enumerate(batches):
                 ids = {body["id"] for body in batch}
                 while len(in_flight) == MOST_BATCHES_IN_FLIGHT or any(ids & sent for sent, _ in in_flight):
-                    await in_flight.popleft()[1]
+                    await finish_oldest()
                 # A model is slower than all else, so more batches would only queue for it.
                 if number == 0 or self._options["embed"]:
                     await self._send(batch)
                 else:
                     in_flight.append((ids, self._io.start(self._send(batch))))
             while in_flight:
-                await in_flight.popleft()[1]
+                await finish_oldest()
+        except Exception:
+            # No batch may arrive after what the caller writes next. Only an interrupt doesn't wait.
+            for _, task in in_flight:
+                with suppress(Exception):
+                    await task
+            raise
         finally:
             for _, task in in_flight:
                 task.cancel()

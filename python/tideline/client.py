@@ -58,7 +58,8 @@ class Calls:
         await self._transport.change("PUT", path_of("grants", group), body, repeatable=False)
 
     async def revoke_grant(self, group: str) -> None:
-        await self._transport.change("DELETE", path_of("grants", group), None, repeatable=True)
+        """Never sent twice: the second might revoke a new grant."""
+        await self._transport.change("DELETE", path_of("grants", group), None, repeatable=False)
 
     async def grants(self) -> list[dict[str, Any]]:
         return list((await self._transport.read("GET", path_of("grants")))["grants"])

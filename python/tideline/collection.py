@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._documents import OWN_FIELDS, batches, columns, document_body, last_records, packed
+from ._documents import OWN_FIELDS, batches, columns, copied, document_body, last_records, packed
 from ._transport import Transport, encoded, given, path_of
 from ._upload import Upload
 from .errors import Error, InvalidRequest, TooLarge
@@ -96,11 +96,11 @@ class AsyncCollection:
 
     async def split(self, shards: int) -> None:
         """Begins to split it into this multiple of its shards. Meanwhile `describe` has `splitting`."""
-        await self._transport.change("PUT", self._path("shards"), {"shards": shards}, repeatable=True)
+        await self._transport.change("PUT", self._path("shards"), {"shards": shards}, repeatable=False)
 
     async def cancel_split(self) -> None:
         """Gives up the split that is under way, if there is one."""
-        await self._transport.change("DELETE", self._path("split"), None, repeatable=True)
+        await self._transport.change("DELETE", self._path("split"), None, repeatable=False)
 
     async def write(
         self,
@@ -118,7 +118,7 @@ class AsyncCollection:
         """
         _require_list("`delete` takes a list of ids", delete)
         documents = [document_body(record) for record in upsert]
-        changes = {"upsert": documents, "patch": [dict(each) for each in patch], "delete": list(delete)}
+        changes = {"upsert": documents, "patch": [copied(each) for each in patch], "delete": list(delete)}
         body = changes | given(if_unchanged_since=if_unchanged_since)
         return int((await self._change("write", body, idempotency_key))["snapshot"])
 
@@ -311,7 +311,7 @@ class AsyncCollection:
 
     async def place_hold(self, label: str, *, scope: str | int | bool | None = None) -> None:
         """Forbids dropping the collection, and purging from it, or only from one `scope`."""
-        await self._transport.change("PUT", self._path("holds", label), given(scope=scope), repeatable=True)
+        await self._transport.change("PUT", self._path("holds", label), given(scope=scope), repeatable=False)
 
     async def release_hold(self, label: str) -> None:
         """Never sent twice: the second might release a new hold with the same label."""

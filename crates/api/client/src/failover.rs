@@ -121,15 +121,30 @@ impl Failover {
     where
         F: Future<Output = Result<T>>,
     {
+        self.repeat_while(|| self.ask_each(&send), |_| true).await
+    }
+
+    /// Like [`Self::once`], but it outlasts refusals as [`Self::with_retries`] does.
+    pub async fn once_accepted<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.repeat_while(|| self.once(&send), |failure| !failure.leaves_doubt()).await
+    }
+
+    async fn repeat_while<T, F>(&self, round: impl Fn() -> F, is_safe: fn(&Failure) -> bool) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let began = Instant::now();
         let should_retry = |rounds, failure: &Failure| {
-            let may = self.has_connected.load(Relaxed) && began.elapsed() < RETRY_FOR;
+            let may = is_safe(failure) && self.has_connected.load(Relaxed) && began.elapsed() < RETRY_FOR;
             if may && rounds == ROUNDS_BEFORE_WARNING {
                 tracing::warn!("{failure}; trying again for up to {RETRY_FOR:?}");
             }
             may
         };
-        retry(|_| self.ask_each(&send), should_retry).await
+        retry(|_| round(), should_retry).await
     }
 
     /// Like [`Self::with_retries`], for a request that changes something. If all tries fail and any of them may

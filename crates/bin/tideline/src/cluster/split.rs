@@ -31,8 +31,10 @@ pub struct Arguments {
 pub async fn run(Arguments { name, shards, no_wait, cancel: _, connection }: Arguments) -> Result<()> {
     let (name, nodes) = (&name, connection.failover()?);
     let mut collection = match shards {
-        Some(shards) => nodes.change(|node: Client| async move { node.split(name, shards).await }).await?,
-        None => nodes.change(|node: Client| async move { node.cancel_split(name).await }).await?,
+        Some(shards) => {
+            nodes.once_accepted(|node: Client| async move { node.split(name, shards).await }).await?
+        }
+        None => nodes.once_accepted(|node: Client| async move { node.cancel_split(name).await }).await?,
     };
     let mut shown = None;
     while let Some(progress) = collection.split.filter(|progress| Some(progress.shards) == shards) {
