@@ -48,6 +48,26 @@ def test_no_command_pretends_to_withhold_families_for_a_key_with_a_filter(cluste
     assert len(tagged(mail)) == 78
 
 
+def test_a_patch_chooses_no_other_families_than_the_same_persons_search(own_firm):  # noqa: F811
+    cluster, provider = own_firm
+    cluster.client().set_grant("reviewers", **FIRST_LEVEL)
+    mail = make_families(cluster, "mail")
+    words = [
+        "patch",
+        "mail",
+        "--match=advice",
+        "--add=tags=produce",
+        "--key",
+        provider.token("staff", "reviewers"),
+    ]
+    assert "patch them by id" in cluster.refuse(
+        *words, "--families=family", "--withhold-families=privileged=true"
+    )
+    assert tagged(mail) == []
+    assert "patched 79" in cluster.run(*words)
+    assert "patched 79" in cluster.run(*words, "--families=family", "--as-group=reviewers")
+
+
 WITHHOLDING = "&families=family&withhold_families=privileged"
 
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only exports checked that [no member can be hidden](bug-hidden-member-does-not-withhold-its-family.md). And Tag all sent its search's filter, which the node then ran under another grant than the search.
 
-**Fix.** That check is now part of the flag, for every command, and Tag all makes it too. If the user may patch fewer documents than she reads, Tag all patches by id, so one that is out of reach refuses the whole write.
+**Fix.** That check is now part of the flag, for every command, and Tag all makes it too. If the user may patch fewer documents than she reads, Tag all patches by id, so one that is out of reach refuses the whole write. For other clients, the node refuses her patch by a filter with `related`.
 
-**Test.** `test_no_command_pretends_to_withhold_families_for_a_key_with_a_filter` and `test_tag_all_tags_what_was_meant_or_nothing`.
+**Test.** `tests/test_changes_beside_hidden_documents.py`.

@@ -269,6 +269,7 @@ impl From<SearchResponse> for Answer {
             count,
             details,
             statistics,
+            self_kept: Vec::new(),
             profile: profile.unwrap_or_default(),
         }
     }

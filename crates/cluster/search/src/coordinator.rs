@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tideline_index::SelfKept;
 use tideline_model::{
     AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, LeftOut, NodeId, Query,
     RankKey, Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics,
@@ -50,6 +51,8 @@ pub(crate) struct Coordinator<'a> {
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
     pub left_out: LeftOut,
+    /// Those of all scopes, so that a batch can share them.
+    pub self_kept: Arc<[SelfKept]>,
     pub is_rerun: bool,
     /// The snapshot's hash chain, if a batch has found it for all its searches.
     pub known_chain: Option<Digest>,
@@ -109,6 +112,7 @@ impl<'a> Coordinator<'a> {
             salvage: None,
             access_filter: None,
             left_out: LeftOut::default(),
+            self_kept: Arc::default(),
             is_rerun: false,
             known_chain: None,
             room: searcher.env.memory.room_for_one_search(),
@@ -128,6 +132,7 @@ impl<'a> Coordinator<'a> {
             room: self.room.clone(),
             early_ranking: Mutex::default(),
             left_out: LeftOut::default(),
+            self_kept: self.self_kept.clone(),
             ..*self
         }
     }
@@ -152,6 +157,7 @@ impl<'a> Coordinator<'a> {
     pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
         self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
+        let self_kept = self.leave_out_self_kept(search.scope.as_ref());
         self.left_out.narrow_search(&mut search);
         let mut _related = None;
         while _related.is_none()
@@ -166,7 +172,7 @@ impl<'a> Coordinator<'a> {
         let search = Arc::new(search);
         loop {
             match self.answer_collected(&search).await {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => return Ok(Answer { self_kept, ..answer }),
                 Err(failure) => self.follow_split(failure).await?,
             }
         }

@@ -103,7 +103,11 @@ impl View {
         Ok(false)
     }
 
-    async fn paced_change(&self, (_, place, ordinal): ChangeRef, pace: &mut Pacer) -> Result<Change> {
+    pub(crate) async fn paced_change(
+        &self,
+        (_, place, ordinal): ChangeRef,
+        pace: &mut Pacer,
+    ) -> Result<Change> {
         let segment = &self.all_segments()[place as usize];
         let change = segment.change(&mut segment.row_reader(), ordinal)?;
         pace.spend(change.document().map_or(0, |document| document.content_bytes())).await;
@@ -124,7 +128,7 @@ impl View {
     }
 
     /// The changes up to the snapshot, oldest first. There are none if the id has never had a document.
-    fn changes_from_last_purge(&self, id: &DocId, kinds: &[Kind]) -> Result<Vec<ChangeRef>> {
+    pub(crate) fn changes_from_last_purge(&self, id: &DocId, kinds: &[Kind]) -> Result<Vec<ChangeRef>> {
         let segments = self.all_segments();
         let kind = |&(_, place, ordinal): &ChangeRef| segments[place as usize].rows.kind(ordinal);
         let mut changes = purge::changes_to(segments, id.as_str(), kinds, Snapshot(0))?;

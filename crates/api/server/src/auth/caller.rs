@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, header};
 use tideline_api::{Attribute, Secret, USER_HEADER};
 use tideline_model::{
     AccessFilter, AccessRole, Author, Change, CollectionId, DocId, Document, Error, ErrorCode, Grant,
-    GroupGrant, Result, Scope, Write,
+    GroupGrant, Reader, Result, Scope, Snapshot, Write,
 };
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
@@ -222,6 +222,29 @@ impl Caller {
         Ok(Self::Person(Person { grants: person.grants.for_searches(&scopes)?, ..person.clone() }))
     }
 
+    /// Fails if the person's searches of this scope see documents that the chosen grant's filter hides. A `related` would
+    /// then find other families under that grant than the person has seen.
+    pub fn require_sight_of_searches(
+        &self,
+        collection: &str,
+        scope: Option<&Scope>,
+        cluster_state: &ClusterState,
+    ) -> Result<()> {
+        let (Self::Person(person), Some(_)) = (self, self.forced_filter()) else { return Ok(()) };
+        let sees_more = |it: &GroupGrant| {
+            it.grant.access_filter.is_none() && it.grant.names(collection) && it.grant.has_scope(scope)
+        };
+        let Some(wider) = person.as_of(cluster_state)?.grants.all().iter().find(|it| sees_more(it)).cloned()
+        else {
+            return Ok(());
+        };
+        Err(Error::invalid(format!(
+            "you search as the group {:?}, which shows more than you may patch, so `related` could choose other \
+             documents than it found; patch them by id, or choose the group to act as",
+            wider.group
+        )))
+    }
+
     /// Chooses a person's grant for a request that reads these documents.
     pub async fn for_ids(&self, app: &App, collection: &str, ids: &[DocId]) -> Result<Self> {
         let Some(person) = self.with_choice() else { return Ok(self.clone()) };
@@ -340,6 +363,29 @@ impl Caller {
     /// The key's grant, if a filter or scopes confine it. Every search and report must be given this.
     pub fn confinement(&self) -> Option<Grant> {
         Some(self.grant()).filter(|grant| grant.is_confined()).cloned()
+    }
+
+    /// The caller, if that is a person whose own patches could keep a document in their sight. Every read must heed this.
+    pub fn reader(&self) -> Option<Arc<Reader>> {
+        let Self::Person(Person { token, .. }) = self else { return None };
+        let grant = self.group_grant().filter(|it| it.grant.access_filter.is_some())?.grant.clone();
+        Some(Arc::new(Reader {
+            person: token.name[..].into(),
+            grant,
+            groups: token.groups.clone(),
+            now: now(),
+        }))
+    }
+
+    /// Those of the documents that a read of `snapshot` has just found which must count as absent after all.
+    pub async fn self_kept_among(
+        &self,
+        app: &App,
+        collection: &str,
+        ids: &[DocId],
+        snapshot: Snapshot,
+    ) -> Result<BTreeSet<DocId>> {
+        app.node.searcher.self_kept_among(collection, ids, Some(snapshot), self.reader().as_deref()).await
     }
 
     /// Prefixes a request id with the key's name, so that no key can cancel another key's search or

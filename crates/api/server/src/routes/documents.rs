@@ -1,6 +1,7 @@
 //! The routes that write, patch and fetch documents.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
@@ -10,7 +11,7 @@ use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
     AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, GroupGrant, LeftOut, Pacer, PatchByFilter,
-    Ranking, Result, Schema, Scope, Search, Snapshot, Value,
+    Ranking, Reader, Result, Schema, Scope, Search, Snapshot, Value,
 };
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
@@ -38,6 +39,7 @@ pub(super) struct Destination {
     access_filter: Option<AccessFilter>,
     filter_made_for: Option<CollectionId>,
     may_hide: bool,
+    reader: Option<Arc<Reader>>,
     author: Author,
 }
 
@@ -60,6 +62,7 @@ impl Destination {
             access_filter,
             filter_made_for,
             may_hide: caller.grant().may_hide(),
+            reader: caller.reader(),
             author: caller.author(user),
         })
     }
@@ -74,6 +77,7 @@ impl Destination {
             filter_made_for: self.filter_made_for,
             may_hide: self.may_hide,
             left_out: None,
+            reader: self.reader.as_ref(),
             author: Some(&self.author),
         }
     }
@@ -150,6 +154,13 @@ pub async fn patch(
             }
         };
         caller.grant().check_scope(patch.listing.scope.as_ref())?;
+        if patch.listing.filter.as_ref().is_some_and(|filter| !filter.all_related().is_empty()) {
+            caller.require_sight_of_searches(
+                &name,
+                patch.listing.scope.as_ref(),
+                &app.node.log.cluster_state(),
+            )?;
+        }
         let deadline = KeyWait::default().deadline(None);
         let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
         let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?;
@@ -304,7 +315,9 @@ async fn fetch(
     let pace = &mut Pacer::within(&app.node.env.memory.room_for_searches());
     let document = match (document.filter(|_| !left_out.contains(&id)), access_filter) {
         (Some(document), Some(access_filter)) => {
-            access_filter.allows(&document, pace).await?.then_some(document)
+            let is_shown = access_filter.allows(&document, pace).await?
+                && caller.self_kept_among(app, name, std::slice::from_ref(&id), snapshot).await?.is_empty();
+            is_shown.then_some(document)
         }
         (document, _) => document,
     };

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     CollectionId, Digest, DocId, Error, Filter, Include, Lineage, PastQuery, RankKey, RevisionQuery, Scope,
-    Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
+    Score, SelfAdmissionQuery, SelfKeptQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics,
+    TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -150,6 +151,9 @@ pub enum Task {
     Groups(String),
     /// Like `Groups`, with an `Option<BestPassage>` for this vector.
     BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
+    /// Answered with a list of `SelfKept`, as of this earlier snapshot and the request's. It looks only at the
+    /// requested ids, if there are any. It needs version 6.
+    SelfKept(Snapshot, Box<SelfKeptQuery>),
 }
 
 impl Task {
@@ -174,6 +178,7 @@ impl Task {
             | Task::Revisions(_)
             | Task::ScopesToErase
             | Task::SelfAdmitted(_)
+            | Task::SelfKept(..)
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersionsWith(_)

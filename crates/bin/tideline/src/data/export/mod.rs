@@ -132,6 +132,7 @@ pub async fn run(
             Err(error) if has_families && is_forbidden(&error) && page_size < Search::MAX_K => {
                 page_size = Search::MAX_K
             }
+            Err(error) if error.is::<FilterChanged>() => {}
             outcome => break (draft, marked, outcome?),
         }
     };
@@ -321,6 +322,17 @@ struct Pages<'a> {
     may_skip: bool,
 }
 
+/// A node has added to the filter of a later page, to leave out a document that has become self-kept. The receipts
+/// would not verify as pages of one search, so they are read again.
+#[derive(Debug)]
+struct FilterChanged;
+
+impl std::fmt::Display for FilterChanged {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the pages have different filters")
+    }
+}
+
 struct Totals {
     snapshot: Snapshot,
     /// The first page's second snapshot, if it has one.
@@ -349,7 +361,7 @@ impl Pages<'_> {
         self.request.snapshot = Some(snapshot);
         self.request.count = false;
         let wanted = count.min(limit);
-        let mut hits = 0;
+        let (mut hits, filter) = (0, page.receipt.search()?.filter);
         let bar = progress_bar(wanted);
         loop {
             let after = page.hits.last().map(|last| last.after());
@@ -360,6 +372,7 @@ impl Pages<'_> {
             let Some(after) = after.filter(|_| hits < wanted) else { break };
             self.request.after = Some(after);
             page = self.next(limit - hits).await?;
+            ensure!(page.receipt.hidden.is_none() || page.receipt.search()?.filter == filter, FilterChanged);
         }
         bar.finish_and_clear();
         ensure!(hits == wanted || page.receipt.hidden.is_none(), later_marks::HIDDEN_SINCE);
