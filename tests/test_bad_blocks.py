@@ -1,5 +1,9 @@
 """Damage that appears in a running node's files, in parts that it reads only on demand."""
 
+import os
+import re
+import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -79,3 +83,66 @@ def test_a_bad_block_is_named_and_repaired_and_no_search_fails(own_cluster, sect
     own_cluster.wait_until_ready()
     own_cluster.stop(1)
     assert own_cluster.client([node["url"]]).collection("cases").search(**search).hits == expected[0]
+
+
+BLOCK_BYTES, BLOCKS = 4096, 100_000
+
+
+def shell(command):
+    return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout.strip()
+
+
+@pytest.fixture
+def own_disk(own_cluster):
+    """The `data` of the third node, which is a file system in the file `image`."""
+    if os.geteuid() != 0 or not shutil.which("debugfs"):
+        pytest.skip("a bad sector needs root and e2fsprogs")
+    data = Path(own_cluster.nodes[2]["data"])
+    own_cluster.stop(2)
+    shell(f"truncate -s {BLOCKS * BLOCK_BYTES} image && mkfs.ext4 -q -b {BLOCK_BYTES} -d {data} image")
+    if subprocess.run(["mount", "-o", "loop", "image", data]).returncode:
+        pytest.skip("a bad sector needs a loop device")
+    yield data
+    subprocess.run(f"umount --lazy {data}; rm image", shell=True)
+
+
+def middle_of_postings(segment):
+    """The directory has each section's name, offset and length. Numbers take seven bits a byte."""
+    entry = re.findall(rb"\x08postings" + 2 * rb"([\x80-\xff]*[\0-\x7f])", segment.read_bytes())[-1]
+    offset, length = (sum((byte & 0x7F) << 7 * place for place, byte in enumerate(it)) for it in entry)
+    return offset + length // 2
+
+
+def make_unreadable(data, file, offset):
+    """Moves the block to the end of the device, and then shortens that."""
+    # Another process's mount namespace may keep the old file system alive, so a copy is changed.
+    shell(f"mount -o remount,ro {data} && umount {data} && cp image copy && mv copy image")
+    shell(f"debugfs -w -R 'bmap {file.relative_to(data)} {offset // BLOCK_BYTES} {BLOCKS - 1}' image")
+    device = shell(f"e2fsck -fy image >&2; mount -o loop image {data} && findmnt -no SOURCE {data}")
+    shell(f"truncate -s -{BLOCK_BYTES} image && losetup --set-capacity {device}")
+    with pytest.raises(OSError, match="Input/output error"):
+        file.read_bytes()
+
+
+@pytest.mark.parametrize("place", ["postings", "parts"])
+def test_a_node_with_a_bad_sector_rejoins_at_its_first_start(own_cluster, own_disk, place):
+    own_cluster.start(2)
+    own_cluster.wait_until_ready()
+    dice = np.random.default_rng(1)
+    texts = [" ".join(f"w{word}" for word in dice.integers(5000, size=50)) for _ in range(3000)]
+    documents = [{"id": f"d{n}", "text": text, "vector": dice.random(64)} for n, text in enumerate(texts)]
+    cases = own_cluster.client(own_cluster.urls[2]).create_collection("cases", shards=1, dimensions=64)
+    # So small a write causes no checkpoint, which would delete its part.
+    cases.write(documents if place == "postings" else documents[:10])
+    expected, pattern = cases.search(text="w1 w2 " + texts[0]).hits, "parts/*"
+    if place == "postings":
+        pattern = "shards/*/*.segment"
+        eventually("a checkpoint", lambda: any(own_disk.glob(pattern)) and not any(own_disk.glob("parts/*")))
+    eventually("a file", lambda: any(it.stat().st_size for it in own_disk.glob(pattern)))
+    own_cluster.stop(2)
+    file = max(own_disk.glob(pattern), key=lambda it: it.stat().st_size)
+    make_unreadable(own_disk, file, middle_of_postings(file) if place == "postings" else 0)
+
+    node = own_cluster.start(2)
+    eventually("the node", lambda: node.poll() is not None or own_cluster.answers(2, "/readyz"))
+    assert node.poll() is None and cases.search(text="w1 w2 " + texts[0]).hits == expected

@@ -3,7 +3,8 @@
 import json
 from pathlib import Path
 
-from support import Proxy
+from support import Cluster, Proxy
+from test_archives import Case
 
 
 def test_a_receipt_that_is_larger_than_any_search_is_rerun(cluster, empty):
@@ -34,3 +35,14 @@ def test_the_command_goes_on_to_another_node_if_the_first_fails(cluster, cases):
     Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
     with Proxy(cluster, lambda *_: None) as broken:
         cluster.run("rerun", "receipt.json", "--url", f"{broken.url},{cluster.urls[0]}")
+
+
+def test_a_small_node_reruns_the_largest_search_that_it_answers(tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELINE_MEMORY_LIMIT", "384MiB")
+    with Cluster(tmp_path / "small", nodes=1) as cluster:
+        ids = [f"{number:06}" + '"' * 250 for number in range(70_000)]
+        answer = Case(cluster, shards=1).send(
+            "POST", "/search", {"filter": {"in": {"_id": ids}}, "timeout_ms": 60_000}
+        )
+        receipt = answer.raise_for_status().json()["receipt"]
+        assert cluster.http.post(f"{cluster.urls[0]}/v1/rerun", json={"receipt": receipt}).status_code == 200

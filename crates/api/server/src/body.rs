@@ -123,9 +123,11 @@ impl BodyMemory {
         Self { weigh: |bytes| bytes.len(), ..self.allowing(max_body_bytes) }
     }
 
-    /// Like [`Self::allowing`], but a small node takes no more beyond the usual limit than a body's share covers.
+    /// Like [`Self::allowing`], but a small node takes no more beyond the usual limit than it could hold.
     pub fn allowing_if_room(&self, max_body_bytes: usize) -> Self {
-        self.allowing((self.max_share_bytes / 3 * 2).clamp(MAX_BODY_BYTES, max_body_bytes))
+        self.allowing(
+            (self.memory.most_for_clients() as usize / COPIES).clamp(MAX_BODY_BYTES, max_body_bytes),
+        )
     }
 
     /// Receives a whole body and parses it, on another thread if it is large.

@@ -113,10 +113,14 @@ impl ClusterFolder {
     /// Writes the files of one more node, and returns its index. The node joins the cluster when it
     /// is started.
     pub fn add(&mut self, site: &Site) -> Result<usize> {
-        let NodeFile { seeds, access, .. } = NodeFile::as_written(&self.config_path(0))?;
+        let NodeFile { seeds, mut access, .. } = NodeFile::as_written(&self.config_path(0))?;
+        // Two nodes of one machine can't share the folder of an audit log.
+        if self.nodes.iter().any(|it| it.node.machine == site.host) {
+            access.audit = access.audit.map(|it| if it.is_absolute() { "audit".into() } else { it });
+        }
         let key = read(&self.path.join("authority.key")).context("a node can't be added without this key")?;
         let authority = Authority { certificate: self.certificate.clone(), key };
-        self.write_node(&authority, seeds, Access { audit: None, ..access }, site)?;
+        self.write_node(&authority, seeds, access, site)?;
         self.copy_common_files()?;
         let is_seed = |file: &&NodeFile| file.seeds.iter().any(|seed| seed.id == file.node.id);
         self.nodes
@@ -443,6 +447,22 @@ mod tests {
         let identity = NodeFile::load(&host.join("node.toml")).unwrap().access.archive_identity.unwrap();
         assert_eq!(identity, host.join("archive.key"));
         assert_eq!(read(&identity).unwrap(), "secret");
+    }
+
+    #[test]
+    fn an_added_node_has_an_audit_log_of_its_own_if_the_first_has_one() {
+        for (first_has, host, added_has) in [("log", 0, "log"), ("/log", 1, "/log"), ("/log", 0, "audit")] {
+            let root = tempfile::tempdir().unwrap();
+            let mut folder = ClusterFolder::found(root.path(), &[site(0)], Security::KeysAndTls).unwrap();
+            let mut first = NodeFile::as_written(&folder.config_path(0)).unwrap();
+            first.access.audit = Some(first_has.into());
+            fs::write(folder.config_path(0), toml::to_string(&first).unwrap()).unwrap();
+            folder.add(&Site { http_port: 7702, peer_port: 7703, ..site(host) }).unwrap();
+            assert_eq!(
+                NodeFile::as_written(&folder.config_path(1)).unwrap().access.audit,
+                Some(added_has.into())
+            );
+        }
     }
 
     #[test]

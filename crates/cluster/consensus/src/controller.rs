@@ -130,7 +130,10 @@ impl Controller<'_> {
                 ),
             )
         };
-        self.absences.judge(cluster_state, &announcement.missing.iter().map(silence).collect())
+        self.absences.inherit(liveness.out_with_zone.lock().clone());
+        let absent = self.absences.judge(cluster_state, &announcement.missing.iter().map(silence).collect());
+        liveness.out_with_zone.lock().clone_from(self.absences.out_with_zone());
+        absent
     }
 
     async fn moves(

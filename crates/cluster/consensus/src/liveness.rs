@@ -52,6 +52,9 @@ pub struct Announcement {
     /// For how long those had been missing at the announcement before. A node that has just started counts on from here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub absences: BTreeMap<NodeId, Duration>,
+    /// Those of them that went silent together with their whole zone.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub out_with_zone: BTreeSet<NodeId>,
     /// The nodes that have lately said that they can't take writes.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub full: BTreeSet<NodeId>,
@@ -147,6 +150,8 @@ pub struct Liveness {
     /// Of nodes that can't take writes.
     pub full: Sightings,
     absences: Mutex<Absences>,
+    /// See [`Announcement::out_with_zone`]. Every node keeps it, since any may come to lead.
+    pub out_with_zone: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Liveness {
@@ -161,6 +166,7 @@ impl Liveness {
             alive: Sightings::default(),
             full: Sightings::default(),
             absences: Mutex::default(),
+            out_with_zone: Mutex::default(),
         }
     }
 
@@ -222,6 +228,10 @@ impl Liveness {
                 }
                 None => self.absences.lock().inherit(&announcement),
             }
+            let mut out_with_zone = self.out_with_zone.lock();
+            out_with_zone.extend(&announcement.out_with_zone);
+            out_with_zone.retain(|node| announcement.missing.contains_key(node));
+            drop(out_with_zone);
             *announced_at = Some(Instant::now());
             self.first_announced_at.get_or_init(Instant::now);
             self.hear_of_leader(announcement.edition.0);

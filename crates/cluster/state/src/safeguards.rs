@@ -49,8 +49,17 @@ impl ClusterState {
         if effective == at && lineage > self.last_begun() {
             Arc::make_mut(&mut self.given_up).insert(lineage, (first, after.max(at)));
             self.skip_past(at, after);
+            self.suspect_all_disks(at);
         }
         effective
+    }
+
+    /// The lost stretch may have given any node any shard. So each owes the later purges, until it says that it keeps nothing.
+    fn suspect_all_disks(&mut self, at: Snapshot) {
+        let nodes = Arc::make_mut(&mut self.nodes).values_mut();
+        for node in nodes.filter(|it| it.may_hold_replicas() && !it.keeps_unexplained).map(Arc::make_mut) {
+            (node.keeps_unexplained, node.kept_erased_through) = (true, Some(at));
+        }
     }
 
     /// The positions that forces have given up, but for those which a restore from a lost stretch has brought back.

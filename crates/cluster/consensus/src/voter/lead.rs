@@ -217,7 +217,9 @@ impl Voter {
         let alarm = tail.alarm();
         let full = liveness.full.recent().into_iter().map(|(node, _)| node).collect();
         let (absences, process) = (liveness.absences(), Some(self.process));
-        let announcement = Announcement { edition, membership, missing, absences, full, alarm, process };
+        let out_with_zone = liveness.out_with_zone.lock().clone();
+        let announcement =
+            Announcement { edition, membership, missing, absences, out_with_zone, full, alarm, process };
         liveness.accept_announcement(Arc::new(announcement));
     }
 

@@ -84,6 +84,7 @@ async fn the_bootstrap_state_is_written_before_raft_starts_and_follows_the_membe
     voter.context.liveness.accept_announcement(Arc::new(Announcement {
         process: None,
         alarm: None,
+        out_with_zone: Default::default(),
         absences: Default::default(),
         edition,
         membership,

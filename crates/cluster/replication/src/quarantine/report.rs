@@ -37,7 +37,11 @@ impl Replication {
         loop {
             changes.mark_unchanged();
             match report.update().await {
-                Ok(()) if report.paths.is_empty() => _ = changes.changed().await,
+                Ok(()) if report.paths.is_empty() => tokio::select! {
+                    biased;
+                    _ = changes.changed() => {}
+                    () = report.until_suspected() => {}
+                },
                 Ok(()) => {}
                 Err(error) => tracing::debug!(%error, "can't report quarantined data"),
             }
@@ -47,8 +51,16 @@ impl Replication {
 }
 
 impl Report {
+    /// Returns once the log takes this node to keep something, as it does with every node after a force.
+    async fn until_suspected(&self) {
+        let (mut states, me) = (self.node.log.changes(), self.node.me());
+        _ = states.wait_for(|state| state.node(me).is_some_and(|it| it.keeps_unexplained)).await;
+    }
+
     async fn update(&mut self) -> Result<()> {
         let node = self.node.clone();
+        // A replica that the log doesn't place here is about to be deleted or quarantined.
+        let has_sorted_all = node.has_started_replicas() && node.replicas().iter().all(|it| it.is_placed());
         let (disk, in_place) = (node.env.disk.clone(), node.quarantine.in_place.borrow().clone());
         let listed = node.env.blocking(move || list(&*disk, in_place)).await;
         let (mut contents, is_unexplained) =
@@ -65,8 +77,14 @@ impl Report {
         };
         let has_some_in_use = contents.replicas.extract_if(.., is_in_use).count() > 0;
         match node.log.cluster_state().version() {
+            version if self.paths.is_empty() && !has_sorted_all && version >= Version::V6 => {
+                node.reporter.hold_back_purges_after(None);
+                Ok(())
+            }
             _ if self.paths.is_empty() => self.tell_log_and_release_reports(false).await,
-            version if version >= Version::V5 => self.erase(contents, has_some_in_use).await,
+            version if version >= Version::V5 => {
+                self.erase(contents, has_some_in_use || !has_sorted_all).await
+            }
             _ if is_unexplained => self.tell_log_and_release_reports(true).await,
             _ => self.erase_unconfirmed_below_5(contents).await,
         }

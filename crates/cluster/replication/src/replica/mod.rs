@@ -375,6 +375,11 @@ impl Replica {
         self.goal.borrow().clone()
     }
 
+    /// Whether the log places the replica on this node.
+    pub fn is_placed(&self) -> bool {
+        self.goal.borrow().is_some()
+    }
+
     pub fn index(&self) -> Option<Arc<Index>> {
         self.state.borrow().index.clone()
     }

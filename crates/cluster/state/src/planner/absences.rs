@@ -54,6 +54,15 @@ impl AbsenceJudge {
         Self { majority_wait, zone_wait, out_with_zone: BTreeSet::new() }
     }
 
+    /// Takes over the nodes that an earlier leader has seen go silent with their zones.
+    pub fn inherit(&mut self, out_with_zone: BTreeSet<NodeId>) {
+        self.out_with_zone.extend(out_with_zone);
+    }
+
+    pub fn out_with_zone(&self) -> &BTreeSet<NodeId> {
+        &self.out_with_zone
+    }
+
     pub fn judge(
         &mut self,
         state: &ClusterState,
