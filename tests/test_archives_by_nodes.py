@@ -106,7 +106,14 @@ def test_a_node_stores_a_run_once_however_many_requests_that_outlasts(tmp_path, 
         case.cluster.run("check-archive", "--archive", bucket.archive)
 
 
-def test_a_killed_backup_brings_no_purged_content_back_after_the_next(tmp_path, monkeypatch, bucket):  # noqa: F811
+@pytest.mark.parametrize("conditions", ["etag", "disabled"])
+def test_a_killed_backup_brings_no_purged_content_back_after_the_next(
+    tmp_path,
+    monkeypatch,
+    bucket,  # noqa: F811
+    conditions,
+):
+    monkeypatch.setenv("AWS_CONDITIONAL_PUT", conditions)
     is_held, may_go_on, has_ended = (threading.Event() for _ in range(3))
 
     def hold(request, forward):

@@ -189,6 +189,7 @@ def searched_and_purged(cluster, text, words, is_deleted=False):
         (ADVICE, ADVICE, True),
         (ADVICE, ADVICE[3:-2], False),
         ("Shred the list", "Shred the list", False),
+        ("Shred the list today", "Shred the list today", True),
     ],
 )
 def test_a_package_has_no_text_of_a_purged_document_unasked(cluster, text, words, is_deleted):
@@ -203,3 +204,20 @@ def test_a_package_has_no_text_of_a_purged_document_unasked(cluster, text, words
 )
 def test_words_that_were_no_purged_documents_text_do_not_stop_a_package(cluster, words):
     cluster.run(*searched_and_purged(cluster, ADVICE, words)[1])
+
+
+@pytest.mark.parametrize("search", [{"text": ADVICE}, {"vector": OPINION["vector"]}])
+def test_a_search_that_is_repeated_after_the_purge_hands_over_nothing_unasked(cluster, search):
+    firm = Firm(cluster).fill()
+    firm.write(upsert=[OPINION | {"text": ADVICE}])
+    cluster.run("purge", firm.name, "opinion", "--yes")
+    command = firm.disclosing(firm.receipts([("search", search)]), "--accept")[1]
+    assert "of a purged document" in cluster.refuse(*command)
+
+
+def test_a_collapsed_search_does_not_show_that_its_vector_is_no_purged_documents(cluster):
+    firm = Firm(cluster).fill()
+    firm.write(upsert=[{"id": "private", "text": "a diagnosis", "attributes": {"matter": "acme"}}])
+    receipts = firm.receipts([("search", {"text": "price", "vector": VECTOR, "collapse": {"by": "thread"}})])
+    cluster.run("purge", firm.name, "private", "--yes")
+    assert "that of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])

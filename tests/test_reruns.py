@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from support import Cluster, Proxy
+from support import Cluster, Proxy, eventually
 from test_archives import Case
 
 
@@ -46,3 +46,24 @@ def test_a_small_node_reruns_the_largest_search_that_it_answers(tmp_path, monkey
         )
         receipt = answer.raise_for_status().json()["receipt"]
         assert cluster.http.post(f"{cluster.urls[0]}/v1/rerun", json={"receipt": receipt}).status_code == 200
+
+
+def test_a_small_node_answers_no_search_that_it_could_not_rerun(tmp_path, monkeypatch):
+    def send(path, body):
+        def once():
+            answer = cluster.http.post(cluster.urls[0] + path, json=body)
+            return answer.status_code != 429 and answer
+
+        return eventually("room", once)
+
+    monkeypatch.setenv("TIDELINE_MEMORY_LIMIT", "128MiB")
+    with Cluster(tmp_path / "small", nodes=1) as cluster:
+        path = f"/v1/collections/{Case(cluster, shards=1).name}/search"
+        for count in range(30_000, 0, -4000):
+            ids = [f"{number:06}" + '"' * 250 for number in range(count)]
+            answer = send(path, {"filter": {"in": {"_id": ids}}, "timeout_ms": 60_000})
+            if answer.status_code != 413:
+                break
+        assert (
+            send("/v1/rerun", {"receipt": answer.json()["receipt"], "timeout_ms": 60_000}).status_code == 200
+        )

@@ -195,9 +195,10 @@ def test_a_backup_finishes_and_erases_although_the_first_answer_to_each_change_i
 
     def lose(request, forward):
         answer = forward()
-        if request.command in ("GET", "HEAD") or (request.command, request.path) in seen:
+        change = (request.command, request.path, request.headers.get("Content-Length", "0") == "0")
+        if request.command in ("GET", "HEAD") or change in seen:
             return answer
-        seen.add((request.command, request.path))
+        seen.add(change)
         if loss == "silence":
             request.rfile.read(1)
         return refusal(500, "InternalError") if loss == "error" else None
@@ -354,3 +355,26 @@ def test_a_backup_whose_upload_another_has_cancelled_begins_anew_after_a_purge(c
 
     assert bucket.backup(case, overtake).returncode == 0 and once.locked()
     assert not bucket.runs()
+
+
+def test_a_late_upload_is_kept_out_of_a_store_where_a_missing_file_meets_every_condition(cluster, bucket):
+    case, uploads = Case(cluster, shards=1), []
+
+    def like_minio(request, forward):
+        if "If-Match" in request.headers and not any(map(request.path.endswith, bucket.keys())):
+            bucket.send("PUT", request.path).raise_for_status()
+        return forward()
+
+    def keep_back(request, forward):
+        if puts_bodies(request):
+            uploads.append((request, forward))
+            return refusal(403, "AccessDenied")
+        return forward()
+
+    case.write("a", "secret")
+    bucket.backup(case, keep_back)
+    case.purge("a")
+    for _ in range(2):
+        assert bucket.backup(case, like_minio).returncode == 0
+    assert like_minio(*uploads[0]).status_code == 412
+    cluster.run("check-archive", "--archive", bucket.archive)

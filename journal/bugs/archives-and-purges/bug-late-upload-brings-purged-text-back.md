@@ -9,6 +9,8 @@
 **Fix.** A run's file is first made empty, with `If-None-Match`, and then filled with `If-Match`. The next backup sees the empty file and deletes it like any leftover, so the late upload fails its condition.
 If it is the first request that comes late, the content was never sent. Aborting a multipart upload would do the same, but needs five requests for each file and one more permission.
 
-**Test.** `test_an_upload_that_a_store_shows_late_brings_no_purged_content_back`, and `test_late_repeats_of_a_backups_puts_leave_its_archive_whole` for the first condition.
+A model that tested this found that MinIO of 2025-01-20 lets a missing file meet `If-Match`. So the backup follows its deletion with a put of one byte on the same condition. A store that takes it keeps that file for a day.
+
+**Test.** `test_a_late_upload_is_kept_out_of_a_store_where_a_missing_file_meets_every_condition`, `test_an_upload_that_a_store_shows_late_brings_no_purged_content_back`, and `test_late_repeats_of_a_backups_puts_leave_its_archive_whole` for the first condition.
 
 **Cost.** One more request for each file of a run, and an empty old version of each in a bucket with versions. A store without conditional writes gets a plain upload, and keeps the bug.

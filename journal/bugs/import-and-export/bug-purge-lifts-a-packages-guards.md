@@ -10,10 +10,11 @@
 So do a vector and words that no remaining document has, unless the receipt shows that they are not a purged one's (`verify/src/package/purged.rs`):
 
 - Its statistics, less those of the remaining documents, say which of its words the purged ones had, and how long they were.
-- Rank fusion without a filter would not rerun if the document nearest to its vector were gone. Under `cosine` and without passages, a document is nearest to its own vector.
+- Rank fusion without a filter or `collapse` would not rerun if the document nearest to its vector were gone. Under `cosine` and without passages, a document is nearest to its own vector.
 
 **Test.** `test_the_attachments_of_a_purged_message_are_withheld`, `test_accept_alone_hands_over_no_vector_of_a_purged_document`, `test_a_package_has_no_text_of_a_purged_document_unasked`
 and `test_words_that_were_no_purged_documents_text_do_not_stop_a_package`.
 
 **Cost.** One more reading of the history of a scope with families, and one after a purge. After an unrelated purge, a search by words and meaning that has a filter needs `--accept-contents`.
-A document that was purged before the package's first snapshot counts as one from outside the matter. Otherwise one purge would make that flag a habit for good.
+A receipt shows nothing of a version that its snapshot lacks, so after one purge a matter's later searches by meaning, or for four words or more, need it for good.
+Leaving those out was tried first, and leaked a search that was repeated after the purge. A text of up to three words in such a version still passes, since nothing tells it from keywords.

@@ -10,4 +10,4 @@
 
 **Test.** `no_one_of_three_zones_keeps_most_of_the_votes`.
 
-**Cost.** Such a cluster survives the loss of any one zone, and no longer that of any two hosts.
+**Cost.** Such a cluster survives the loss of any one zone, and no longer that of any two hosts. From ten nodes on, five voters are promised too. No five votes spare the large zone there, so that promise wins, and `status` names the zone.

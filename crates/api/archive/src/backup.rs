@@ -411,7 +411,7 @@ impl Backup<'_> {
                 && !manifest.files().any(|(it, _)| are_copies(name, &it))
         };
         for name in files.keys().filter(|&name| kind_of(name).is_some() || has_plain_keys && name == KEYS) {
-            match (archive.delete(collection, name).await, last_write_in(name)) {
+            match (archive.delete_leftover(collection, name, files[name]).await, last_write_in(name)) {
                 (Ok(()), run) => {
                     self.summary.keeps_old_versions |= run.is_some() && self.claim.keeps_old_versions()
                 }

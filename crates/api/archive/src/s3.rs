@@ -103,6 +103,37 @@ pub async fn download(
     }
 }
 
+/// The content of a file that only keeps a late upload out. No run's file is as short.
+pub const BLOCKER: &[u8] = b"x";
+/// No upload is on its way for longer.
+const BLOCK_FOR: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Deletes a run's file that has no content, so that [`Uploads::put_cancellably`] can't fill it. For some stores, such as
+/// MinIO, a missing file meets every condition. Those get a [`BLOCKER`] for a day.
+pub async fn cancel_upload(store: &dyn ObjectStore, file: &Path) -> object_store::Result<()> {
+    use object_store::Error::NotFound;
+    let cancel = async {
+        let found = store.head(file).await?;
+        if found.size == BLOCKER.len() as u64 {
+            let age = std::time::SystemTime::from(found.last_modified).elapsed().unwrap_or_default();
+            return if age > BLOCK_FOR { store.delete(file).await } else { Ok(()) };
+        }
+        match store.delete(file).await {
+            Ok(()) | Err(NotFound { .. }) => {}
+            failed => return failed,
+        }
+        // This has the late upload's condition, so it succeeds only where that would.
+        let mode = PutMode::Update(UpdateVersion { e_tag: found.e_tag, version: found.version });
+        if store.put_opts(file, BLOCKER.into(), mode.into()).await.is_err() {
+            // The upload may have come just now.
+            store.head(file).await?;
+            store.put(file, BLOCKER.into()).await?;
+        }
+        Ok(())
+    };
+    cancel.await.or_else(|error| if matches!(error, NotFound { .. }) { Ok(()) } else { Err(error) })
+}
+
 /// The uploads of one process to one archive.
 #[derive(Default)]
 pub struct Uploads {
@@ -146,8 +177,8 @@ impl Uploads {
                 Err(NotFound { .. }) => return Ok(false),
                 // The store has refused a condition that holds.
                 Ok(0) => {}
-                // It has taken a try whose answer was lost.
-                found => return found.map(|_| true),
+                // It has taken a try whose answer was lost, or has a blocker.
+                found => return found.map(|size| size == bytes.content_length() as u64),
             },
             Err(NotImplemented { .. }) => {}
             Err(error) if status(&error) == Some(NOT_IMPLEMENTED) => {}

@@ -139,8 +139,12 @@ impl Archive {
         let is_run = |(name, _): &(String, u64)| kind_of(name) == Some(FileKind::Run);
         for name in folders_in(self.store().await?, self.folder.as_deref()).await? {
             if !complete.contains(&name)
-                && let Some((run, _)) =
-                    self.files(&name).await?.into_iter().filter(is_run).min_by_key(|it| it.1 == 0)
+                && let Some((run, _)) = self
+                    .files(&name)
+                    .await?
+                    .into_iter()
+                    .filter(is_run)
+                    .min_by_key(|it| self.has_no_content(it.1))
             {
                 found.insert(name, run);
             }
@@ -220,6 +224,20 @@ impl Archive {
         }
         let files = self.store().await?.list_with_delimiter(Some(&Path::from(collection))).await?.objects;
         Ok(files.iter().map(|it| (it.location.filename().unwrap_or_default().to_owned(), it.size)).collect())
+    }
+
+    /// Whether a run's file of this length only waits for its upload, or blocks it.
+    pub(crate) fn has_no_content(&self, bytes: u64) -> bool {
+        self.is_object_store() && bytes <= s3::BLOCKER.len() as u64
+    }
+
+    /// Deletes a file of so many bytes that no manifest lists, and cancels any upload to it.
+    pub(crate) async fn delete_leftover(&self, collection: &str, name: &str, bytes: u64) -> Result<()> {
+        if !self.has_no_content(bytes) || kind_of(name) != Some(FileKind::Run) {
+            return self.delete(collection, name).await;
+        }
+        let cancelled = s3::cancel_upload(self.store().await?, &path(collection, name)).await;
+        cancelled.with_context(|| format!("can't delete {collection}/{name}"))
     }
 
     pub(crate) async fn delete(&self, collection: &str, name: &str) -> Result<()> {

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::budget::ORDINARY_BYTES;
-use crate::weighing::reserve_for_parsing;
+use crate::weighing::{COPIES, SMALL_SHARE_BYTES, most_body_bytes, reserve_for_parsing};
 
 /// The time allowed for a whole body, so that a sender that stalls can't keep its memory for ever.
 const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
@@ -37,13 +37,8 @@ const SMALL_CHUNK_BYTES: usize = 8 << 10;
 
 /// The limit on a large machine. A smaller node uses a quarter of its memory instead.
 const BUDGET_BYTES: usize = 1 << 30;
-/// A body that is estimated to need no more than this is never refused as `memory_full`. It may be
-/// a delete, which is how a user frees memory.
-const SMALL_SHARE_BYTES: usize = 4 << 20;
 /// The largest share of a search that is not weighed again before it is parsed.
 const MOST_INLINE_SHARE_BYTES: usize = 40 * INLINE_BYTES;
-/// A large search is copied as it grows, and the allocator keeps the old copies for a while.
-const COPIES: usize = 3;
 
 /// The memory that is set aside for bodies and for what is parsed from them, which can be 40 times
 /// as large as the JSON.
@@ -125,9 +120,7 @@ impl BodyMemory {
 
     /// Like [`Self::allowing`], but a small node takes no more beyond the usual limit than it could hold.
     pub fn allowing_if_room(&self, max_body_bytes: usize) -> Self {
-        self.allowing(
-            (self.memory.most_for_clients() as usize / COPIES).clamp(MAX_BODY_BYTES, max_body_bytes),
-        )
+        self.allowing(most_body_bytes(&self.memory).clamp(MAX_BODY_BYTES, max_body_bytes))
     }
 
     /// Receives a whole body and parses it, on another thread if it is large.
@@ -167,8 +160,7 @@ impl BodyMemory {
 
     /// A search that not even an empty node could hold must not be told to try again.
     fn final_if_hopeless(&self, error: Error, length: u64) -> Error {
-        let is_hopeless =
-            length > (SMALL_SHARE_BYTES as u64).max(self.memory.most_for_clients() / COPIES as u64);
+        let is_hopeless = length > most_body_bytes(&self.memory) as u64;
         if self.is_charged || error.code != ErrorCode::Overloaded || !is_hopeless {
             return error;
         }

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use serde::Serialize;
 use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use tideline_model::{Error, ErrorCode, Held, Result, Value};
 use tideline_runtime::Memory;
@@ -19,6 +20,14 @@ const VALUE_BYTES: usize = 96;
 const COMPONENT_BYTES: usize = 40;
 /// An object is a node of a map in the request, and a clause in each copy of the filter.
 const OBJECT_BYTES: usize = 1024;
+/// No request takes more than this for each byte of its JSON.
+const MOST_FACTOR: usize = 256;
+const REST_OF_RECEIPT_BYTES: usize = 64 << 10;
+/// A body that is estimated to need no more than this is never refused as `memory_full`. It may be
+/// a delete, which is how a user frees memory.
+pub const SMALL_SHARE_BYTES: usize = 4 << 20;
+/// A large search is copied as it grows, and the allocator keeps the old copies for a while.
+pub const COPIES: usize = 3;
 
 #[derive(Default)]
 struct Weight {
@@ -35,6 +44,32 @@ pub fn reserve_for_parsing(json: &[u8], memory: &Memory) -> Result<Held> {
     let bytes = json.len() + parsed;
     check_could_fit("body: it", bytes + sent, memory)?;
     memory.room_for_searches().hold(bytes)
+}
+
+/// Refuses a request that this node could answer and never rerun. Its JSON had at most `json_bytes`.
+pub fn check_could_rerun(request: &impl Serialize, json_bytes: usize, memory: &Memory) -> Result<()> {
+    if (MOST_FACTOR * json_bytes) as u64 <= memory.most_for_searches() {
+        return Ok(());
+    }
+    let json = serde_json::to_string(request).expect("a request has only strings for keys");
+    // Many libraries escape all that isn't ASCII.
+    let escaped =
+        |it: char| if it.is_ascii() { 1 + usize::from(matches!(it, '"' | '\\')) } else { 6 * it.len_utf16() };
+    let body = json.chars().map(escaped).sum::<usize>() + REST_OF_RECEIPT_BYTES;
+    let Weight { parsed, sent } = weigh(json.as_bytes(), Place::InRequest);
+    let subject = "body: the rerun of its receipt";
+    if body > most_body_bytes(memory) {
+        return Err(Error::new(
+            ErrorCode::TooLarge,
+            format!("{subject} would take more memory than this node has"),
+        ));
+    }
+    check_could_fit(subject, body + 2 * json.len() + parsed + sent, memory)
+}
+
+/// The longest body of a search that an empty node could hold.
+pub fn most_body_bytes(memory: &Memory) -> usize {
+    SMALL_SHARE_BYTES.max(memory.most_for_clients() as usize / COPIES)
 }
 
 /// What not even an empty node could hold must not be told to try again.

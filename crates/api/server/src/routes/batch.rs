@@ -22,6 +22,7 @@ use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, with_audited_snapshot};
 use crate::responses::answer_bytes;
+use crate::weighing::check_could_rerun;
 
 /// The limit on all answers together, on a large machine. It is that of one search's documents.
 const MAX_ANSWER_BYTES: usize = 1 << 30;
@@ -78,7 +79,13 @@ pub async fn search_all(
     let copies = copies.reserve(&app.node.env.memory)?;
     let request_bytes = request_bytes + copies.json_bytes;
     let (asker, of_batch) = (caller.clone(), options.clone());
-    let convert = move || converted(searches, &asker, &of_batch);
+    let memory = app.node.env.memory.clone();
+    let convert = move || {
+        for (place, search) in searches.iter().enumerate() {
+            check_could_rerun(search, request_bytes, &memory).map_err(|error| error.in_batch_at(place))?;
+        }
+        converted(searches, &asker, &of_batch)
+    };
     let (mut searches, mut forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
     if let Some(snapshot) = snapshot {
         let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };

@@ -19,6 +19,7 @@ use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
+use crate::weighing::check_could_rerun;
 
 /// Explain an expression
 ///
@@ -71,6 +72,7 @@ async fn report(
         let copies = filters.try_fold(FilterCopies::new(caller.grant()), |all, it| all.and(it, false))?;
         let copies = copies.reserve(&memory)?;
         let mut request = caller.forced_filter().into_iter().try_fold(asked, ReportRequest::within)?;
+        check_could_rerun(&request, json.len() + copies.json_bytes, &memory)?;
         let timeout = request.take_timeout()?;
         Ok(match request.sentences()?.is_empty() {
             true => (caller, timeout, copies, Parsed::Ready(Box::new((request.report()?, request)))),

@@ -25,6 +25,7 @@ use crate::filter_copies::FilterCopies;
 use crate::observe::milliseconds_by_phase;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 use crate::responses::answer_bytes;
+use crate::weighing::check_could_rerun;
 
 pub(super) struct SearchParts {
     pub form: ReplyForm,
@@ -110,6 +111,7 @@ pub async fn search(
         let copies = FilterCopies::new(caller.grant()).and(request.filter.as_ref(), request.skip_hidden)?;
         let copies = copies.reserve(&memory)?;
         let mut request = caller.forced_filter().into_iter().try_fold(request, SearchRequest::within)?;
+        check_could_rerun(&request, json.len() + copies.json_bytes, &memory)?;
         let read = match request.sentences()?.is_empty() {
             true => Parsed::Ready(Box::new(SearchParts::of(request)?)),
             false => Parsed::WithSentences(Box::new(request)),

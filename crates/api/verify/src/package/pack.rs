@@ -132,9 +132,8 @@ impl Packer {
         for ((_, change), &is_shown) in history.iter().zip(&shown) {
             change.document().into_iter().for_each(|version| self.contents.note_version(version, is_shown));
         }
-        let is_later_purge = |it: &(_, _)| it.0 > self.snapshots()[0] && matches!(it.1, Change::Purge(_));
         let erased = history.iter().filter(|it| matches!(it.1, Change::Erased { .. })).count() as u64;
-        if self.screen.states.is_purged(history) || erased > 0 && history.iter().any(is_later_purge) {
+        if erased > 0 {
             self.contents.note_purged(id, erased);
         }
         if shown.contains(&true) {

@@ -11,6 +11,9 @@ use super::history::Histories;
 use super::manifest::Entry;
 use crate::passes::{Corpus, Selection};
 
+/// Fewer words than these pass for keywords, unless the statistics show a purged document that may have been just those.
+const WORDS_OF_A_SENTENCE: usize = 4;
+
 /// What one receipt may have of a purged document.
 #[derive(Clone, Default)]
 pub(super) struct PurgedParts {
@@ -58,6 +61,7 @@ pub(super) fn purged_parts(
             (None, _) => true,
             // A quotation may begin and end within a word.
             (Some(stated), true) => !has_all || terms_not_in_purged(stated, &remaining) <= 2,
+            (Some(_), false) if !has_all && remaining.holding.len() >= WORDS_OF_A_SENTENCE => true,
             (Some(stated), false) => may_be_whole_text(search, stated, &remaining, counts[index].missing),
         });
     }
@@ -67,7 +71,10 @@ pub(super) fn purged_parts(
 /// Whether the receipt has been rerun, and that would have failed without the document that is nearest to its vector.
 /// Of two hits of rank fusion, one is that document, or has a score that counts the ranks after it.
 fn depends_on_nearest(Entry { receipt, withheld, .. }: &Entry, search: &Search) -> bool {
-    let ranks_all = search.filter.is_none() && search.after.is_none() && receipt.hidden.is_none();
+    let ranks_all = search.filter.is_none()
+        && search.after.is_none()
+        && search.collapse.is_none()
+        && receipt.hidden.is_none();
     withheld.is_some() && ranks_all && matches!(search.query, Query::Rrf(_)) && receipt.hits >= 2
 }
 

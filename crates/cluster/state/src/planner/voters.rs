@@ -29,7 +29,7 @@ pub fn plan_voters(
     }
     let is_large = state.nodes().filter(|node| !node.draining).count() >= NODES_FOR_FIVE_VOTERS;
     let count = if is_large { count.max(5) } else { count };
-    let large_zone = zone_with_most_of_five(state).filter(|zone| {
+    let large_zone = zone_with_most_of_five(state).filter(|_| !is_large).filter(|zone| {
         voters.iter().filter(|it| !zone.contains(it) && state.node(**it).is_some()).count() == 2
     });
     let count = if large_zone.is_some() { count.min(SAFE_VOTERS) } else { count };
