@@ -108,7 +108,7 @@ fn unwritable(fault: &io::Error) -> Error {
 }
 
 pub(crate) fn too_slow() -> Error {
-    unwritable(&io::Error::other("its disk is too slow for the search's deadline"))
+    Error::new(ErrorCode::Overloaded, "this node's audit log is too slow for the search's deadline")
 }
 
 /// A line on its way to the writer thread.

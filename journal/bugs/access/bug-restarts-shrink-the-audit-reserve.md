@@ -1,0 +1,11 @@
+# Restarts on a full disk used up the root key's room in the audit log
+
+**How it showed.** Another program kept the disk full. After three restarts the root key could neither revoke a key nor drop a collection.
+
+**Found by** a model that tested the core.
+
+**Cause.** Each start freed the old file's spare blocks, and the new file took back only a part of them.
+
+**Fix.** With under 4 MiB free, a node goes on in the newest file, which keeps its blocks. It first ends a torn line.
+
+**Test.** `going_on_in_the_newest_file_keeps_its_room_and_ends_a_torn_line`.
