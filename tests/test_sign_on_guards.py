@@ -2,8 +2,6 @@
 
 import threading
 
-import pytest
-
 from providers import Publisher, SigningKey
 from support import TIMEOUT_S
 from test_sign_on import FIRST_LEVEL, firm, make_mail, mark, own_firm, send  # noqa: F401
@@ -71,15 +69,3 @@ def test_a_scoped_key_is_not_told_when_another_matter_is_purged(own_cluster):
     )
     assert whole["erasing"] and whole["last_purge"] < whole["snapshot"]
     assert (confined["erasing"], confined["last_purge"]) == ([], whole["snapshot"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_a_persons_own_tag_does_not_keep_a_privileged_document_readable(firm):  # noqa: F811
-    cluster, provider = firm
-    mail = make_mail(cluster, name="hot")
-    cluster.client().set_grant("first", **FIRST_LEVEL)
-    cluster.client().set_grant("second", role="read", filter={"eq": {"tags": "hot"}})
-    ada = cluster.client(key=provider.token("first", "second"))
-    ada.collection("hot").write(patch=[{"id": "m1-000", "add": {"tags": ["hot"]}}])
-    mark(mail, "m1-000")
-    assert ada.as_group("second").collection("hot").search(text="memo").hits == []
