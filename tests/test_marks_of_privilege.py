@@ -95,9 +95,21 @@ def test_an_export_stops_at_an_unknown_mark_within_metadata(cluster, empty):
     assert "folder" in cluster.refuse("export", empty.name, "-o", "out.csv")
 
 
+def test_a_folder_that_mentions_privilege_stays_a_mark_and_a_family_is_none(cluster):
+    assert "such as a" in refusal(
+        cluster, column(cluster, "folder", "text", "Privileged"), "--not-privileged=folder"
+    )
+    assert (
+        exported(cluster, column(cluster, "group", "keyword", "g7"), "--where=_id=a", "--families=group")
+        == "a"
+    )
+
+
 def test_what_programs_file_a_document_under_stops_no_export(visit, cluster):  # noqa: F811
     filed = {"Folder": "\\Sent Items", "DocType": "E-Mail", "File Type": "Adobe Acrobat", "mime_type": "a/b"}
     filed |= {"Group Identifier": "ABC-1", "thread_group": "t7", "group": "acme", "subject": "Legal"}
+    filed |= {"Folder Path": r"\jsmith\Inbox", "Doc Type": "Microsoft Word", "Message Type": "IPM.Note"}
+    filed |= {"Group Begin": "ABC-1", "Group Number": "g7"}
     cases = collection_of(cluster, dict.fromkeys(filed, "keyword"), filed, cluster_by="group")
     assert exported(cluster, cases) == "a"
     assert "Acrobat" in Path(downloaded(visit(cluster, cases), "#export-csv", ".csv")).read_text()

@@ -92,10 +92,11 @@ pub async fn run(
     let withholding = query.families.withholding(&remote.schema)?;
     // A file with all of the reviewers' work is not for the other side, and shows those values itself.
     let shown = Vec::from_iter(attributes.iter().filter(|_| content.all_attributes).map(|it| it.0.clone()));
+    let family = query.families.by.clone();
     let marks_in = |schema: &Schema| {
         let mut marks = options.privilege.marks(schema)?;
         marks.waive_decided(&conditions, &withholding)?;
-        shown.iter().for_each(|name| marks.explain(name));
+        shown.iter().chain(&family).for_each(|name| marks.explain(name));
         anyhow::Ok(marks)
     };
     let marks = marks_in(&remote.schema)?;
