@@ -39,6 +39,7 @@ Without it an answer depends on the request and the snapshot alone, which progra
 verified only from a whole archive.
 
 Rank fusion and `collapse` keep the refusal even on a first page. If that page left a document out and its mark were then taken off, the next page would be allowed, and would come from another ranking.
+[A fingerprint](bugs/access/bug-mark-ends-paging.md) has since lifted that, and the refusal of later pages of `related` below.
 A rerun has no next page, and its digest decides, so it leaves documents out in all cases. It leaves out both what its receipt did and what is hidden now.
 
 ## Exports of families, and of old snapshots

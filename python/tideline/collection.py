@@ -359,4 +359,6 @@ def _search_body(body: dict[str, Any]) -> dict[str, Any]:
         place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
         body["after"] = place | {"id": after.id}
         body.setdefault("skip_hidden", True)
+        if after._fingerprint and "snapshot" in body:
+            body["fingerprint"] = after._fingerprint
     return body

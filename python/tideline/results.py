@@ -125,6 +125,8 @@ class Hit:
     #: All the document's passages, if the search included `vector`.
     passages: list[Passage] | None = None
     excerpt: Excerpt | None = None
+    #: That of its page, for the page after it. It is no field, since it says nothing of the document.
+    _fingerprint = None
 
     @classmethod
     def from_json(cls, body: Mapping[str, Any]) -> Self:
@@ -237,6 +239,9 @@ class Answer(Hits):
     @classmethod
     def from_json(cls, body: Mapping[str, Any], describe: Callable[[], Mapping[str, Any]]) -> Self:
         hits = [Hit.from_json(hit) for hit in body["hits"]]
+        if fingerprint := body.get("fingerprint"):
+            for hit in hits:
+                vars(hit)["_fingerprint"] = fingerprint
         facets = {
             name: {it["value"]: it["count"] for it in buckets}
             for name, buckets in body.get("facets", {}).items()

@@ -36,6 +36,10 @@ pub struct SearchResponse {
     /// The buckets of each attribute that the request named in `facets`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub facets: BTreeMap<String, Vec<BucketBody>>,
+    /// Pass it with the next page. Present for a caller with a filter or scopes, under rank fusion, `collapse` or a
+    /// negated `related`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
     /// A signed record of this search and its answer. Keep it to rerun the search later, or to
     /// verify it without the cluster.
     pub receipt: Receipt,
@@ -123,12 +127,13 @@ impl SearchResponse {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
+        let fingerprint = answer.fingerprint.map(|it| it.to_string());
         // A buffer that has to grow is in memory twice.
         let content_bytes = |hit: &Hit| hit.document.as_deref().map_or(0, |it| content_bytes(it, include));
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
-        append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, receipt, profile });
+        append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, fingerprint, receipt, profile });
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
         if include == Include::default() && !form.excerpt && sorts.is_empty() {
             append_bare_hits(&mut json, &hits);
@@ -254,7 +259,9 @@ fn append_bare_hits(json: &mut Vec<u8>, hits: &[Hit]) {
 }
 
 impl From<SearchResponse> for Answer {
-    fn from(SearchResponse { snapshot, mut hits, count, facets, receipt, profile }: SearchResponse) -> Self {
+    fn from(
+        SearchResponse { snapshot, mut hits, count, facets, fingerprint, receipt, profile }: SearchResponse,
+    ) -> Self {
         let sorts = hits.iter_mut().filter_map(|hit| hit.sort.take()).map(|sort| sort.map(Value::from));
         let details = Details { sorts: sorts.collect(), facets: converted_buckets(facets) };
         let hits = hits.into_iter().map(Hit::from).collect();
@@ -270,6 +277,7 @@ impl From<SearchResponse> for Answer {
             details,
             statistics,
             self_kept: Vec::new(),
+            fingerprint: fingerprint.and_then(|it| it.parse().ok()),
             profile: profile.unwrap_or_default(),
         }
     }
@@ -355,6 +363,7 @@ mod tests {
                     hits: bodies,
                     count,
                     facets: BTreeMap::new(),
+                    fingerprint: None,
                     receipt,
                     profile: None,
                 };

@@ -57,9 +57,13 @@ pub struct SearchRequest {
     // Gains: a page that a colleague's mark would get refused. Off because an answer then depends on a second
     // snapshot. The clients and the console turn it on. See journal/second-snapshot.md.
     /// For a caller with a filter or scopes: leave out the documents of `snapshot` that have been hidden from it
-    /// since, instead of refusing the snapshot. It has no effect with rank fusion, `collapse` or `related`.
+    /// since, instead of refusing the snapshot. Some searches also need `fingerprint` for that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub skip_hidden: bool,
+    /// The `fingerprint` of an earlier page, if that had one. `skip_hidden` then goes on unless the hidden documents
+    /// have changed the ranking.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
     /// For paging: the last hit of the previous page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<After>,
@@ -243,6 +247,7 @@ impl SearchRequest {
             k: Some(search.k),
             snapshot: search.snapshot,
             skip_hidden: false,
+            fingerprint: search.fingerprint.map(|it| it.to_string()),
             after: After::of(search),
             count: search.count,
             facets: UniqueMap(converted(search.facets.clone())),
@@ -275,6 +280,7 @@ impl SearchRequest {
             watch: false,
             request_id: None,
             skip_hidden: false,
+            fingerprint: None,
             ..copy
         }
     }
@@ -322,7 +328,9 @@ impl SearchRequest {
         let text = self.text.as_deref().map(TextQuery::new);
         let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
         let (after, after_sort) = self.after.map(|after| after.into_parts(query.sort())).transpose()?.unzip();
+        let fingerprint = self.fingerprint.map(|it| it.parse()).transpose();
         let search = Search {
+            fingerprint: fingerprint.map_err(|error: Error| error.within("fingerprint"))?,
             query,
             filter: self.filter.map(|filter| filter.into_filter("filter", syntax)).transpose()?,
             scope: self.scope.map(|value| Scope::new(value.into())),

@@ -45,9 +45,15 @@ export function post(collection, route, body, signal) {
   return call(`${collectionPath(collection)}/${route}`, (body.snapshot !== undefined && bodies[route]?.(body)) || body, signal);
 }
 
-export function pageAfter(collection, request, hit, signal) {
+// For each hit, that of its page.
+export const fingerprints = new WeakMap();
+
+export async function pageAfter(collection, request, hit, signal) {
   const place = request.sort ? { sort: hit?.sort ?? null } : { score_bits: hit?.score_bits };
-  return post(collection, "search", { ...request, after: hit ? { ...place, id: hit.id } : request.after }, signal);
+  const after = hit ? { ...place, id: hit.id } : request.after;
+  const page = await post(collection, "search", { fingerprint: fingerprints.get(hit), ...request, after }, signal);
+  if (page.fingerprint) for (const each of page.hits) fingerprints.set(each, page.fingerprint);
+  return page;
 }
 
 // The id goes in the query, because a browser drops the ids "." and ".." from a path.

@@ -1,7 +1,7 @@
 // Reads a whole result again, to export or tag it. Documents may have been hidden from the user since. That can also bring
 // others in or take them out: the next of a sample or a group moves up, and a hidden document no longer counts for its family.
 
-import { fromJson, pageAfter, post, toJson } from "./api.js";
+import { fingerprints, fromJson, pageAfter, post, toJson } from "./api.js";
 import { number } from "./dom.js";
 import { windowOf } from "./query.js";
 
@@ -25,10 +25,12 @@ export async function fetchAll(result, content, pageSize, onProgress, signal) {
   return all;
 }
 
-async function fetchPages({ collection, request, count, total, sample }, content, pageSize, onProgress, signal) {
+async function fetchPages({ hits: shown, collection, request, count, total, sample }, content, pageSize, onProgress, signal) {
   // A larger page would widen the window, and so change the ranking.
   const k = Math.min(pageSize, windowOf(request) ?? pageSize);
   const paged = { ...request, k, count: true, profile: false, watch: false, include: [], ...content };
+  // The first page of families needs none, and is judged by its count instead.
+  if (request.collapse || windowOf(request)) paged.fingerprint = fingerprints.get(shown[0]);
   const hits = [];
   const receipts = [];
   // For a sample, `total` is less than the count. For a receipt whose search had no count, and for groups, it is undefined.

@@ -218,7 +218,7 @@ impl Node {
             // Only the first page may be refused for what has been hidden since the snapshot.
             let left_out = target.left_out.cloned().or_else(|| page.after.is_some().then(LeftOut::default));
             let options = Options { left_out, reader: target.reader.cloned(), ..Options::default() };
-            let answer = self.searcher.search(target.collection, page.clone(), options).await;
+            let answer = self.searcher.search(target.collection, page.clone(), options).boxed().await;
             let answer = answer.map_err(|error| match error.code {
                 ErrorCode::SnapshotPurged if is_fresh && page.snapshot.is_some() => {
                     Error { code: ErrorCode::Incomplete, ..error }

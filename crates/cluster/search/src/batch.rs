@@ -47,6 +47,7 @@ impl Searcher {
             let is_unchecked = |it: &BatchedSearch| it.options.left_out.is_none();
             shared.check_snapshot(grant.as_ref().filter(|_| searches.iter().any(is_unchecked))).await?;
             shared.find_self_kept(reader.as_deref(), !searches.iter().any(is_unchecked)).await?;
+            shared.is_confined = grant.is_some();
             shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             while shared.known_chain.is_none() {
                 match shared.chain().await {

@@ -26,7 +26,7 @@ impl Coordinator<'_> {
             collapse.take(page.keys.into_iter().zip(groups).collect());
             held.grow_to(COPIES * collapse.bytes())?;
         }
-        Ok(Winners { keys: collapse.into_hits(), count, statistics })
+        Ok(Winners { keys: collapse.into_hits(), count, statistics, fused: None })
     }
 
     /// The first of each group in a whole ranking, at least as far as the search's page reaches.

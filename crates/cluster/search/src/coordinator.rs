@@ -54,6 +54,8 @@ pub(crate) struct Coordinator<'a> {
     /// Those of all scopes, so that a batch can share them.
     pub self_kept: Arc<[SelfKept]>,
     pub is_rerun: bool,
+    /// Whether the asker has a filter or scopes.
+    pub is_confined: bool,
     /// The snapshot's hash chain, if a batch has found it for all its searches.
     pub known_chain: Option<Digest>,
     /// Where the search reserves the memory that it works in.
@@ -74,6 +76,8 @@ pub(crate) struct EarlyRanking {
 }
 
 pub(crate) struct Winners {
+    /// Under rank fusion, the digest of the whole ranking.
+    pub fused: Option<Digest>,
     pub keys: Vec<RankKey>,
     pub count: Option<u64>,
     pub statistics: Option<StatedStatistics>,
@@ -114,6 +118,7 @@ impl<'a> Coordinator<'a> {
             left_out: LeftOut::default(),
             self_kept: Arc::default(),
             is_rerun: false,
+            is_confined: false,
             known_chain: None,
             room: searcher.env.memory.room_for_one_search(),
             early_ranking: Mutex::default(),
@@ -169,18 +174,33 @@ impl<'a> Coordinator<'a> {
                 Err(failure) => self.follow_split(failure).await?,
             }
         }
+        let takes_fingerprint = self.is_confined
+            && search.needs_fingerprint()
+            && self.searcher.log.cluster_state().version() >= Version::V6;
+        let wants_count = search.count;
+        search.count |= takes_fingerprint && search.collapse.is_some();
         let search = Arc::new(search);
         loop {
             match self.answer_collected(&search).await {
-                Ok(answer) => return Ok(Answer { self_kept, ..answer }),
+                Ok((answer, fused)) => {
+                    let fingerprint = takes_fingerprint.then(|| search.fingerprint_of(answer.count, fused));
+                    let must_fit = !self.left_out.is_empty()
+                        && search.needs_fingerprint()
+                        && search.fingerprint.is_some();
+                    if must_fit && fingerprint != search.fingerprint {
+                        return Err(self.hidden_since());
+                    }
+                    let count = answer.count.filter(|_| wants_count);
+                    return Ok(Answer { self_kept, fingerprint, count, ..answer });
+                }
                 Err(failure) => self.follow_split(failure).await?,
             }
         }
     }
 
-    /// For a search in which each `related` has its values.
-    async fn answer_collected(&self, search: &Arc<Search>) -> Result<Answer> {
-        let (chain, Winners { keys, count, statistics }, facets) =
+    /// For a search in which each `related` has its values. It also returns [`Winners::fused`].
+    async fn answer_collected(&self, search: &Arc<Search>) -> Result<(Answer, Option<Digest>)> {
+        let (chain, Winners { keys, count, statistics, fused }, facets) =
             futures::try_join!(self.chain(), self.winners(search), self.facets(search))?;
         let (keys, sorts) = match search.query.sort() {
             Some(sort) => keys.iter().map(|key| sort.hit_of(key)).collect::<Result<_>>()?,
@@ -196,7 +216,7 @@ impl<'a> Coordinator<'a> {
         };
         let details = Details { sorts, facets };
         let token_rule = self.collection.schema.token_rule;
-        Ok(Answer {
+        let answer = Answer {
             snapshot: self.snapshot,
             chain,
             token_rule,
@@ -205,7 +225,8 @@ impl<'a> Coordinator<'a> {
             details,
             statistics,
             ..Answer::default()
-        })
+        };
+        Ok((answer, fused))
     }
 
     /// Fails if the request has such a feature, and a node of the cluster doesn't support it.
@@ -252,15 +273,19 @@ impl<'a> Coordinator<'a> {
         let (text, vector) = futures::try_join!(text, side(Ranking::Vector(rrf.vector.clone())))?;
         let constant = rrf.constant;
         let is_quick = text.keys.len() + vector.keys.len() <= QUICK_FUSION_HITS;
-        let fusion = move || fuse(constant, text.keys, vector.keys);
-        let mut keys = if is_quick { fusion() } else { self.searcher.env.compute(0, fusion).await };
+        let is_confined = self.is_confined;
+        let fusion = move || {
+            let keys = fuse(constant, text.keys, vector.keys);
+            (is_confined.then(|| Digest::of(&tideline_transport::encode(&keys))), keys)
+        };
+        let (fused, mut keys) = if is_quick { fusion() } else { self.searcher.env.compute(0, fusion).await };
         let count = search.count.then_some(keys.len() as u64);
         if let Some(by) = &search.collapse {
             keys = Box::pin(self.firsts_of_groups(by, &keys, search)).await?;
         }
         keys.retain(|key| search.after.as_ref().is_none_or(|after| key > after));
         keys.truncate(search.k as usize);
-        Ok(Winners { keys, count, statistics: text.statistics })
+        Ok(Winners { keys, count, statistics: text.statistics, fused })
     }
 
     pub async fn ranked(&self, query: ShardQuery) -> Result<Winners> {
@@ -276,6 +301,7 @@ impl<'a> Coordinator<'a> {
                     let visible = visible.filter(|_| self.hides_words());
                     let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
                     return Ok(Winners {
+                        fused: None,
                         keys: hits,
                         count,
                         statistics: query.ranking.text().map(|_| stated),

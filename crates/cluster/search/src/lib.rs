@@ -307,6 +307,7 @@ impl Searcher {
             coordinator.salvage = salvage;
             coordinator.access_filter = access_filter;
             coordinator.is_rerun = is_rerun;
+            coordinator.is_confined = grant.is_some();
             Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));

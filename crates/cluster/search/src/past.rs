@@ -79,7 +79,7 @@ impl Coordinator<'_> {
             }
             let last = found.hits.get(k as usize - 1);
             if limit == k || found.floor.as_ref().is_none_or(|floor| last.is_some_and(|last| last <= floor)) {
-                return Ok(Winners { keys: found.hits, count: found.count, statistics });
+                return Ok(Winners { keys: found.hits, count: found.count, statistics, fused: None });
             }
             limit = k;
         }

@@ -15,7 +15,7 @@ impl Coordinator<'_> {
     pub async fn sorted(&self, sort: &Sort, mut query: ShardQuery) -> Result<Winners> {
         let too_large = || Error::too_many_values("k");
         let k = query.limit;
-        let mut all = Winners { keys: Vec::new(), count: None, statistics: None };
+        let mut all = Winners { keys: Vec::new(), count: None, statistics: None, fused: None };
         let mut bytes = 0;
         loop {
             let page = match self.ranked(query.clone()).await {

@@ -84,13 +84,34 @@ impl LeftOut {
 }
 
 impl Search {
-    /// Whether this page may leave documents out, and still fit together with pages that leave out different ones. Rank
-    /// fusion changes the others' ranks, and `collapse` promotes one. `related` keeps the order, but drops relatives that
-    /// earlier pages have shown, so only its first page may.
+    /// Whether this page may leave documents out, and still fit together with pages that leave out different ones. With
+    /// a fingerprint it may try, since it is refused if that has changed the ranking.
     pub fn may_leave_out(&self) -> bool {
-        !matches!(self.query, crate::Query::Rrf(_))
-            && self.collapse.is_none()
-            && (self.after.is_none()
-                || self.filter.as_ref().is_none_or(|filter| filter.all_related().is_empty()))
+        self.fingerprint.is_some()
+            || !self.needs_fingerprint()
+            || (self.after.is_none() && !self.moves_hits())
+    }
+
+    /// Whether leaving a document out can do more than take hits away.
+    pub fn needs_fingerprint(&self) -> bool {
+        let negates_related = |it: &Filter| matches!(it, Filter::Not(part) if !part.all_related().is_empty());
+        self.moves_hits() || self.filter.as_ref().is_some_and(|filter| filter.clauses().any(negates_related))
+    }
+
+    /// Rank fusion changes the others' ranks, and `collapse` promotes one.
+    fn moves_hits(&self) -> bool {
+        matches!(self.query, crate::Query::Rrf(_)) || self.collapse.is_some()
+    }
+
+    /// A digest that changes if leaving out more documents of the snapshot moves a hit or adds one. It depends on no
+    /// document that is left out. Each `related` must have its values, and under `collapse` there must be a `count`.
+    ///
+    /// The innermost `related` can only lose values. If it has lost none, the same holds for the next, and in the
+    /// end for the matches. So it is enough to count them.
+    pub fn fingerprint_of(&self, count: Option<u64>, fused: Option<Digest>) -> Digest {
+        let related = self.filter.iter().flat_map(Filter::all_related);
+        let values = Vec::from_iter(related.map(|it| it.values.as_ref().map(|values| values.len())));
+        let matches = count.filter(|_| self.collapse.is_some());
+        Digest::of(&postcard::to_stdvec(&(values, matches, fused)).expect("plain data"))
     }
 }

@@ -29,6 +29,9 @@ pub struct Search {
     /// apply to those that are left, while the count and the facets cover all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub collapse: Option<String>,
+    /// That of an earlier page, which this one must have too. See [`Self::fingerprint_of`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<Digest>,
     pub count: bool,
     /// The facets to compute, by the name of their attribute.
     pub facets: BTreeMap<String, Facet>,
@@ -53,6 +56,7 @@ impl Search {
             scope: None,
             after_sort: None,
             collapse: None,
+            fingerprint: None,
             count: false,
             facets: BTreeMap::new(),
             include,
@@ -237,6 +241,8 @@ pub struct Answer {
     pub statistics: Option<StatedStatistics>,
     /// The documents of its scope that were left out as [self-kept](crate::SelfKeeping). Its receipt must exclude them.
     pub self_kept: Vec<crate::DocId>,
+    /// A confined caller gets it, if the search [needs one](Search::needs_fingerprint).
+    pub fingerprint: Option<Digest>,
     pub profile: Profile,
 }
 

@@ -129,8 +129,8 @@ pub async fn run(
         };
         let pages = Pages { page_size, remote: &remote, request: request.clone(), may_skip };
         match unless_stopped(pages.read(options.limit.unwrap_or(u64::MAX), keep)).await {
-            // Any colleague's mark ends the later pages of families, so they are read again as a single page.
-            Err(error) if has_families && is_forbidden(&error) && page_size < Search::MAX_K => {
+            // A colleague's mark can change the families between two pages, so they are read again as a single page.
+            Err(error) if has_families && is_due_to_a_mark(&error) && page_size < Search::MAX_K => {
                 page_size = Search::MAX_K
             }
             Err(error) if error.is::<FilterChanged>() => {}
@@ -158,8 +158,9 @@ pub async fn run(
     Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
 }
 
-fn is_forbidden(error: &anyhow::Error) -> bool {
+fn is_due_to_a_mark(error: &anyhow::Error) -> bool {
     error.downcast_ref().and_then(tideline_client::Failure::code) == Some(ErrorCode::Forbidden)
+        || error.downcast_ref() == Some(&later_marks::HIDDEN_SINCE)
 }
 
 /// An export's two files, under temporary names.
@@ -361,6 +362,7 @@ impl Pages<'_> {
         let count = page.count.context("the answer has no count")?;
         self.request.snapshot = Some(snapshot);
         self.request.count = false;
+        self.request.fingerprint = page.fingerprint.clone();
         let wanted = count.min(limit);
         let (mut hits, filter) = (0, page.receipt.search()?.filter);
         let bar = progress_bar(wanted);

@@ -77,7 +77,7 @@ async fn no_kind_of_request_shows_or_counts_what_it_should_skip() {
     for refused in [
         json!({"text": "memo", "vector": [1, 0], "skip_hidden": true}),
         json!({"collapse": {"by": "family"}, "skip_hidden": true}),
-        json!({"filter": {"related": {"by": "family", "to": {"match": "worda0"}}}, "skip_hidden": true,
+        json!({"filter": {"not": {"related": {"by": "family", "to": {"match": "worda0"}}}}, "skip_hidden": true,
             "after": {"score_bits": "00000000", "id": "a"}}),
         json!({}),
     ] {
