@@ -659,6 +659,22 @@ def test_nothing_is_answered_or_changed_without_its_lines(tmp_path):
 
 
 @needs_mounts
+def test_restarts_on_a_full_disk_leave_the_root_key_its_room(tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    with Node(tmp_path, disk_mib=8, data=tmp_path / "elsewhere") as owner_of_disk:
+        for start in range(7):
+            (folder := tmp_path / str(start)).mkdir()
+            node = Node(folder, "--audit", owner_of_disk.disk / "audit")
+            try:
+                eventually("the node", lambda node=node: node.ask("", "GET /readyz")[0] == 200)
+                assert node.ask(node.root, "PUT /v1/keys/ada", {"role": "read"})[0] == 200
+                assert node.ask(node.root, "DELETE /v1/keys/ada")[0] == 200
+                (owner_of_disk.disk / f"filler-{start}").write_bytes(bytes(owner_of_disk.free_bytes()))
+            finally:
+                node.__exit__()
+
+
+@needs_mounts
 def test_a_revoked_key_is_told_so_although_the_audit_log_is_full(tmp_path):
     (tmp_path / "elsewhere").mkdir()
     flags = ["--audit", tmp_path / "disk/data/audit"]

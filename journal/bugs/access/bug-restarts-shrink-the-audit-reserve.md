@@ -8,4 +8,4 @@
 
 **Fix.** With under 4 MiB free, a node goes on in the newest file, which keeps its blocks. It first ends a torn line.
 
-**Test.** `going_on_in_the_newest_file_keeps_its_room_and_ends_a_torn_line`.
+**Test.** `test_restarts_on_a_full_disk_leave_the_root_key_its_room` and `going_on_in_the_newest_file_keeps_its_room_and_ends_a_torn_line`.

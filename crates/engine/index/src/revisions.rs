@@ -64,13 +64,15 @@ impl View {
     ) -> Result<bool> {
         let changes = self.changes_from_last_purge(id, &Kind::ALL)?;
         let _held = pace.room.hold(size_of_val(&changes[..]))?;
-        let mut current = None::<Document>;
+        let (tested, mut current) = (filter.attributes(), None::<Document>);
         for found in changes {
             match (self.paced_change(found, pace).await?, &mut current) {
                 (Change::Upsert(new), _) => current = Some(new),
                 (Change::Patch(patch), Some(document)) => {
                     patch.edit.apply(&mut document.attributes);
-                    if !filter.allows(document, pace).await? {
+                    if patch.edit.operations().any(|(name, _)| tested.contains(name))
+                        && !filter.allows(document, pace).await?
+                    {
                         return Ok(true);
                     }
                 }

@@ -24,9 +24,9 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
         let before = fates.get(change.id()).map(|(version, _): &(LastVersion, _)| version.clone());
         let after = match (change, before) {
             (Change::Upsert(document), before) => {
-                let mut earlier = Vec::new();
+                let (mut earlier, mut past) = (Vec::new(), Past::default());
                 if let Some(LastVersion::Kept(kept)) = before {
-                    earlier = kept.earlier;
+                    (earlier, past) = (kept.earlier, kept.past);
                     earlier
                         .push(EarlierVersion { upserted: kept.upserted.attributes, patched: kept.patched });
                 }
@@ -35,7 +35,7 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
                     upserted,
                     patched,
                     earlier,
-                    past: Past::default(),
+                    past,
                     is_deleted: false,
                 }))
             }
@@ -44,6 +44,9 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
                 patch.edit.apply(&mut attributes);
                 let names = patch.edit.operations().map(|(name, _)| name);
                 kept.patched.0.extend(names.map(|name| (name.to_owned(), attributes.remove(name))));
+                // The states between patches are gone by the time that `past_of` looks.
+                kept.past.was_hidden |=
+                    patch.edit.operations().any(|it| it.0 == "privileged") && is_privileged(&kept);
                 LastVersion::Kept(kept)
             }
             (Change::Delete(_), Some(LastVersion::Kept(kept))) if !kept.is_deleted => {
@@ -68,6 +71,7 @@ fn is_privileged(kept: &KeptVersion) -> bool {
 fn check_last_version(view: &View, id: &DocId, mut expected: LastVersion, query: &PastQuery) {
     if let LastVersion::Kept(kept) = &mut expected {
         let (past, pace) = (past_of(kept), &mut Pacer::default());
+        kept.past = Past::default();
         let mut earlier = std::mem::take(&mut kept.earlier);
         earlier.retain(|_| !past.upserted.is_empty());
         assert_eq!(
@@ -82,7 +86,7 @@ fn check_last_version(view: &View, id: &DocId, mut expected: LastVersion, query:
 
 /// The past by its definition, for a key that sees nothing privileged.
 fn past_of(kept: &KeptVersion) -> Past {
-    let mut past = Past::default();
+    let mut past = kept.past.clone();
     for (place, version) in kept.earlier.iter().enumerate() {
         let later =
             || kept.earlier[place + 1..].iter().map(|it| &it.upserted).chain([&kept.upserted.attributes]);

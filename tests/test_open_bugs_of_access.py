@@ -1,0 +1,42 @@
+"""Known issues of what a confined key, or a removed node, can find out."""
+
+import pytest
+from blake3 import blake3
+
+from support import Cluster
+from test_sign_on import UNMARKED, send
+
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+
+def digest(*fields):
+    return blake3(b"".join(len(it).to_bytes(8, "little") + it for it in fields)).digest()
+
+
+def test_a_receipt_confirms_no_guess_at_a_hidden_write(cluster, empty):
+    key = cluster.new_key(empty.name, role="read", filter=UNMARKED)
+    empty.write([{"id": "a", "text": "settle at 5", "privileged": True}])
+    receipt = cluster.client(key=key).collection(empty.name).search().receipt
+
+    def masked_chain(text):
+        change = digest(b"upsert", b"a", digest(text.encode(), b"", b"privileged", b"b\1"))
+        chain = digest(bytes(32), receipt["snapshot"].to_bytes(8, "little"), digest(change))
+        return digest(b"tideline mask", b"", chain).hex()
+
+    assert [n for n in range(10) if masked_chain(f"settle at {n}") == receipt["chain"]] == []
+
+
+def test_scores_tell_nothing_of_a_hidden_documents_words(cluster, empty):
+    key = cluster.new_key(empty.name, role="read", filter=UNMARKED)
+    empty.write([{"id": "a", "text": "settle fight"}, {"id": "b", "text": "settle", "privileged": True}])
+    seen = cluster.client(key=key).collection(empty.name)
+    assert seen.search(text="settle").hits[0].score == seen.search(text="fight").hits[0].score
+
+
+def test_a_removed_node_can_read_no_later_write(tmp_path):
+    with Cluster(tmp_path / "cluster", 4) as cluster:
+        send(cluster, cluster.key, f"DELETE /v1/cluster/nodes/{cluster.nodes[3]['name']}").raise_for_status()
+        cluster.client(cluster.urls[:3]).create_collection("mail").write([{"id": "a", "text": "advice"}])
+        assert "advice" not in send(cluster, cluster.key, "GET /v1/collections/mail/documents/a", node=3).text
