@@ -1,13 +1,16 @@
-# A checked write starved beside a document that kept changing
+# A checked write starves beside a document that keeps changing (open)
 
-**How it showed.** A confined key's large write was `overloaded` for as long as others kept patching one of its documents. So was a load that replaced such a document.
+**How it shows.** A confined key's large write is `overloaded` for as long as others keep patching one of its documents. So is a load that replaces such a document, if that is large.
 
 **Found by** a model that read the journal.
 
-**Cause.** Each check took longer than the pause between two patches, and the write had no way to hold its rivals off.
+**Cause.** Each check takes longer than the pause between two patches, and the write has no way to hold its rivals off.
 
-**Fix.** After three tries a write or a load reserves its ids in the log. Every coordinator lets its writes to those ids wait until the reservation is released, and the older of two reservations goes first. No rule of a commit reads reservations, so they can't make a write unsafe. Having the log refuse the rivals instead would have needed a clock in the log, for reservations whose coordinator has died.
+**An attempt that was undone.** After three tries, a write or a load reserved its ids in the log. Every coordinator let its writes to those ids wait until the reservation was released, or for 10 s. Both cases then passed, but a model that tested it found two worse bugs.
 
-**Test.** `tests/test_reservations.py`.
+- If the reserving node died, a rival waited for 10 s after its key had last been confirmed. So a key that was revoked meanwhile overwrote a later write.
+- Waiting rivals held their turns to commit, which the reserving load needed. That stopped the node's large writes to all collections for 10 s.
 
-**Cost.** Two more entries in the log, from cluster version 6 on. Other writes to those ids wait for one check, or up to 10 s on each node if its coordinator dies.
+Another attempt must make rivals wait before they take a turn, and confirm their keys afterwards, or have the log check the key with the commit.
+
+**Test.** `test_a_checked_write_gets_past_a_document_that_keeps_changing`, which is expected to fail.

@@ -55,6 +55,6 @@ impl Node {
             }
         }
         // No patch can change a document's scope.
-        Ok(Some(Checked { at: cluster_state.position(), attributes: Some([].into()), reservation: None }))
+        Ok(Some(Checked { at: cluster_state.position(), attributes: Some([].into()) }))
     }
 }

@@ -16,10 +16,10 @@ use tideline_model::{
     Change, Digest, DocId, Document, Error, ErrorCode, Held, KeptVersion, LastVersion, Pacer, PastQuery,
     Result, Schema, Snapshot, ValidatedAccessFilter, Value, Version, Write,
 };
-use tideline_replication::{IdempotencyKey, ReservedIds};
+use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
 use tideline_search::Arrival;
-use tideline_state::{ClusterState, Collection, IdHashes};
+use tideline_state::{ClusterState, Collection};
 
 use crate::preconditions::{Demands, outside, pacer, require_few_ids, require_same, shows_purged};
 use crate::writes::as_write_error;
@@ -27,8 +27,6 @@ use crate::{Node, WriteTarget};
 
 /// How often a load is planned at most. From the third plan on, each writes fewer documents than the last.
 const MAX_PLANS: u32 = 32;
-/// A load reserves its ids once so many of its plans have been overtaken.
-const PLANS_WITHOUT_RESERVATION: u32 = 3;
 
 /// A batch of records, and what to do with those whose ids are taken.
 #[derive(Default)]
@@ -118,7 +116,6 @@ pub struct Loader<'a> {
     request: Digest,
     plans: u32,
     contention: Option<Contention>,
-    reserved: Option<ReservedIds>,
 }
 
 /// What the last plan ran into, once a load has been overtaken twice. Reviewers who keep tagging would overtake a
@@ -326,7 +323,7 @@ impl<'a> Loader<'a> {
         };
         let (request, load) = node.env.compute(bytes, validate).await?;
         node.log.require_version(Version::V5, "a load").await?;
-        Ok(Self { node, target, collection, load, request, plans: 0, contention: None, reserved: None })
+        Ok(Self { node, target, collection, load, request, plans: 0, contention: None })
     }
 
     pub fn schema(&self) -> &Schema {
@@ -378,13 +375,6 @@ impl<'a> Loader<'a> {
             Some(Err(conflict)) if !conflict.ids.is_empty() => {
                 let changed = conflict.ids.into_iter().collect();
                 self.contention = (self.plans > 1).then_some(Contention { planned: count, changed });
-                if self.plans >= PLANS_WITHOUT_RESERVATION
-                    && self.reserved.as_ref().is_none_or(ReservedIds::is_over)
-                {
-                    let hash = move || IdHashes::of(plan.verdicts.iter().map(|(id, _)| id));
-                    let ids = self.node.env.compute(0, hash).await;
-                    self.reserved = self.node.replication.reserve_ids(self.collection.id, ids).await;
-                }
                 return Ok(None);
             }
             Some(number) => self.note_write(&mut plan, number?).await?,
@@ -545,9 +535,7 @@ impl<'a> Loader<'a> {
     ) -> Result<Snapshot> {
         let write = Write::new(documents.map(Change::Upsert).collect());
         let validated_for = Some(self.collection.id);
-        let reservation = self.reserved.as_ref().map(|it| it.number);
-        let demands =
-            Demands { unchanged_since: Some(planned_at), validated_for, reservation, ..Demands::default() };
+        let demands = Demands { unchanged_since: Some(planned_at), validated_for, ..Demands::default() };
         self.node.commit_write(self.target, write, key, demands).await
     }
 

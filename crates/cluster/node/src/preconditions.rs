@@ -36,8 +36,6 @@ pub(crate) struct Demands {
     pub validated_for: Option<CollectionId>,
     /// See [`crate::WriteTarget::may_hide`].
     pub may_hide: bool,
-    /// See [`Checked::reservation`].
-    pub reservation: Option<Snapshot>,
 }
 
 /// Where a filter chose a write's documents. They may have been deleted since, but not purged.
@@ -192,18 +190,17 @@ impl<'a> Preconditions<'a> {
     ) -> Result<Checked> {
         let is_valid = || cluster_state.snapshot_for(collection, Some(since).filter(|it| it.0 > 0));
         let is_valid = || is_valid().map_err(|error| error.within("if_unchanged_since"));
-        let unchanged_after = |at| Checked { at, attributes: None, reservation: self.demands.reservation };
         // The log refuses the commit unless its hashes show that the condition holds. So if it still has them, and
         // nothing else has to be looked up, the shards are only asked after such a refusal.
         let is_first = self.is_first_check.swap(false, Relaxed);
         let is_known = since >= collection.last_write || cluster_state.knows_writes_after(collection, since);
         if is_first && is_known && self.access_filter.is_none() && self.required == 0 {
-            return is_valid().map(|_| unchanged_after(since));
+            return is_valid().map(|_| Checked { at: since, attributes: None });
         }
         let ids = self.changed_since(cluster_state, collection, since).await?;
         is_valid()?;
         let Some(first) = ids.first() else {
-            return Ok(unchanged_after(collection.last_write));
+            return Ok(Checked { at: collection.last_write, attributes: None });
         };
         let others = match ids.len() - 1 {
             0 => "has".to_owned(),
@@ -265,7 +262,7 @@ impl<'a> Preconditions<'a> {
             return Err(outside("the current version of", &ids[index]));
         }
         self.require_patched_within(access_filter).await?;
-        Ok(Some(Checked { at, attributes: Some(access_filter.attributes()), reservation: None }))
+        Ok(Some(Checked { at, attributes: Some(access_filter.attributes()) }))
     }
 
     /// The refusal is that of a purge during the choice, after which a retry chooses again.

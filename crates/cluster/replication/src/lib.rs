@@ -99,7 +99,6 @@ use work_limits::WorkLimits;
 pub use write::IdempotencyKey;
 use write::Writer;
 pub use write::conditions::{Check, Checked};
-pub use write::reservations::ReservedIds;
 pub use write::restore::StoredBatch;
 
 /// One node's replicas and stored parts, and the coordinator of the writes that reach the node.

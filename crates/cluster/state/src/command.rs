@@ -11,8 +11,8 @@ use tideline_model::{
 use tideline_signature::PublicKey;
 
 use crate::{
-    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, IdHashes, Incarnation, KeyEnds, LeaderEpoch,
-    NodeSpec, Origin, ShardRef, Size,
+    ApiKey, Backlog, ChainLink, CollectionSpec, Commit, Incarnation, KeyEnds, LeaderEpoch, NodeSpec, Origin,
+    ShardRef, Size,
 };
 
 /// One record of the log.
@@ -70,10 +70,6 @@ pub enum Command {
     },
     /// Voids the drops of this collection that are on their way. Placing a hold does so too. This needs version 6.
     KeepCollection(CollectionId),
-    /// Asks all coordinators to hold back their writes to these ids for a moment. This needs version 6.
-    ReserveIds(CollectionId, IdHashes),
-    /// Ends the reservation that has this number.
-    ReleaseIds(Snapshot),
     /// Adds attributes to a schema. One that exists with the same type is ignored. If one exists with another
     /// type, the whole command is refused.
     AddAttributes {

@@ -33,7 +33,6 @@ mod recent_ids;
 mod remains;
 mod repair_pause;
 mod replica_count;
-mod reservations;
 mod retention;
 mod rivals;
 mod roll;

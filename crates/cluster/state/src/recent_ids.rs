@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Snapshot};
 
 use crate::id_hashes::HashFilter;
-use crate::reservations::Reservations;
 use crate::{AttributeBits, Commit, IdHashes};
 
 /// The window of a small cluster holds this many ids, and so takes up to 9 MiB.
@@ -61,8 +60,6 @@ pub(crate) struct RecentIds {
     weight: usize,
     /// The position of the last tick.
     ticked_at: Snapshot,
-    #[serde(default, skip_serializing_if = "Reservations::is_empty")]
-    pub reservations: Reservations,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -140,13 +137,7 @@ impl RecentWrite {
 impl RecentIds {
     /// An empty window, for the writes after this position.
     pub fn new(after: Snapshot) -> Self {
-        Self {
-            after,
-            blocks: VecDeque::new(),
-            weight: 0,
-            ticked_at: after,
-            reservations: Reservations::default(),
-        }
+        Self { after, blocks: VecDeque::new(), weight: 0, ticked_at: after }
     }
 
     pub fn heap_bytes(&self) -> u64 {
@@ -206,7 +197,6 @@ impl RecentIds {
     /// Forgets the writes from before the previous tick, so that the state of a quiet cluster stays small.
     pub fn age(&mut self, tick_at: Snapshot) {
         self.forget_while(|window, oldest| oldest.number < window.ticked_at);
-        self.reservations.end(|number| number < self.ticked_at);
         self.ticked_at = tick_at;
     }
 

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Snapshot};
+use tideline_model::Snapshot;
 
 use crate::recent_ids::{RecentIds, window_ids};
-use crate::reservations::Reservation;
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes};
 
 impl ClusterState {
@@ -75,25 +74,6 @@ impl ClusterState {
     pub(crate) fn remember_ids(&mut self, at: Snapshot, commit: &Commit) {
         let empty = || Arc::new(RecentIds::new(Snapshot(at.0 - 1)));
         Arc::make_mut(self.recent_ids.get_or_insert_with(empty)).remember(at, commit, self.nodes.len());
-    }
-
-    pub fn reservations(&self) -> impl Iterator<Item = &Reservation> {
-        self.recent_ids.iter().flat_map(|window| window.reservations.iter())
-    }
-
-    /// Without a window there has been no write that could be a rival.
-    pub(crate) fn reserve_ids(&mut self, at: Snapshot, collection: CollectionId, ids: &IdHashes) -> Snapshot {
-        if let Some(window) = &mut self.recent_ids {
-            Arc::make_mut(window).reservations.add(Reservation { number: at, collection, ids: ids.clone() });
-        }
-        at
-    }
-
-    pub(crate) fn release_ids(&mut self, at: Snapshot, reservation: Snapshot) -> Snapshot {
-        if let Some(window) = &mut self.recent_ids {
-            Arc::make_mut(window).reservations.end(|number| number == reservation);
-        }
-        at
     }
 
     pub(crate) fn age_ids(&mut self, tick_at: Snapshot) {

@@ -48,8 +48,6 @@ impl ClusterState {
             Command::DropCollection(id) => self.drop_collection(at, *id),
             Command::DropUnlessKept { collection, seen } => self.drop_unless_kept(at, *collection, *seen),
             Command::KeepCollection(id) => self.keep_collection(at, *id),
-            Command::ReserveIds(collection, ids) => Ok(self.reserve_ids(at, *collection, ids)),
-            Command::ReleaseIds(reservation) => Ok(self.release_ids(at, *reservation)),
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
             Command::Split(step) => self.split(at, step),

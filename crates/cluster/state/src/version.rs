@@ -34,7 +34,6 @@ impl Command {
             Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
             Command::Split(_) => Version::V5,
             Command::SkipPast(_) => Version::V6,
-            Command::ReserveIds(..) | Command::ReleaseIds(_) => Version::V6,
             Command::Restore(batch) if batch.last_purge.is_some() => Version::V6,
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::ReportSwept { .. } => Version::V6,

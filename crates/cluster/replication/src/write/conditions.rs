@@ -9,7 +9,6 @@ use tideline_model::{Result, Snapshot};
 use tideline_state::{ClusterState, Command, Commit, IdHashes, Outcome, Refusal};
 
 use super::group::Group;
-use super::reservations::{ReservedIds, comparing_bytes};
 use crate::Replication;
 use crate::history::scopes::LinkedWrite;
 use crate::parts::Split;
@@ -19,8 +18,6 @@ use crate::parts::Split;
 const MAX_CHECKS: u64 = 16;
 /// Likewise for its links, which only a rival that moves one of its documents to another scope outdates.
 const MAX_LINKINGS: u64 = 32;
-/// A write reserves its ids once so many of its checks have been overtaken.
-const CHECKS_WITHOUT_RESERVATION: u64 = 3;
 
 /// Checks a write's preconditions against a cluster state that is no older than the request. If they must
 /// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
@@ -34,8 +31,6 @@ pub struct Checked {
     pub at: Snapshot,
     /// If these are given, patches of other attributes don't count.
     pub attributes: Option<BTreeSet<String>>,
-    /// The number of the reservation that was made for this write beforehand, if any.
-    pub reservation: Option<Snapshot>,
 }
 
 /// A write's check, and what it found when it last passed.
@@ -129,10 +124,9 @@ impl Replication {
         group: &mut Group,
     ) -> Result<Outcome> {
         let Some(checker) = checker else {
-            self.give_way(commit.collection, ids, None).await;
             return group.commit(&self.log, command(self.past_known_rivals(commit.clone(), ids).await)).await;
         };
-        let (mut checks, mut reserved) = (1, None::<ReservedIds>);
+        let mut checks = 1;
         loop {
             // The write began with a read of the log, so the first check needs no other. A later one must see
             // the write that overtook it.
@@ -141,15 +135,10 @@ impl Replication {
                 (1, None) => checker.run(self.log.cluster_state(), commit).await?,
                 _ => checker.run(self.log.read_index().await?, commit).await?,
             };
-            let beforehand = passed.checked.as_ref().and_then(|it| it.reservation);
-            self.give_way(commit.collection, ids, beforehand.or(reserved.as_ref().map(|it| it.number))).await;
-            let checked = self.past_known_rivals(passed.attach_to(commit.clone()), ids).await;
-            match group.commit(&self.log, command(checked)).await? {
+            let commit = self.past_known_rivals(passed.attach_to(commit.clone()), ids).await;
+            match group.commit(&self.log, command(commit)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
-            }
-            if checks > CHECKS_WITHOUT_RESERVATION && reserved.as_ref().is_none_or(ReservedIds::is_over) {
-                reserved = self.reserve_ids(commit.collection, commit.ids.clone()).await;
             }
             tokio::time::sleep(Duration::from_millis(self.env.random() % (checks * checks))).await;
         }
@@ -163,4 +152,9 @@ impl Replication {
         };
         self.transcode(bytes, rule_out).await
     }
+}
+
+/// Comparing these ids with a whole window takes about as long as encoding so many bytes.
+fn comparing_bytes(ids: Option<&IdHashes>) -> u64 {
+    ids.map_or(0, |ids| 128 * ids.count() as u64)
 }

@@ -6,7 +6,6 @@ pub(crate) mod conditions;
 mod group;
 mod notes;
 pub(crate) mod quorum;
-pub(crate) mod reservations;
 pub(crate) mod restore;
 
 use std::borrow::Cow;
@@ -73,7 +72,6 @@ pub(crate) struct Writer {
     closing_gaps: PeerTurns,
     /// Limits the ids of the large writes that are between their look-ups and their commits.
     committing: Semaphore,
-    heeded: reservations::Heeded,
 }
 
 impl Writer {
@@ -89,7 +87,6 @@ impl Writer {
             awaited: ByteAccount::default(),
             closing_gaps: PeerTurns::new(memory_bytes / 8),
             committing: Semaphore::new(COMMIT_PERMITS),
-            heeded: Default::default(),
         };
         (writer, waiting_writes)
     }
