@@ -108,3 +108,22 @@ def test_a_large_frame_gets_through_a_slow_link(nodes, large):
     with ThreadPoolExecutor() as pool:
         for answer in pool.map(lambda node: node.request(method, path, json=body), nodes):
             assert answer.is_success, answer.text
+
+
+def test_a_large_write_gets_through_a_slow_link_whose_buffers_outlast_a_ping(nodes):
+    mail = "/v1/collections/mail"
+    nodes[0].put(mail, json={"shards": 1, "replicas": 2}).raise_for_status()
+    documents = [{"id": str(number), "text": os.urandom(50_000).hex()} for number in range(60)]
+    answer = nodes[0].post(f"{mail}/write", json={"upsert": documents})
+    assert answer.is_success, answer.text
+
+
+def test_a_large_frame_on_a_slow_link_does_not_hold_up_the_log(nodes):
+    search = {"filter": {"in": {"tag": [os.urandom(100).hex() for _ in range(2 * LARGE_BYTES // 200)]}}}
+    with ThreadPoolExecutor() as pool:
+        searches = [pool.submit(node.post, f"{CASES}/search", json=search) for node in nodes]
+        while not all(search.done() for search in searches):
+            for answer in pool.map(lambda node: node.get(CASES), nodes):
+                assert answer.is_success, answer.text
+            time.sleep(0.1)
+        assert all(search.result().is_success for search in searches)

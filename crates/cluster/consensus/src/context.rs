@@ -22,7 +22,7 @@ use crate::absences::Absences;
 use crate::callers::Callers;
 use crate::disks::Refusal;
 use crate::export::StateExport;
-use crate::liveness::{Leader, Liveness};
+use crate::liveness::{Leader, Liveness, Sightings};
 use crate::local_replicas::LocalReplicas;
 use crate::message::LogRequest;
 use crate::tail::LogTail;
@@ -39,6 +39,8 @@ pub struct Context {
     /// The cluster state that nodes which are far behind are downloading. They all share one export.
     pub export: tokio::sync::Mutex<Option<StateExport>>,
     pub liveness: Liveness,
+    /// Of voters that have no room for more idempotency keys.
+    pub full_of_keys: Sightings,
     /// Held while commands are being pulled, so that requests which need the same commands take turns instead
     /// of all asking at once.
     pub pulling: tokio::sync::Mutex<()>,
@@ -69,6 +71,7 @@ impl Context {
         let contacts = Mutex::new(config.seeds.keys().copied().collect());
         Self {
             me: config.me.id,
+            full_of_keys: Sightings::default(),
             env,
             config,
             callers: Callers::new(router.clone(), tail.clone()),

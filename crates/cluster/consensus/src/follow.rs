@@ -34,6 +34,7 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     context.callers.hear(from, &follow, is_cut_off);
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
     context.liveness.full.note(follow.full);
+    context.full_of_keys.note(follow.full_of_keys);
     let mut changes = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
     // A stale announcement is not passed on, so it must not end the wait either.
@@ -206,7 +207,8 @@ impl Follower {
         let edition = liveness.announcement().map(|announcement| announcement.edition);
         let is_known = tail.cluster_state().node(*me).is_some_and(|it| it.spec.address == config.me.address);
         let address = (!is_known).then(|| config.me.address.clone());
-        let request = LogRequest::Follow(Follow { position: tail.position(), edition, heard, full, address });
+        let (position, full_of_keys) = (tail.position(), self.context.full_of_keys.recent());
+        let request = LogRequest::Follow(Follow { position, edition, heard, full, full_of_keys, address });
         let Ok(Followed { update, announcement, absent }) =
             self.context.ask(source, request, POLL_TIMEOUT).await
         else {

@@ -107,6 +107,9 @@ pub struct Follow {
     /// How long ago the sender, or a node that follows through it, last found that it can't take writes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub full: Vec<(NodeId, Duration)>,
+    /// The same for voters that have no room for more idempotency keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub full_of_keys: Vec<(NodeId, Duration)>,
     /// The sender's address, until its cluster state has it. The log can't record a new one while the voters
     /// are waiting for that very node.
     #[serde(default, skip_serializing_if = "Option::is_none")]

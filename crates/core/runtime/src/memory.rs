@@ -392,6 +392,11 @@ impl Memory {
         used_bytes.is_some_and(|used| used + bytes <= self.limit_bytes())
     }
 
+    /// Whether the process is measured, and would pass 95% of the limit with `bytes` more.
+    pub fn process_lacks(&self, bytes: u64) -> bool {
+        self.process_beyond(bytes, self.limit_bytes() / 20 * 19).is_some()
+    }
+
     pub fn is_half_full(&self) -> bool {
         self.needed_bytes() > self.limit_bytes() / 2
     }

@@ -36,8 +36,8 @@ pub(crate) struct Links {
 #[derive(Default)]
 pub(crate) struct Peer {
     pub address: String,
-    /// Indexed by [`connection_index`].
-    pub connections: [Option<Connection>; 3],
+    /// Indexed by [`connection_index`], or by [`LARGE_PARTS_CONNECTION`].
+    pub connections: [Option<Connection>; 4],
     /// This node's end of the latest stream that it opened to the peer.
     pub ours: Option<Arc<StreamEnd>>,
     /// This node's end of the latest stream that the peer opened.
@@ -91,7 +91,16 @@ impl Links {
     }
 }
 
-/// Says which of the three connections to a peer a service uses. They are separate so that small urgent
+/// The connection for calls that [`is_large_part`] accepts. It has no pings: on a slow link, one would wait behind
+/// megabytes in the socket's buffer, and a live peer would be given up.
+pub(crate) const LARGE_PARTS_CONNECTION: usize = 3;
+
+pub(crate) fn is_large_part(service: Service, request_bytes: usize) -> bool {
+    const MOST_BYTES_BEFORE_A_PING: usize = 256 << 10;
+    service == Service::Replication && request_bytes > MOST_BYTES_BEFORE_A_PING
+}
+
+/// Says which of three connections to a peer a service uses. They are separate so that small urgent
 /// messages never wait behind a bulk load or a copy.
 pub(crate) fn connection_index(service: Service) -> usize {
     match service {

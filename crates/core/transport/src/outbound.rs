@@ -14,11 +14,13 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Request, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
 use crate::handshake::Handshake;
 use crate::inbound::{self, Inbound};
-use crate::links::{Connection, Links, Peer, carrier_of, connection_index};
+use crate::links::{
+    Connection, LARGE_PARTS_CONNECTION, Links, Peer, carrier_of, connection_index, is_large_part,
+};
 use crate::proto::CallRequest;
 use crate::proto::peer_client::PeerClient;
 use crate::stream::StreamEnd;
@@ -69,10 +71,11 @@ impl TlsNetwork {
         inbound::listen(listener, &self.credentials, inbound, memory_limit_bytes)
     }
 
-    /// Returns the connection that `service` uses to this peer, and prepares a new one if there is none.
-    fn connection(&self, to: NodeId, peer: &mut Peer, service: Service) -> Option<PeerClient<Channel>> {
-        let slot = &mut peer.connections[connection_index(service)];
-        let client = slot.take().map_or_else(|| self.connect(to, &peer.address), |open| Ok(open.client));
+    /// Returns the connection to this peer that has the `index`, and prepares a new one if there is none.
+    fn connection(&self, to: NodeId, peer: &mut Peer, index: usize) -> Option<PeerClient<Channel>> {
+        let slot = &mut peer.connections[index];
+        let client =
+            slot.take().map_or_else(|| self.connect(to, &peer.address, index), |open| Ok(open.client));
         let client = client.inspect_err(|error| tracing::warn!(%to, %error, "can't address a peer")).ok()?;
         *slot = Some(Connection { client: client.clone(), used_at: Instant::now() });
         Some(client)
@@ -82,21 +85,22 @@ impl TlsNetwork {
         &self,
         to: NodeId,
         address: &str,
+        index: usize,
     ) -> Result<PeerClient<Channel>, Box<dyn Error + Send + Sync>> {
         let _runtime = self.runtime.enter();
-        let channel = Endpoint::from_shared(format!("https://{address}"))?
+        let mut endpoint = Endpoint::from_shared(format!("https://{address}"))?
             .tls_config_with_verifier(
                 self.credentials.as_client_of(to).timeout(CONNECT_TIMEOUT),
                 self.credentials.verifier()?,
             )?
             .connect_timeout(CONNECT_TIMEOUT)
-            .http2_keep_alive_interval(PING_AFTER)
-            .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(HTTP2_FRAME_BYTES)
-            .connect_lazy();
-        Ok(PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+            .max_frame_size(HTTP2_FRAME_BYTES);
+        if index != LARGE_PARTS_CONNECTION {
+            endpoint = endpoint.http2_keep_alive_interval(PING_AFTER).keep_alive_timeout(PING_TIMEOUT);
+        }
+        Ok(PeerClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
     /// Wraps a message in a request that names this node and the versions that it supports.
@@ -111,9 +115,47 @@ impl TlsNetwork {
         if to == self.me {
             return dispatch(self.handler.get().ok_or(NoReply::NotSent)?.clone(), to, service, payload).await;
         }
-        let carrier = carrier_of(service, payload.len());
-        let connection =
-            self.links.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, carrier));
+        if is_large_part(service, payload.len()) {
+            return tokio::select! {
+                biased;
+                reply = self.call_on(LARGE_PARTS_CONNECTION, to, service, payload) => reply,
+                () = self.until_silent(to, service) => Err(NoReply::Lost),
+            };
+        }
+        let carrier = match carrier_of(service, payload.len()) {
+            // On a slow link, a search's large frame holds up its connection for so long that the log loses its leader.
+            Service::Log if self.is_moving_backlog(to) => Service::Replication,
+            usual => usual,
+        };
+        self.call_on(connection_index(carrier), to, service, payload).await
+    }
+
+    /// Stands in for pings, by calls on the usual connection of `service`. They name no service, so the peer refuses them.
+    async fn until_silent(&self, to: NodeId, service: Service) {
+        loop {
+            tokio::time::sleep(PING_AFTER).await;
+            let Some(mut client) = self.client(to, connection_index(service)) else { return };
+            let probe =
+                client.call(self.with_headers(CallRequest { service: u32::MAX, payload: Bytes::new() }));
+            match tokio::time::timeout(PING_TIMEOUT, probe).await {
+                Ok(Err(refusal)) if refusal.code() == Code::Unimplemented => {}
+                _ => return,
+            }
+        }
+    }
+
+    fn client(&self, to: NodeId, index: usize) -> Option<PeerClient<Channel>> {
+        self.links.peers.lock().get_mut(&to).and_then(|peer| self.connection(to, peer, index))
+    }
+
+    async fn call_on(
+        &self,
+        index: usize,
+        to: NodeId,
+        service: Service,
+        payload: Bytes,
+    ) -> Result<Bytes, NoReply> {
+        let connection = self.client(to, index);
         let question = self.with_headers(CallRequest { service: service as u32, payload });
         match connection.ok_or(NoReply::NotSent)?.call(question).await {
             Ok(reply) => Ok(reply.into_inner().payload),
@@ -139,7 +181,7 @@ impl TlsNetwork {
         let handler = self.handler.get()?.clone();
         let end = StreamEnd::new(self.links.queued_bytes.clone());
         let its_end = end.clone();
-        let mut connection = self.connection(to, peer, Service::Search)?;
+        let mut connection = self.connection(to, peer, connection_index(Service::Search))?;
         let request = self.with_headers(end.clone().batches());
         let batches = async move { connection.frames(request).await.map(Response::into_inner) };
         self.runtime.spawn(async move { its_end.listen(to, batches, &*handler).await });
@@ -183,9 +225,18 @@ impl Network for TlsNetwork {
         request: Bytes,
         timeout: Duration,
     ) -> Result<Bytes, NoReply> {
-        tokio::time::timeout(timeout, self.call_peer(to, service, request))
+        let is_large = is_large_part(service, request.len());
+        let reply = tokio::time::timeout(timeout, self.call_peer(to, service, request))
             .await
-            .unwrap_or(Err(NoReply::Lost))
+            .unwrap_or(Err(NoReply::Lost));
+        // No ping would replace that connection if it is dead.
+        if is_large
+            && reply.is_err()
+            && let Some(peer) = self.links.peers.lock().get_mut(&to)
+        {
+            peer.connections[LARGE_PARTS_CONNECTION] = None;
+        }
+        reply
     }
 
     fn send(&self, to: NodeId, frame: Bytes) {

@@ -357,6 +357,32 @@ mod tests {
         assert!(sent_away == 0, "{sent_away} clients were sent away");
     }
 
+    /// The porch and the lobby are those of a node of 256 MiB, and 20,000 strangers come each second. The client
+    /// takes 50 ms to show its key, as a TLS handshake may.
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "a known issue"]
+    async fn a_fast_flood_leaves_a_client_the_time_for_its_handshake() {
+        let porch = Porch::new(8 << 20, Lobby::new(16 << 20, GRACE), 64 << 10);
+        let flooded = porch.clone();
+        tokio::spawn(async move {
+            for number in 0..u32::MAX {
+                let ticket = flooded.enter(number.to_be_bytes().into()).await;
+                tokio::spawn(async {
+                    if let Some(seat) = ticket.seat(ready(())).await {
+                        seat.evicted().await;
+                    }
+                });
+                if number % 20 == 19 {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            }
+        });
+        sleep(3 * GRACE).await;
+        let seat = porch.enter(CLIENT.into()).await.seat(ready(())).await.unwrap();
+        let is_evicted = tokio::time::timeout(Duration::from_millis(50), seat.evicted()).await.is_ok();
+        assert!(!is_evicted, "a known issue: see docs/known-issues.md");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_full_porch_looks_only_at_its_oldest_connections_to_make_way() {
         let (porch, mut tickets) = (porch_for(1000), Vec::new());

@@ -35,7 +35,9 @@ impl Stored for Contents {
 }
 
 pub fn seal(meta: &SnapshotMeta, contents: &Contents) -> Vec<u8> {
-    frame::seal(0, &[stored::encode(meta), stored::encode(contents)].concat())
+    // The parts are freed before the payload is copied once more.
+    let payload = [stored::encode(meta), stored::encode(contents)].concat();
+    frame::seal(0, &payload)
 }
 
 /// Checks the file and reads its metadata. Returns `None` if it is damaged.

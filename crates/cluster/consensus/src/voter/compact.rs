@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tideline_model::{Result, Snapshot};
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_state::{Command, Health, KeptKey};
 use tokio::time::sleep;
@@ -23,6 +23,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const TIGHT_LOG_BYTES: usize = 1 << 20;
 /// Keys get a write refused only if they take more than the memory limit divided by this.
 const LIMIT_PER_KEY_BYTE: u64 = 4;
+/// Or by this, if the process has no room for the next Raft snapshot.
+const LIMIT_PER_KEY_BYTE_OF_A_SNAPSHOT: u64 = 16;
+/// While that is made, the newest keys are copied, and all are encoded twice. That takes up to so many times their size.
+const SNAPSHOT_BYTES_PER_KEY_BYTE: u64 = 2;
+const WEIGH_KEYS_EVERY: Duration = Duration::from_millis(500);
 
 impl Voter {
     /// Returns `None` if this node doesn't run Raft, or is behind the asker.
@@ -30,7 +35,7 @@ impl Voter {
         self.raft()?.with_state_machine(move |it| Box::pin(async move { it.keys(wanted) })).await.ok()?
     }
 
-    /// Fails with `memory_full` if the commands would add keys, and the keys have filled this node. None may
+    /// Fails with `memory_full` if the commands would add keys, and the keys have filled a voter. None may
     /// be forgotten early, so writes must wait until some expire. Purges and look-ups of keys go on.
     pub(super) async fn require_room_for_keys(&self, raft: &Raft, commands: &[Arc<Command>]) -> Result<()> {
         let memory = &self.context.env.memory;
@@ -44,6 +49,17 @@ impl Voter {
         } else {
             return Ok(());
         };
+        if let Some(&(node, _)) = self.context.full_of_keys.recent().first() {
+            let name = self
+                .context
+                .tail
+                .cluster_state()
+                .node(node)
+                .map_or(node.to_string(), |it| it.spec.name.clone());
+            let message =
+                format!("node {name} holds the keys of too many recent writes for its memory limit");
+            return Err(Error::new(ErrorCode::MemoryFull, message));
+        }
         let Some(full) = room.err() else { return Ok(()) };
         let key_bytes = raft.with_state_machine(|it| Box::pin(async { it.key_bytes() })).await;
         if key_bytes.is_ok_and(|bytes| bytes > memory.limit_bytes() / LIMIT_PER_KEY_BYTE) {
@@ -51,6 +67,25 @@ impl Voter {
             return Err(full.within(format_args!("node {node} holds the keys of too many recent writes")));
         }
         Ok(())
+    }
+
+    /// Notes whenever the keys have filled this node, so that its polls tell the leader. It can't refuse any itself.
+    pub(super) async fn keep_weighing_keys(&self, raft: &Raft) {
+        let memory = &self.context.env.memory;
+        loop {
+            sleep(WEIGH_KEYS_EVERY).await;
+            if memory.used_bytes() < memory.limit_bytes() / LIMIT_PER_KEY_BYTE {
+                continue;
+            }
+            let bytes = raft.with_state_machine(|it| Box::pin(async { it.key_bytes() })).await.unwrap_or(0);
+            let are_over = |divisor| bytes > memory.limit_bytes() / divisor;
+            if are_over(LIMIT_PER_KEY_BYTE) && memory.reserve(0, Purpose::Maintenance).is_err()
+                || are_over(LIMIT_PER_KEY_BYTE_OF_A_SNAPSHOT)
+                    && memory.process_lacks(SNAPSHOT_BYTES_PER_KEY_BYTE * bytes)
+            {
+                self.context.full_of_keys.note([(self.context.me, Duration::ZERO)]);
+            }
+        }
     }
 
     /// Asks for a snapshot or a purge whenever the entries take too much memory or disk. It returns if Raft stops.

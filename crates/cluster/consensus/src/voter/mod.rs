@@ -224,6 +224,7 @@ impl Voter {
                     _ = self.watch(&raft) => {}
                     () = self.timing.keep_timing(&self.context) => {}
                     () = self.keep_compacting(&raft) => {}
+                    () = self.keep_weighing_keys(&raft) => {}
                     () = self.do_voter_duties(&raft) => {}
                 }
                 self.stop_raft(raft).await;

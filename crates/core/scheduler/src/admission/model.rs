@@ -414,6 +414,15 @@ fn a_slight_overload_gets_refusals_and_not_late_answers() {
     assert!((in_time + refused) * 100 >= counted * 95, "a known issue: see docs/known-issues.md");
 }
 
+/// A split stores each write twice, and leaves more shards to ask. In a measured one, that cost about a fifth of the
+/// capacity, so nine tenths of the highest rate were too much.
+#[test]
+#[should_panic = "a known issue"]
+fn a_split_near_the_highest_rate_gets_no_search_refused() {
+    let run = Run { lead_in: 0.9, load: 0.9 / 0.8, ..at_highest_rate(CLUSTERS[0], 0.0, 1) };
+    assert_eq!(play(run).refused, 0, "a known issue: see docs/known-issues.md");
+}
+
 /// During a measured split at half of the highest rate, a coordinator got 50 writes a second, and syncs took up to 0.4 s.
 #[test]
 fn small_writes_that_a_split_has_slowed_are_not_refused() {
