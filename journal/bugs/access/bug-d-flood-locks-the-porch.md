@@ -27,3 +27,8 @@ One client connected every 50 ms for 9 s, while strangers sent a byte from ever 
 
 **The limit.** A client has the seats divided by the flood's rate to show its key, and a node must have the CPU to accept and close that many connections. At 20,000 a second the small node leaves 6 ms,
 which is less than a TLS handshake over most networks. `a_flood_of_single_bytes_from_many_addresses_sends_no_client_away` is the test.
+
+**Why the limit can't be removed (open).** Staged again on a node of 256 MiB, 2,000 connections a second kept none of 80 clients out, and 20,000 kept out 51.
+A stranger can send exactly what a new client does until the key is due, so a node must treat them alike for that time, T. At R strangers a second it must then hold R × T connections, or close clients in the same proportion as strangers.
+At 20,000 a second and 50 ms, that is 1,000 seats: 63 MiB, or 188 with TLS, where this node has 16. Smaller seats would only move the rate. Such a flood has to be stopped in front of the node.
+`a_fast_flood_leaves_a_client_the_time_for_its_handshake` is expected to fail.

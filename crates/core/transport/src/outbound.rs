@@ -290,11 +290,9 @@ mod tests {
             let began = Instant::now();
             for node in (1..=peers as u32).map(NodeId) {
                 let mut peer = Peer { address: "127.0.0.1:1".into(), ..Peer::default() };
-                assert!(
-                    Service::ALL
-                        .iter()
-                        .all(|&service| network.connection(node, &mut peer, service).is_some())
-                );
+                assert!(Service::ALL.iter().all(|&service| {
+                    network.connection(node, &mut peer, connection_index(service)).is_some()
+                }));
                 network.links.peers.lock().insert(node, peer);
             }
             let left_at = |now| {

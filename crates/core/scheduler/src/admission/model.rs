@@ -414,8 +414,8 @@ fn a_slight_overload_gets_refusals_and_not_late_answers() {
     assert!((in_time + refused) * 100 >= counted * 95, "a known issue: see docs/known-issues.md");
 }
 
-/// A split stores each write twice, and leaves more shards to ask. In a measured one, that cost about a fifth of the
-/// capacity, so nine tenths of the highest rate were too much.
+/// A split stores each write twice, and leaves more shards to ask. This takes that to cost a fifth of the
+/// capacity, so that nine tenths of the highest rate are too much.
 #[test]
 #[should_panic = "a known issue"]
 fn a_split_near_the_highest_rate_gets_no_search_refused() {

@@ -1,0 +1,13 @@
+# Searches of old snapshots stopped all writes to a node
+
+**How it showed.** Three old snapshots were each searched every ten seconds, on a node of 128 MiB. For as long as that went on, every write got `memory_full`.
+
+**Found by.** A model that tested the memory limit.
+
+**Cause.** Files of history may fill 95% of the limit, and writes stop at 75%. The files were freed only once they had been idle for a while.
+
+**Fix.** Before a node refuses any reservation, it frees the files of history that no running search has marked as in use.
+
+**Test.** `test_the_files_of_old_snapshots_give_way_to_writes`.
+
+**Cost.** On such a node, a search of an old snapshot reads its files again after a write.
