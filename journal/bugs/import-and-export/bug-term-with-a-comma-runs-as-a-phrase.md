@@ -6,7 +6,7 @@
 
 **Cause.** A spreadsheet quotes every cell that has a comma. Those quotes were only doubted around a capital operator, whatever the syntax. A wildcard counted as a digit, also at a word's end.
 
-**Fix.** The parser now decides: a quoted line with a comma is refused if it parses as something else without its quotes. A comma beside a word is a separator. A list whose terms would change in a second reading is refused.
+**Fix.** The parser now decides: a quoted line with a comma is refused if it parses as something else without its quotes. If it doesn't parse so, as `bribe and $10,000` doesn't, it is refused if it looks like an expression; a model that tested the fix found that gap. A comma beside a word is a separator. A list whose terms would change in a second reading is refused.
 
 **Test.** `quotes_that_a_spreadsheet_may_have_added_make_no_phrase` and `a_line_that_could_be_read_in_two_ways_is_refused`.
 

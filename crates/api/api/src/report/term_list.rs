@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
-use tideline_model::{Error, Match, Result, Syntax};
+use tideline_model::{Error, Match, Result, Syntax, looks_like_expression};
 
 /// A number or a letter that counts the items of a list.
 const COUNTER: &str = r"(?:\d{1,4}(?:\.\d{1,3})*[a-z]?|[a-z]|[ivx]{2,6})";
@@ -66,11 +66,15 @@ pub fn terms_in(lines: &[impl AsRef<str>], syntax: Syntax) -> Vec<Result<String>
 /// in its line show that they are the term's own.
 fn may_be_a_quoted_cell(line: &str, term: &str, syntax: Syntax) -> bool {
     let Some(inside) = between_quotes(term) else { return false };
-    let unpunctuated = inside.replace(", ", " ").replace("; ", " ");
-    inside.contains([',', ';'])
-        && !inside.contains('"')
-        && !line.contains("\"\"")
-        && Match::parse_as(&unpunctuated, syntax).is_ok_and(|bare| Match::parse_as(term, syntax) != Ok(bare))
+    let is_other = || match Match::parse_as(inside, syntax) {
+        Ok(bare) => Match::parse_as(term, syntax) != Ok(bare),
+        // Other tools have operators such as `w/s` and `and/or`.
+        Err(_) if inside.contains('/') => true,
+        // dtSearch's operators may be in any case.
+        Err(_) if syntax == Syntax::DtSearch => looks_like_expression(&inside.to_uppercase()),
+        Err(_) => looks_like_expression(inside),
+    };
+    inside.contains([',', ';']) && !inside.contains('"') && !line.contains("\"\"") && is_other()
 }
 
 fn between_quotes(text: &str) -> Option<&str> {
@@ -310,6 +314,10 @@ mod tests {
             ("“price fixing” AND 10,000", Syntax::DtSearch),
             ("subject contains (10,000)", Syntax::DtSearch),
             ("Smith, John or Lay, Ken", Syntax::DtSearch),
+            ("bribe and $10,000", Syntax::DtSearch),
+            ("bribe w/s 10,000", Syntax::DtSearch),
+            ("bribe and/or 10,000", Syntax::DtSearch),
+            ("bribe /5 10,000", Syntax::DtSearch),
             ("bribe W/5 10,000", Syntax::Tideline),
             ("subject:10,000", Syntax::Tideline),
         ] {
