@@ -74,7 +74,7 @@ WITHHOLDING = "&families=family&withhold_families=privileged"
 @pytest.mark.parametrize(
     "groups, query, shown, changed",
     [
-        (["staff", "reviewers"], WITHHOLDING, 78, 78),
+        (["staff", "reviewers"], WITHHOLDING, 78, 77),
         (["staff", "reviewers"], "", 80, 0),
         (["reviewers"], WITHHOLDING, 79, 0),
     ],
@@ -87,6 +87,7 @@ def test_tag_all_tags_what_was_meant_or_nothing(visit, own_firm, groups, query, 
     page.goto(f"{cluster.urls[0]}/#search?collection=mail&q=advice{query}")
     expect(page.locator("#count")).to_contain_text(f"{shown} doc")
     settled(page)
+    mail.write(delete=["M39.1"])
     page.click("#tag-all")
     page.fill("#tag-value", "produce")
     page.keyboard.press("Enter")

@@ -200,8 +200,14 @@ export function askToTagAll(result, onTagged) {
 
 // A patch by filter would run under another grant than the search did, and choose other documents.
 async function patchEachOrNone(result, change, key, commit) {
-  const ids = result.sample ? [...result.sample] : (await fetchAll(result, { attributes: [] }, PAGE_OF_IDS)).hits.map(({ id }) => id);
+  const shown = result.sample ? [...result.sample] : (await fetchAll(result, { attributes: [] }, PAGE_OF_IDS)).hits.map(({ id }) => id);
   commit();
+  // Those that have been deleted since are left out, as by any Tag all.
+  const ids = [];
+  for (let at = 0; at < shown.length; at += PAGE_OF_IDS) {
+    const listing = { filter: { in: { _id: shown.slice(at, at + PAGE_OF_IDS) } }, scope: result.request.scope, k: PAGE_OF_IDS };
+    for (const { id } of (await post(result.collection, "search", listing)).hits) ids.push(id);
+  }
   await post(result.collection, "write", { patch: ids.map((id) => ({ id, ...change })), idempotency_key: key }).catch((error) => {
     throw error.code === "not_found" ? new Error(`Nothing was tagged, because you may not change all of these documents (${error.message}).`) : error;
   });
