@@ -34,6 +34,7 @@ def test_every_table_in_a_folder_is_read(into):
     for file in ["_SUCCESS", "_README.txt", ".~lock.a.csv#"]:
         save(f"set/{file}", "x")
     assert len(into.read("set")) == 3
+    assert "_README.txt" in into.cluster.spawn("import", into.name, "set").communicate(timeout=60)[1]
 
 
 @pytest.mark.parametrize("folder", [".old", "_old", "_temporary", "a/_delta_log"])
@@ -57,23 +58,28 @@ def test_an_envelope_within_an_attachment_begins_no_message(into):
     assert len(found) == 4 and "Privileged" in family[1] and family[2] == "Shred"
 
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
-
-
-@pytest.mark.parametrize("have_all_a_length", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("have_all_a_length", [True, False])
 def test_an_envelope_within_the_announced_length_begins_no_message(into, have_all_a_length):
     body = b"See this.\n\n" + ENVELOPE + SECOND
     first = ENVELOPE + HEADERS + b"Content-Length: %d\n\n%s\n" % (len(body), body)
-    assert len(into.read("in.mbox", first + (first if have_all_a_length else messages([1])))) == 2
+    if have_all_a_length:
+        assert len(into.read("in.mbox", first + first)) == 2
+    else:
+        assert "--content-lengths" in into.refuse("in.mbox", first + messages([1]))
+        assert len(into.read("in.mbox", None, "--content-lengths=right")) == 2
 
 
 @pytest.mark.parametrize("header", [b"", b"Content-Length: 3\n"])
 def test_a_stale_length_swallows_no_message(into, header):
     other = ENVELOPE + HEADERS + header + b"\nHi\n\n"
     first = ENVELOPE + HEADERS + b"Content-Length: %d\n\nHi\n\n" % (3 + len(other))
-    assert len(into.read("in.mbox", first + other + other)) == 3
+    assert "--content-lengths" in into.refuse("in.mbox", first + other + other)
+    assert len(into.read("in.mbox", None, "--content-lengths=stale")) == 3
+
+
+def test_a_stale_length_that_ends_within_a_message_is_no_doubt(into):
+    stale = (ENVELOPE + HEADERS + b"Content-Length: %d\n\nHi\n\n" % length for length in [0, 9, 60, 9999])
+    assert len(into.read("in.mbox", b"".join(stale) + messages([1]))) == 5
 
 
 @pytest.mark.parametrize("sign", [b' = "B"', b'=\n\t"B"'])

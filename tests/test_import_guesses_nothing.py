@@ -46,6 +46,34 @@ def test_naming_utf16_leaves_the_files_in_utf8_alone(into):
     assert [it["text"] for it in found.values()] == ["Hold the price", "Rig the bids"]
 
 
+def western_volume(text):
+    save("A.txt", text)
+    return save("in.dat", dat(["id", "text_path"], ["A", "A.txt"]).lstrip("\ufeff").encode("windows-1252"))
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "Müller rigs".encode("utf-16-le"),
+        "Müller rigs für José".encode()[:-1],
+        "Müller für".encode() + b"\xff.",
+    ],
+    ids=["utf16", "cut", "stray byte"],
+)
+def test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text(into, content):
+    said = into.refuse(western_volume(content), None, "--encoding=windows-1252")
+    assert "A.txt" in said and "--text-encoding" in said
+
+
+@pytest.mark.parametrize(
+    "text, encoding",
+    [("José", None), ("«\xa0été\xa0» à Nîmes", None), ("Müller", "utf-16le"), ("Mü\0ller", "windows-1252")],
+)
+def test_texts_have_the_encoding_of_their_load_file_unless_they_get_their_own(into, text, encoding):
+    flags = ["--encoding=windows-1252", *[f"--text-encoding={encoding}"] * bool(encoding)]
+    assert into.read(western_volume(text.encode(encoding or "cp1252")), None, *flags)["A"]["text"] == text
+
+
 def test_the_first_record_need_not_have_a_text(into):
     records = [{"id": "A1"}, {"id": "A2", "extracted_text": "Hold"}, {"id": "A3", "text": "Rig"}]
     assert list(into.read("in.jsonl", jsonl(*records)).values()) == [
@@ -158,6 +186,15 @@ def test_mail_with_words_that_were_not_read_is_marked(into, rest):
 def test_a_date_may_name_any_zone_that_has_one_meaning(into):
     [found] = into.read("in.eml", b"Date: Sat, 8 Dec 2001 06:14:00 HKT\n\nHello").values()
     assert found["sent"] == "2001-12-07T22:14:00.000Z"
+
+
+@pytest.mark.parametrize("zone", ["IST", "(IST)", "ist"])
+@pytest.mark.parametrize("offset, sent", [("+05:30", "2001-12-07T04:30:00.000Z"), ("", None)])
+def test_mail_with_an_ambiguous_zone_loses_no_date_unasked(into, zone, offset, sent):
+    said = into.refuse("a.eml", f"From: a@x.com\nDate: Fri, 7 Dec 2001 10:00:00 {zone}\n\nHold it.\n")
+    assert "a.eml" in said and "--read-as 'sent:IST=" in said
+    [found] = into.read("a.eml", None, f"--read-as=sent:IST={offset}").values()
+    assert found.get("sent") == found.get("family_date") == sent
 
 
 def test_replies_that_name_only_their_parents_share_a_thread(into):

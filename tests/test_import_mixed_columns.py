@@ -67,7 +67,7 @@ def test_a_time_in_gmt_completes_a_day_in_utc(into):
     assert found["A"]["date_sent_utc"] == "2001-12-07T16:14:00.000Z"
 
 
-@pytest.mark.parametrize("file", ["_vol2.dat", "_Inbox/1.eml"])
+@pytest.mark.parametrize("file", ["_vol2.dat", "_Inbox/1.eml", "_Inbox/1", ".Sent/cur/1.host:2,S", "_1.txt"])
 def test_a_folder_loses_no_file_with_an_underscore(into, file):
     save("in/vol1.csv", "id,text\nA,x\n")
     content = dat(["id", "text"], ["B", "y"]) if file.endswith("dat") else "From: a@x.com\nSubject: s\n\ny\n"

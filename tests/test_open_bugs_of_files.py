@@ -4,9 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from test_import_mixed_columns import exported, succeeds
-from test_import_ordinary_files import Importer, jsonl, save
-from test_load_files import dat, documents
+from test_import_mixed_columns import exported
+from test_import_ordinary_files import Importer, jsonl
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -30,18 +29,6 @@ def test_two_custodians_copies_of_a_message_are_in_one_thread(into):
     assert len({it["thread"] for it in found.values() if it["message_id"] == "c@x"}) == 1
 
 
-@pytest.mark.parametrize(
-    "content", ["Müller rigs".encode("utf-16-le"), "Müller rigs für José".encode()[:-1]], ids=["utf16", "cut"]
-)
-def test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text(into, content):
-    save("A.txt", content)
-    save("in.dat", dat(["id", "text_path"], ["A", "A.txt"]).lstrip("\ufeff").encode("windows-1252"))
-    words = ["import", into.name, "in.dat", "--create"]
-    said = into.cluster.spawn(*words).communicate(timeout=60)[1]
-    if "give --encoding windows-1252" in said and succeeds(into.cluster, *words, "--encoding=windows-1252"):
-        assert "Müller rigs" in documents(into.cluster, into.name)["A"]["text"]
-
-
 def test_a_tag_that_is_added_to_an_export_after_a_blank_is_trimmed(into):
     into.read("in.jsonl", jsonl({"id": "A", "text": "x", "tags": ["Hot"]}))
     into.cluster.run("export", into.name, "--all-attributes", "-o", "P.dat")
@@ -55,10 +42,3 @@ def test_a_lone_person_who_is_typed_into_an_export_is_withheld(into, file):
     into.cluster.run("export", into.name, "-o", file)
     into.read(file, Path(file).read_bytes().replace(b"al@acme.com", b"Bob <bob@firm.com>"), "--replace")
     assert exported(into, "--withhold=to=bob@firm.com") == ["C"]
-
-
-def test_mail_without_an_extension_in_a_hidden_folder_beside_a_table_is_not_lost(into):
-    save("in/vol1.csv", "id,text\nA,x\n")
-    save("in/_Inbox/1", "From: a@x.com\nSubject: s\n\ny\n")
-    if succeeds(into.cluster, "import", into.name, "in", "--create"):
-        assert len(documents(into.cluster, into.name)) == 2

@@ -10,7 +10,8 @@ It is what remains of [a mailbox that ends in a quoting mark](bug-b-mailbox-ends
 | `X-Mailbox-Line: `, before its usual headers | is any | a message with that header, which some servers add |
 | `>`, and came from a list | ends in that list's footer, and isn't from it | list mail that quotes raw mail, like one of the tutorial's |
 
-**Not fixed.** The reader has only the bytes, and they are those of one well-formed message. So no reader can both import that and keep the two apart.
+**No cure exists.** Take any message of the last column, and cut its mailbox right before that `From `. The two pieces are the mailboxes of the first two columns, and joining them gives back the same bytes.
+A reader has only those. So one that refuses or splits every such joint also refuses or splits every such message.
 
 **Tried.** Every `From ` in a body that is followed by headers with an author was made a doubt, and so was every usual envelope among the headers. That set the first two cases aside.
 But it also refused mail without parts that forwards a subject with the word `From`, and all mail with an `X-Mailbox-Line` before its author, so four tests of well-formed mail failed.

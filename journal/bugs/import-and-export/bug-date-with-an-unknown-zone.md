@@ -1,11 +1,13 @@
-# Mail from Asia and the Pacific had no date
+# Mail with the name of a zone had no date
 
-**How it showed.** A `Date` that ends in `HKT` or `AEST` gave no `sent`, so ranges left the message out.
+**How it showed.** A `Date` that ends in `HKT`, `AEST` or `IST` gave no `sent`, so ranges left the message out.
 
 **Found by** a model that read the documents for open bugs.
 
-**Cause.** Few names of zones were known.
+**Cause.** Few names of zones were known, and any other made the date absent without a word.
 
-**Fix.** The usual names with one meaning are read. A date with any other word still gives none: `IST` and `BST` have several meanings, and even the day in UTC depends on the zone. A made-up moment would be a wrong answer that no search shows, whereas `{"not": {"exists": "sent"}}` lists these messages, as the tutorial does.
+**Fix.** The usual names with one meaning are read. `IST` and `BST` have several, and even the day in UTC depends on the zone. So a message whose date lacks only the meaning of an abbreviation is a bad record, until `--read-as 'sent:IST=+05:30'` gives it. A header that is malformed, such as one with `+-0500` or 31 February, has no reading to choose. It still gives no date, and `{"not": {"exists": "sent"}}` lists such messages. So does a zone that is spelt out in unknown words.
 
-**Test.** `test_a_date_may_name_any_zone_that_has_one_meaning`.
+**Test.** `test_a_date_may_name_any_zone_that_has_one_meaning` and `test_mail_with_an_ambiguous_zone_loses_no_date_unasked`.
+
+**Cost.** Such a mailbox needs the flag. None of the tutorial's 6,046 messages does.

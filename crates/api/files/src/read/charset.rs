@@ -98,7 +98,7 @@ fn decode_as(bytes: &[u8], encoding: &'static Encoding) -> Text {
 
 /// Decides by a byte order mark, or else by the zero bytes of UTF-16, or else by whether most of what is beyond
 /// ASCII is well-formed UTF-8.
-fn detect_encoding(sample: &[u8]) -> &'static Encoding {
+pub fn detect_encoding(sample: &[u8]) -> &'static Encoding {
     if let Some((encoding, _)) = Encoding::for_bom(sample) {
         return encoding;
     }

@@ -7,6 +7,7 @@ use anyhow::{Result, bail};
 use percent_encoding::percent_decode_str;
 use walkdir::WalkDir;
 
+use super::mail;
 use crate::Format;
 
 /// What those programs put into a folder's name for a missing value.
@@ -16,11 +17,11 @@ const BOOKKEEPING: [&str; 4] = ["_delta_log", ".hoodie", "_spark_metadata", "_te
 
 /// The files of a data set, in the order of their names. Any other path, such as a folder of mail, stands for
 /// itself.
-pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
+pub fn files(path: &Path, skipped: &mut Vec<PathBuf>) -> Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let (mut files, mut bookkeeping) = (Vec::new(), None);
+    let (mut files, mut notes, mut bookkeeping) = (Vec::new(), Vec::new(), None);
     let mut entries = WalkDir::new(path).min_depth(1).sort_by_file_name().into_iter();
     while let Some(entry) = entries.next().transpose()? {
         let name = entry.file_name().to_string_lossy();
@@ -37,7 +38,9 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
             _ if Format::of_input(entry.path()).is_ok() && !name.ends_with(".txt") => {
                 return Ok(vec![path.to_owned()]);
             }
-            _ if entry.path().strip_prefix(path).is_ok_and(is_hidden) || name.starts_with('_') => {}
+            _ if entry.path().strip_prefix(path).is_ok_and(is_hidden) || name.starts_with('_') => {
+                notes.push(entry.into_path())
+            }
             _ => return Ok(vec![path.to_owned()]),
         }
     }
@@ -54,7 +57,17 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>> {
             file.display()
         );
     }
-    Ok(if files.is_empty() { vec![path.to_owned()] } else { files })
+    if files.is_empty() {
+        return Ok(vec![path.to_owned()]);
+    }
+    if let Some(file) = notes.iter().find(|file| mail::begins_as_mail(file)) {
+        bail!(
+            "{}: it is mail in a folder of tables; name the mail and the tables one by one",
+            file.display()
+        );
+    }
+    skipped.extend(notes);
+    Ok(files)
 }
 
 /// Whether a file of this name is a marker or a checksum, and so has no records.

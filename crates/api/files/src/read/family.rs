@@ -9,6 +9,7 @@ use tideline_model::{AttributeKind, Digest};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
+use super::mail_date::Zones;
 use super::mime::{self, Content, Part};
 use super::threads::{Replies, digest_of_words, spelt};
 use super::{Record, calendar, charset, html, mail_date, transfer};
@@ -48,17 +49,15 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
 
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
-pub fn records(raw: &[u8], id: &str, source: &str, replies: &Replies) -> Result<Vec<Record>> {
+pub fn records(raw: &[u8], id: &str, source: &str, replies: &Replies, zones: &Zones) -> Result<Vec<Record>> {
     let part = Part::parse(raw);
     let message = part.headers();
-    let is_mail =
-        message.from().is_some() || message.header_raw("Date").is_some() || message.message_id().is_some();
-    ensure!(is_mail, "it is not a message: it has no From, Date or Message-ID");
-    let mut family = Family::default();
+    ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
+    let mut family = Family { members: Vec::new(), uuencoded: Vec::new(), zones };
     family.add_message(&part, 0)?;
     let shared = fields(json!({
         "family": id,
-        "family_date": sent(&message),
+        "family_date": sent(&message, zones)?,
         "thread": replies.thread_of(&message).as_deref().unwrap_or(id),
         "source": source,
     }));
@@ -71,12 +70,16 @@ pub fn records(raw: &[u8], id: &str, source: &str, replies: &Replies) -> Result<
     Ok(family)
 }
 
-#[derive(Default)]
-struct Family {
+pub fn is_mail(message: &Message) -> bool {
+    message.from().is_some() || message.header_raw("Date").is_some() || message.message_id().is_some()
+}
+
+struct Family<'a> {
     members: Vec<Record>,
     /// Files that were found within texts. They are numbered last, so that the other members have the ids
     /// that older versions gave them.
     uuencoded: Vec<Record>,
+    zones: &'a Zones,
 }
 
 /// What the parts of one message add to its own record.
@@ -99,7 +102,7 @@ struct Position<'a> {
     depth: usize,
 }
 
-impl Family {
+impl Family<'_> {
     fn add_message(&mut self, part: &Part, depth: usize) -> Result<()> {
         let place = self.members.len();
         self.members.push(Record::new());
@@ -109,7 +112,7 @@ impl Family {
             Position { parent: "", is_first: true, is_in_alternative: false, depth },
             &mut body,
         )?;
-        self.members[place] = message_record(&part.headers(), &body);
+        self.members[place] = message_record(&part.headers(), &body, self.zones)?;
         Ok(())
     }
 
@@ -278,21 +281,21 @@ impl Body {
     }
 }
 
-fn message_record(message: &Message, body: &Body) -> Record {
+fn message_record(message: &Message, body: &Body, zones: &Zones) -> Result<Record> {
     let heading = heading(message, &body.attachment_names);
-    fields(json!({
+    Ok(fields(json!({
         "text": format!("{heading}{}", body.text),
         "from": sender(message),
         "to": addresses(message, HeaderName::To),
         "cc": addresses(message, HeaderName::Cc),
         "bcc": addresses(message, HeaderName::Bcc),
         "subject": message.subject(),
-        "sent": sent(message),
+        "sent": sent(message, zones)?,
         "message_id": message.message_id(),
         BODY_DIGEST: digest_of_words(&body.text).filter(|_| !body.is_text_missing).map(spelt),
         "media_type": "message/rfc822",
         "text_missing": body.is_text_missing || heading.contains(char::REPLACEMENT_CHARACTER),
-    }))
+    })))
 }
 
 /// A damaged text has no digest, since two of them may differ in what was lost.
@@ -422,8 +425,9 @@ fn is_placeholder(group: &str) -> bool {
 }
 
 /// `None` for a date that can't be read. It is still in the text, as it was written.
-fn sent(message: &Message) -> Option<String> {
-    Some(mail_date::parse(message.header_raw("Date")?)?.to_string())
+fn sent(message: &Message, zones: &Zones) -> Result<Option<String>> {
+    let Some(written) = message.header_raw("Date") else { return Ok(None) };
+    Ok(mail_date::parse(written, zones)?.map(|date| date.to_string()))
 }
 
 fn fields(object: Value) -> Record {

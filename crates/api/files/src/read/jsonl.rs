@@ -42,7 +42,7 @@ impl Lines {
             !start.starts_with(b"["),
             "it is one array; write an object on each line, as `jq -c '.[]'` does"
         );
-        text::check_is_decoded(&String::from_utf8_lossy(&start[..start.len().min(4)]))?;
+        text::check_is_decoded(&String::from_utf8_lossy(&start[..start.len().min(4)]), "--encoding")?;
         let (ignored, total_bytes) = (options.fields.ignored.clone(), file.metadata()?.len());
         Ok(Self { decoded, line: Vec::new(), number: 0, ignored, file, total_bytes })
     }

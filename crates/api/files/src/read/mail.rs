@@ -2,7 +2,7 @@
 //!
 //! Every file under a folder is read, in the order of the names. One that is not mail is a bad record.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -15,15 +15,18 @@ use walkdir::WalkDir;
 
 use super::identity::{Identity, MailFile, Place, is_in_new_or_cur};
 use super::line_ends::with_line_feeds;
-use super::mailbox::{self, Mailbox, Message};
+use super::mail_date::Zones;
+use super::mailbox::{self, ContentLengths, Mailbox, Message};
 use super::mime::{self, Part};
 use super::threads::Replies;
-use super::{MailOrigin, Record, Records, family};
+use super::{MailOrigin, Options, Record, Records, family};
 
 /// Attachments make a message far larger than the text that is taken from it.
 const MAX_MESSAGE_BYTES: u64 = 1 << 30;
 /// How the forms of mailboxes begin that are not read: MMDF and Babyl.
 const OTHER_MAILBOXES: [&[u8]; 2] = [b"\x01\x01\x01\x01", b"BABYL OPTIONS:"];
+/// The headers that show a file to be mail are looked for within this many bytes.
+const SAMPLE_BYTES: u64 = 256 << 10;
 
 type Identified = (Identity, Vec<u8>);
 
@@ -55,12 +58,14 @@ pub struct Messages {
     family: VecDeque<Record>,
     constants: String,
     replies: Arc<Replies>,
+    zones: Zones,
+    content_lengths: Option<ContentLengths>,
 }
 
 impl Messages {
-    pub fn open(path: &Path, constants: &BTreeMap<String, String>, replies: Arc<Replies>) -> Result<Self> {
+    pub fn open(path: &Path, options: &Options, replies: Arc<Replies>) -> Result<Self> {
         let path = path.canonicalize()?;
-        let mut files = Vec::new();
+        let (mut files, sent) = (Vec::new(), options.fields.attribute_of("sent"));
         for entry in WalkDir::new(&path).sort_by_file_name() {
             files.extend(Some(entry?).filter(|it| !it.file_type().is_dir()).map(|it| it.into_path()));
         }
@@ -79,7 +84,9 @@ impl Messages {
             is_joined: false,
             source: String::new(),
             family: VecDeque::new(),
-            constants: serde_json::to_string(constants)?,
+            constants: serde_json::to_string(&options.fields.constants)?,
+            zones: Zones::new(sent, options.fields.read_as.get(sent))?,
+            content_lengths: options.content_lengths,
             replies,
         })
     }
@@ -120,6 +127,12 @@ impl Messages {
     fn identify(&mut self, mut message: Message) -> Result<Identified> {
         let place = Place { number: message.number, piece: 1 };
         self.source = place.source(self.file_name());
+        if let Some(line) = message.envelope_within_length {
+            bail!(
+                "its line {line:?} may begin another message, but lies within its Content-Length. Give \
+                 --content-lengths right if the line is its own, or --content-lengths stale if not"
+            );
+        }
         if let Some(line) = message.doubtful_line {
             bail!(
                 "its line {line:?} may begin another message. If it does, end it with a date such as \
@@ -156,7 +169,7 @@ impl Messages {
         let is_unnamed_mailbox = begins_as_mailbox && path.extension().is_none() && !is_in_new_or_cur;
         if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("mbox")) || is_unnamed_mailbox {
             ensure!(begins_as_mailbox || file.fill_buf()?.is_empty(), "a mailbox must begin with \"From \"");
-            self.mailbox = Some(Mailbox::new(file)?);
+            self.mailbox = Some(Mailbox::new(file, self.content_lengths)?);
             return Ok(None);
         }
         let start = file.fill_buf()?;
@@ -169,7 +182,7 @@ impl Messages {
         // A single message may also begin with "From ", so only a second message shows a mailbox.
         let is_in_maildir = is_in_new_or_cur && is_maildir(path.parent().and_then(Path::parent));
         if begins_as_mailbox && !is_in_maildir && mailbox::has_several_messages(open_lines(path)?)? {
-            self.mailbox = Some(Mailbox::new(file)?);
+            self.mailbox = Some(Mailbox::new(file, self.content_lengths)?);
             self.former_id = identity.map(|it| it.exact_id());
             return Ok(None);
         }
@@ -207,7 +220,7 @@ impl Messages {
 
     fn read_family(&mut self, (identity, bytes): Identified) -> Result<Vec<Record>> {
         let identity = self.identity.insert(Arc::new(identity.counted(&mut self.copies)));
-        family::records(&bytes, identity.id().as_str(), &self.source, &self.replies)
+        family::records(&bytes, identity.id().as_str(), &self.source, &self.replies, &self.zones)
     }
 }
 
@@ -219,6 +232,16 @@ fn open_lines(path: &Path) -> Result<Box<dyn BufRead + Send>> {
         file.consume(BYTE_ORDER_MARK.len());
     }
     Ok(Box::new(BufReader::new(with_line_feeds(file)?)))
+}
+
+/// Whether a file begins as a message or a mailbox does, whatever its name.
+pub fn begins_as_mail(path: &Path) -> bool {
+    let mut start = Vec::new();
+    path.is_file()
+        && open_lines(path).is_ok_and(|file| file.take(SAMPLE_BYTES).read_to_end(&mut start).is_ok())
+        && (start.starts_with(b"From ")
+            || OTHER_MAILBOXES.iter().any(|mark| start.starts_with(mark))
+            || family::is_mail(&Part::parse(&start).headers()))
 }
 
 fn is_maildir(folder: Option<&Path>) -> bool {

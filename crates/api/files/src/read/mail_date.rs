@@ -1,6 +1,9 @@
 //! Reads the Date header of a message. Every word of it must be understood, since a date that is absent shows up
 //! in a check, and one that is wrong does not.
 
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
 use tideline_model::Date;
 
 const MONTHS: [&str; 12] = [
@@ -19,12 +22,53 @@ const MONTHS: [&str; 12] = [
 ];
 const WEEKDAYS: [&str; 7] = ["MONDAY", "TUESDAY", "WEDNESDAY", "THURSDAY", "FRIDAY", "SATURDAY", "SUNDAY"];
 
-/// A time without a zone is taken for UTC.
-pub fn parse(written: &str) -> Option<Date> {
+/// The offsets that the user gives to names of zones. `None` leaves such mail without a date.
+pub struct Zones {
+    attribute: String,
+    offsets: BTreeMap<String, Option<String>>,
+}
+
+impl Zones {
+    /// `meanings` are those of `--read-as` for the attribute that gets the dates.
+    pub fn new(attribute: &str, meanings: Option<&BTreeMap<String, String>>) -> Result<Self> {
+        let mut offsets = BTreeMap::new();
+        for (name, meant) in meanings.into_iter().flatten().filter(|it| is_abbreviation(it.0)) {
+            let read = || {
+                offset(&meant.to_ascii_uppercase()).context("--read-as: a zone is an offset, such as +05:30")
+            };
+            offsets.insert(name.to_ascii_uppercase(), (!meant.is_empty()).then(read).transpose()?);
+        }
+        Ok(Self { attribute: attribute.to_owned(), offsets })
+    }
+}
+
+/// A time without a zone is taken for UTC. It fails if all that is missing is the meaning of a zone's abbreviation.
+pub fn parse(written: &str, zones: &Zones) -> Result<Option<Date>> {
     // Some programs write RFC 3339 where RFC 5322 belongs.
     if let Ok(date) = Date::parse(written.trim()) {
-        return Some(date);
+        return Ok(Some(date));
     }
+    let Some((time, zone)) = time_and_zone(written) else { return Ok(None) };
+    let at = |offset: &str| Date::parse(&format!("{time}{offset}")).ok();
+    let name = zone.trim_matches('"');
+    if let Some(meant) = zones.offsets.get(name).cloned().or_else(|| offset(&zone).map(Some)) {
+        return Ok(meant.as_deref().and_then(at));
+    }
+    ensure!(
+        !is_abbreviation(name) || at("Z").is_none(),
+        "the zone {name} of its date has no single meaning; give its offset, as in --read-as '{0}:{name}=+05:30', \
+         or leave such mail without a date by --read-as '{0}:{name}='",
+        zones.attribute
+    );
+    Ok(None)
+}
+
+fn is_abbreviation(zone: &str) -> bool {
+    (2..=5).contains(&zone.len()) && zone.bytes().all(|byte| byte.is_ascii_alphabetic())
+}
+
+/// The time as `2001-12-07T23:14:00`, and the words that are left for its zone.
+fn time_and_zone(written: &str) -> Option<(String, String)> {
     let written = written.to_ascii_uppercase().replace(',', " ");
     let (date, comment) = written.split_once('(').unwrap_or((&written, ""));
     let (comment, after_comment) = comment.rsplit_once(')').unwrap_or((comment, ""));
@@ -40,8 +84,8 @@ pub fn parse(written: &str) -> Option<Date> {
     }
     let rest = format!("{attached} {}", after_time.join(" "));
     let (half, zone) = split_half(&rest);
-    let zone = offset(if zone.is_empty() { comment.trim() } else { zone })?;
-    Date::parse(&format!("{}T{}{zone}", day(&day_words)?, clock(time, half)?)).ok()
+    let zone = if zone.is_empty() { comment.trim() } else { zone };
+    Some((format!("{}T{}", day(&day_words)?, clock(time, half)?), zone.to_owned()))
 }
 
 /// From 1 to 12.

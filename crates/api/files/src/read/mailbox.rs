@@ -12,6 +12,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::{BufRead, Read, Result};
 use std::ops::Range;
 
+use serde::Deserialize;
+
 use super::{charset, mail_date, mime};
 
 const ENVELOPE_START: &[u8] = b"From ";
@@ -35,6 +37,23 @@ enum FromLine {
     Quoted,
 }
 
+/// What the user says of a `Content-Length` that reaches past an envelope, and ends right before a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ContentLengths {
+    Right,
+    Stale,
+}
+
+/// What a message's headers show about a line that may begin another.
+enum Extent {
+    Unknown,
+    /// The message goes on for so many lines after it.
+    Lines(usize),
+    /// Likewise, unless its length is stale.
+    DoubtfulLines(usize),
+}
+
 pub struct Mailbox {
     lines: Box<dyn BufRead + Send>,
     /// The next line, which is empty at the end of the file.
@@ -47,6 +66,7 @@ pub struct Mailbox {
     has_dates: bool,
     /// Whether every message so far has announced its true length.
     has_lengths: bool,
+    content_lengths: Option<ContentLengths>,
 }
 
 /// Its number counts every line that begins with "From ", and a numbered id is of its bytes up to the first such line.
@@ -59,6 +79,8 @@ pub struct Message {
     pub is_last: bool,
     /// The first of its lines that may be the envelope of another message.
     pub doubtful_line: Option<String>,
+    /// The first envelope that is its own only if its length is right.
+    pub envelope_within_length: Option<String>,
     /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
     pub joints: Vec<Range<usize>>,
     /// The number of each envelope that is a line of its own, and where that ends. Stored collections have it split there.
@@ -86,7 +108,7 @@ impl Message {
 
 impl Mailbox {
     /// The first line is taken for an envelope.
-    pub fn new(lines: Box<dyn BufRead + Send>) -> Result<Self> {
+    pub fn new(lines: Box<dyn BufRead + Send>, content_lengths: Option<ContentLengths>) -> Result<Self> {
         let mut mailbox = Self {
             lines,
             next_line: Vec::new(),
@@ -94,6 +116,7 @@ impl Mailbox {
             from_lines: 1,
             has_dates: true,
             has_lengths: true,
+            content_lengths,
         };
         mailbox.read_line()?;
         mailbox.has_dates = is_dated(&mailbox.read_line()?);
@@ -119,7 +142,7 @@ impl Mailbox {
         let (mut joints, mut is_in_body) = (Vec::new(), false);
         let (mut quoted, mut own_headers, mut body_length) = (Vec::new(), BTreeSet::new(), 0);
         // Where the headers say that the message goes on, this many lines from the last one on are known to be its own.
-        let mut own_lines = 0_usize;
+        let (mut own_lines, mut envelope_within_length) = (0_usize, None);
         while !self.next_line.is_empty() {
             let line = self.read_line()?;
             own_lines = own_lines.saturating_sub(1);
@@ -141,8 +164,16 @@ impl Mailbox {
             let verdicts = (verdict, self.judge_end(text, is_in_body, &own_headers)?);
             let is_text = matches!(verdicts, (FromLine::Text, (FromLine::Text, _)));
             if own_lines == 0 && !is_text && length_in_body > 0 && joints.is_empty() {
-                let more = self.lines_to_announced_end(&bytes, body_length + length_in_body)?;
-                own_lines = more.map_or(0, |count| count + 1);
+                match self.announced_extent(&bytes, body_length + length_in_body)? {
+                    Extent::Lines(count) => own_lines = count + 1,
+                    Extent::DoubtfulLines(count)
+                        if matches!(verdicts, (FromLine::Envelope, _) | (_, (FromLine::Envelope, _))) =>
+                    {
+                        own_lines = count + 1;
+                        envelope_within_length.get_or_insert_with(|| excerpt(text));
+                    }
+                    _ => {}
+                }
             }
             let end = bytes.len() + text.len();
             match verdicts {
@@ -177,24 +208,41 @@ impl Mailbox {
         let doubtful_line = doubtful_line.or_else(|| unexplained.map(|it| excerpt(&bytes[it.clone()])));
         self.has_lengths = self.has_lengths && has_true_length(&mime::Part::parse(&bytes), body_length);
         let (id_length, is_last) = (id_length.unwrap_or(bytes.len()), self.next_line.is_empty());
-        Ok(Message { number, id_length, is_last, bytes, doubtful_line, joints, own_envelopes })
+        Ok(Message {
+            number,
+            id_length,
+            is_last,
+            bytes,
+            doubtful_line,
+            envelope_within_length,
+            joints,
+            own_envelopes,
+        })
     }
 
     /// How many of the next lines belong to the message that begins with `bytes`, if its headers show that it goes
     /// on. They do so by a length that ends right before an envelope, or by parts that are yet to be closed.
     ///
-    /// A stale length may end before some envelope by chance. So one counts only in a mailbox whose writer gives each
+    /// A stale length may end before some envelope by chance. So one is certain only in a mailbox whose writer gives each
     /// message a true one, and only over an envelope that has none.
-    fn lines_to_announced_end(&mut self, bytes: &[u8], body_length: usize) -> Result<Option<usize>> {
+    fn announced_extent(&mut self, bytes: &[u8], body_length: usize) -> Result<Extent> {
         let part = mime::Part::parse(bytes);
         let rest = announced_length(&part).and_then(|length| length.checked_sub(body_length));
+        let mut by_length = Extent::Unknown;
         if let Some(rest) = rest.filter(|&rest| rest > 0 && rest < MAX_LOOKAHEAD_BYTES)
-            && self.has_lengths
-            && !self.announces_length(0)?
-            && let Some(count) = self.lines_of_last(rest)?
+            && self.content_lengths != Some(ContentLengths::Stale)
+            && let Some((count, is_before_a_length)) = self.lines_of_last(rest)?
         {
-            return Ok(Some(count));
+            let is_certain = self.has_lengths && is_before_a_length && !self.announces_length(0)?;
+            if is_certain || self.content_lengths == Some(ContentLengths::Right) {
+                return Ok(Extent::Lines(count));
+            }
+            by_length = Extent::DoubtfulLines(count);
         }
+        Ok(self.lines_to_closing(&part)?.map_or(by_length, Extent::Lines))
+    }
+
+    fn lines_to_closing(&mut self, part: &mime::Part) -> Result<Option<usize>> {
         let Some(end) = part.missing_end() else { return Ok(None) };
         let (mut count, mut passed) = (0, Vec::new());
         while passed.len() < MAX_LOOKAHEAD_BYTES && !self.peek(count)?.is_empty() {
@@ -214,8 +262,9 @@ impl Mailbox {
         Ok(self.headers_at(start)?.iter().any(|name| name == "content-length"))
     }
 
-    /// How many lines the next `length` bytes are, if only an envelope or the end of the file follows them.
-    fn lines_of_last(&mut self, length: usize) -> Result<Option<usize>> {
+    /// How many lines the next `length` bytes are, if only an envelope or the end of the file follows them. Also says
+    /// whether the next message has a length too, if there is one.
+    fn lines_of_last(&mut self, length: usize) -> Result<Option<(usize, bool)>> {
         let (mut count, mut passed) = (0, 0);
         while passed < length && !self.peek(count)?.is_empty() {
             passed += self.peek(count)?.len();
@@ -225,8 +274,8 @@ impl Mailbox {
         let next = self.peek(count + blank_lines)?;
         let (is_last, is_envelope) =
             (next.is_empty(), has_usual_form(next) && next.starts_with(ENVELOPE_START));
-        let is_end = is_last || (is_envelope && self.announces_length(count + blank_lines + 1)?);
-        Ok((passed == length && is_end).then_some(count))
+        let is_before_a_length = is_last || self.announces_length(count + blank_lines + 1)?;
+        Ok((passed == length && (is_last || is_envelope)).then_some((count, is_before_a_length)))
     }
 
     fn read_line(&mut self) -> Result<Vec<u8>> {
@@ -350,14 +399,19 @@ impl Mailbox {
 
 /// Whether a file that begins with an envelope has more than one message, or may have.
 pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
-    let first = Mailbox::new(lines)?.next_message()?;
-    Ok(first.is_some_and(|first| !first.is_last || !first.joints.is_empty() || first.doubtful_line.is_some()))
+    let first = Mailbox::new(lines, None)?.next_message()?;
+    Ok(first.is_some_and(|first| {
+        !first.is_last
+            || !first.joints.is_empty()
+            || first.doubtful_line.or(first.envelope_within_length).is_some()
+    }))
 }
 
 /// Whether another message plainly begins within a file that has no envelope at its start.
 pub fn has_later_envelope(lines: Box<dyn BufRead + Send>) -> Result<bool> {
-    let first = Mailbox::new(Box::new(b"From - Thu Jan  1 00:00:00 1970\n".chain(lines)))?.next_message()?;
-    Ok(first.is_some_and(|first| !first.is_last))
+    let first =
+        Mailbox::new(Box::new(b"From - Thu Jan  1 00:00:00 1970\n".chain(lines)), None)?.next_message()?;
+    Ok(first.is_some_and(|first| !first.is_last || first.envelope_within_length.is_some()))
 }
 
 /// An envelope before the line that closes the message's parts has been pasted into one of those. A split there

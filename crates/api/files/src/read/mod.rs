@@ -43,6 +43,7 @@ pub use cells::{Spelling, parse_boolean};
 pub use family::MAIL_SURROUNDINGS;
 pub use fields::Fields;
 pub use identity::{Identity, MailFile, Place};
+pub use mailbox::ContentLengths;
 pub use profile::{ProposedSchema, profile};
 use serde::Serialize;
 pub use table::Form;
@@ -139,11 +140,12 @@ pub struct Source {
 }
 
 impl Source {
-    /// The sources that a path stands for. A folder of Parquet files gives one for each.
-    pub fn all_in(path: &Path, vectors: Option<&Path>) -> Result<Vec<Self>> {
+    /// The sources that a path stands for. A folder of Parquet files gives one for each. Its hidden files that
+    /// are neither tables nor mail are added to `skipped`.
+    pub fn all_in(path: &Path, vectors: Option<&Path>, skipped: &mut Vec<PathBuf>) -> Result<Vec<Self>> {
         let is_stream = path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
         ensure!(!is_stream, "{} must be a file or a folder, since it is read twice", path.display());
-        let files = datasets::files(path)?;
+        let files = datasets::files(path, skipped)?;
         ensure!(
             files.len() == 1 || vectors.is_none(),
             "{}: give --vectors once for each file in it",
@@ -175,6 +177,9 @@ pub struct Options {
     pub texts: Option<Texts>,
     /// For files that are not Unicode.
     pub encoding: Option<String>,
+    /// Likewise for the text files that a load file names.
+    pub text_encoding: Option<String>,
+    pub content_lengths: Option<ContentLengths>,
     /// For a DAT or CSV file that has no header: the names of its columns.
     pub columns: Vec<String>,
     /// The folder that the paths of text files start from, if not the load file's.
@@ -405,7 +410,7 @@ fn open_records(
     let fields = options.fields.clone();
     let (records, fields): (Box<dyn Records>, _) = match format {
         Format::Mail => {
-            let messages = mail::Messages::open(path, &fields.constants, source.replies.clone())?;
+            let messages = mail::Messages::open(path, options, source.replies.clone())?;
             return Ok((Box::new(messages), fields));
         }
         Format::Csv | Format::Dat => {

@@ -11,7 +11,7 @@ use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 use encoding_rs::{DecoderResult, Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use super::charset::is_plainly_western;
+use super::charset::{detect_encoding, is_plainly_western};
 use super::line_ends::with_line_feeds;
 
 /// The detector is slow, so it sees no more than this.
@@ -37,9 +37,27 @@ pub(super) fn decode(bytes: &[u8], label: Option<&str>) -> Result<String> {
     ensure!(!is_malformed || encoding != UTF_8, not_utf8(bytes));
     ensure!(!is_malformed, not_throughout(encoding));
     if label.is_none() && Encoding::for_bom(bytes).is_none() {
-        check_is_decoded(&text)?;
+        check_is_decoded(&text, "--encoding")?;
     }
     Ok(text.into_owned())
+}
+
+/// Reads a text file that a load file names. `label` may have been meant for the load file alone, and an encoding of
+/// one byte fits any bytes. So a text that shows signs of another encoding is refused.
+pub(super) fn decode_as_its_load_file(bytes: &[u8], label: &str) -> Result<String> {
+    let (text, named) = (decode(bytes, Some(label))?, named(label)?);
+    if named != UTF_8 && named.is_ascii_compatible() && Encoding::for_bom(bytes).is_none() {
+        check_is_decoded(&text, "--text-encoding")?;
+        let is_damaged_utf8 = str::from_utf8(bytes).is_err_and(|fault| match fault.error_len() {
+            None => !bytes[..fault.valid_up_to()].is_ascii(),
+            Some(_) => named.is_single_byte() && detect_encoding(bytes) == UTF_8,
+        });
+        ensure!(
+            !is_damaged_utf8,
+            "it may be UTF-8 that is cut off or damaged. Mend it, or give --text-encoding {label} if it isn't"
+        );
+    }
+    Ok(text)
 }
 
 /// Opens a file of any size as UTF-8 with line feeds. A file that is taken for UTF-8 is passed on unchecked,
@@ -102,10 +120,10 @@ fn is_text_in(
 }
 
 /// UTF-16 without a byte order mark, and ISO-2022-JP, are made of bytes that pass for UTF-8.
-pub(super) fn check_is_decoded(text: &str) -> Result<()> {
+pub(super) fn check_is_decoded(text: &str, flag: &str) -> Result<()> {
     let has_zero = text.trim_end_matches(['\0', '\r', '\n']).contains('\0');
-    ensure!(!has_zero, "it has zero bytes; if it is text, name its --encoding, such as utf-16le");
-    ensure!(!text.contains("\x1b$B"), "it seems to be ISO-2022-JP; if so, give --encoding iso-2022-jp");
+    ensure!(!has_zero, "it has zero bytes; if it is text, name its {flag}, such as utf-16le");
+    ensure!(!text.contains("\x1b$B"), "it seems to be ISO-2022-JP; if so, give {flag} iso-2022-jp");
     Ok(())
 }
 

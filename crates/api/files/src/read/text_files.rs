@@ -49,6 +49,7 @@ pub struct TextFiles {
     /// Whether the user has chosen `paths`. If not, a column's name may say that it has nothing else.
     is_form_named: bool,
     encoding: Option<String>,
+    text_encoding: Option<String>,
     /// The names in some folders, by their [`folded`] form.
     listings: HashMap<PathBuf, HashMap<String, Vec<OsString>>>,
 }
@@ -91,6 +92,7 @@ impl TextFiles {
             paths,
             is_form_named: options.texts.is_some(),
             encoding,
+            text_encoding: options.text_encoding.clone(),
             listings: HashMap::new(),
         })
     }
@@ -135,7 +137,10 @@ impl TextFiles {
         let limit = MAX_DOCUMENT_BYTES as u64;
         std::fs::File::open(path)?.take(limit + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= limit, "it has over {} MiB", limit >> 20);
-        text::decode(&bytes, self.encoding.as_deref())
+        match (&self.text_encoding, &self.encoding) {
+            (None, Some(label)) => text::decode_as_its_load_file(&bytes, label),
+            (label, _) => text::decode(&bytes, label.as_deref()),
+        }
     }
 
     /// The path may use either slash and any case. It starts from the volume or from the load file's folder,

@@ -58,7 +58,7 @@ pub fn profile(
             source.spellings.insert(name, spelling);
         }
     }
-    note_replies(sources)?;
+    note_replies(sources, options)?;
     for (name, &kind) in &options.kinds {
         ensure!(
             known.attributes.get(name).is_none_or(|&it| it == kind),
@@ -80,10 +80,10 @@ pub fn profile(
     Ok(proposal)
 }
 
-fn note_replies(sources: &mut [Source]) -> Result<()> {
+fn note_replies(sources: &mut [Source], options: &Options) -> Result<()> {
     let mut replies = Replies::default();
     for source in sources.iter().filter(|source| source.is_mail()) {
-        Messages::open(&source.path, &BTreeMap::new(), Arc::default())?.note_replies(&mut replies);
+        Messages::open(&source.path, options, Arc::default())?.note_replies(&mut replies);
     }
     replies.follow_parents();
     let replies = Arc::new(replies);

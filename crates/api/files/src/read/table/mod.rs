@@ -65,7 +65,7 @@ impl Rows {
             true => splitter.next_row()?.context("it is empty")?.context("its header")?,
             false => options.columns.clone(),
         };
-        text::check_is_decoded(&header.concat())?;
+        text::check_is_decoded(&header.concat(), "--encoding")?;
         splitter.width = header.len();
         let name = |(cell, number): (&String, u32)| match normalized(cell).is_empty() {
             true => format!("column_{number}"),

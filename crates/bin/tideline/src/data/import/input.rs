@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use tideline_files::{
-    Backslashes, DateNumbers, DateOrder, Fields, Form, Options, Source, Spelling, Texts, Thousands, TimeZone,
-    parse_time_zone,
+    Backslashes, ContentLengths, DateNumbers, DateOrder, Fields, Form, Options, Source, Spelling, Texts,
+    Thousands, TimeZone, parse_time_zone,
 };
 use tideline_model::AttributeKind;
 
@@ -89,6 +89,12 @@ pub struct Input {
     /// The encoding of the files that are not Unicode, such as windows-1252 or shift_jis
     #[arg(long, value_name = "NAME", help_heading = SETTLING)]
     encoding: Option<String>,
+    /// Likewise for the text files that a load file names [default: --encoding, unless a text shows signs of another]
+    #[arg(long, value_name = "NAME", help_heading = SETTLING)]
+    text_encoding: Option<String>,
+    /// Whether a Content-Length that reaches past a mailbox's next "From " line is `right` or `stale`
+    #[arg(long, value_name = "STATE", value_parser = choice::<ContentLengths>, help_heading = SETTLING)]
+    content_lengths: Option<ContentLengths>,
     /// What stands between the fields of a table, such as `|` or `tab` [default: what its header has]
     #[arg(long, value_name = "CHARACTER", value_parser = character, help_heading = SETTLING)]
     separator: Option<char>,
@@ -113,9 +119,14 @@ impl Input {
         let files = &self.files;
         let vectors = &self.vectors;
         ensure!(vectors.is_empty() || vectors.len() == files.len(), "give --vectors once for each file");
-        let in_file =
-            |(place, path): (usize, &PathBuf)| Source::all_in(path, vectors.get(place).map(PathBuf::as_path));
-        Ok(files.iter().enumerate().map(in_file).collect::<Result<Vec<_>>>()?.concat())
+        let (mut sources, mut skipped) = (Vec::new(), Vec::new());
+        for (place, path) in files.iter().enumerate() {
+            sources.extend(Source::all_in(path, vectors.get(place).map(PathBuf::as_path), &mut skipped)?);
+        }
+        for file in skipped {
+            eprintln!("Skipped {file:?}, which is hidden and not known as a table or as mail");
+        }
+        Ok(sources)
     }
 
     pub fn options(&self) -> Options {
@@ -144,6 +155,8 @@ impl Input {
             },
             texts: self.texts,
             encoding: self.encoding.clone(),
+            text_encoding: self.text_encoding.clone(),
+            content_lengths: self.content_lengths,
             columns: self.columns.clone(),
             text_root: self.text_root.clone(),
             has_no_text: self.no_text,
