@@ -67,10 +67,11 @@ CHANGED = {
 
 @pytest.mark.parametrize("flag", ["--repeat", "--replace"])
 @pytest.mark.parametrize("change", CHANGED)
-def test_a_message_is_known_whatever_its_neighbours(cluster, reviewed, change, flag):
+def test_a_message_is_known_whatever_its_neighbours(cluster, reviewed, change, flag, request):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback", end=b"")))
     content, messages = CHANGED[change]
-    check_repeat(cluster, cases, save("Inbox.mbox", content), messages, flag)
+    needs_word = b"dinner" in content and request.node.callspec.params["reviewed"] == "numbered ids"
+    check_repeat(cluster, cases, save("Inbox.mbox", content), messages, flag, *["--new-mail"] * needs_word)
 
 
 @pytest.mark.parametrize(
@@ -81,19 +82,6 @@ def test_a_message_is_known_after_it_has_been_read(cluster, reviewed, before, af
     check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback", after)), 2)
 
 
-@pytest.mark.parametrize(
-    "reviewed",
-    [
-        "own ids",
-        pytest.param(
-            "numbered ids",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-            ),
-        ),
-    ],
-    indirect=True,
-)
 def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed, request):
     is_numbered = request.node.callspec.params["reviewed"] == "numbered ids"
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback", b"X-Keywords: todo\n")))
@@ -104,6 +92,48 @@ def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed, request):
         1,
         *["--rejects=rejects.jsonl"] * is_numbered,
     )
+
+
+NUMBERED = pytest.mark.parametrize("reviewed", ["numbered ids"], indirect=True)
+
+
+@NUMBERED
+def test_a_purged_message_stays_out_after_a_long_run_of_new_mail(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice 1 2 3 4 5 6 clawback")))
+    cases.write(delete=list(texts(cases, text="1 2 3 4 5 6")))
+    save("Inbox.mbox", mailbox(b"advice a b c d e f g clawback"))
+    assert "--new-mail" in cluster.refuse("import", cases.name, "Inbox.mbox", LAY)
+    assert not texts(cases, text="clawback")
+
+
+@NUMBERED
+def test_a_purged_message_of_a_maildir_stays_out_whatever_its_flags_were(cluster, reviewed):
+    save("Maildir/cur/advice:2,S", message(b"advice"))
+    save("Maildir/cur/clawback:2,Sab", message(b"clawback"))
+    cases = reviewed("Maildir")
+    os.rename("Maildir/cur/clawback:2,Sab", "Maildir/cur/clawback:2,S")
+    check_repeat(cluster, cases, "Maildir", 1, "--rejects=rejects.jsonl")
+
+
+@NUMBERED
+def test_another_mailbox_is_new_after_a_purge(cluster, reviewed):
+    save("ken/Inbox.mbox", mailbox(b"advice clawback"))
+    cases = reviewed("ken")
+    save("ken/Sent.mbox", mailbox(b"golf"))
+    check_repeat(cluster, cases, "ken", 2)
+
+
+def test_a_deleted_message_with_other_flags_holds_no_new_mail_back(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, save("Sent.mbox", mailbox(b"golf")), "--create", LAY)
+    save("Inbox.mbox", mailbox(b"advice junk", b"X-Keywords: todo\n"))
+    for source, word in [("Inbox.mbox#1", "advice"), ("Inbox.mbox#2", "junk")]:
+        mail.write(
+            [{"id": numbered_id(source), "source": source, "custodian": "lay", "message_id": f"{word}@x"}]
+        )
+    mail.write(delete=[numbered_id("Inbox.mbox#2")])
+    save("Inbox.mbox", mailbox(b"junk dinner"))
+    cluster.run("import", mail.name, "Inbox.mbox", LAY, "--rejects=rejects.jsonl")
+    assert texts(mail, text="dinner") and not texts(mail, text="junk")
 
 
 def test_a_message_is_known_after_it_has_moved_within_its_maildir(cluster, reviewed):
@@ -123,7 +153,9 @@ def test_a_mailbox_is_known_when_its_folder_is_given(cluster, reviewed):
 
 def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch lunch advice clawback")))
-    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4)
+    check_repeat(
+        cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4, "--new-mail"
+    )
 
 
 def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed):

@@ -1,15 +1,15 @@
-# An address that was added to an exported load file was not withheld
+# An address that was typed into an export was not withheld
 
-**How it showed.** A vendor put `Bob Roe <bob@firm.com>` into an exported DAT file. After `import --replace`, `--withhold to=bob@firm.com` missed the document.
+**How it showed.** A vendor put `Bob <bob@firm.com>` into an exported table. After `import --replace`, `--withhold to=bob@firm.com` missed the document. The tags `Hot; Counsel` kept their blank.
 
 **Found by** a model that tested import and export.
 
 **Cause.** An export is known by its beginning, which an edit leaves alone, and its cells were taken as they stood.
 
-**Fix.** An export puts no blank after a list's separator. So a list of people with one is read like anyone's. This covers only some edits.
+**Tried.** A blank after a list's separator was taken for a sign of an edit, which covered only some. Reducing every address changed stored values of that form.
 
-**Test.** `test_an_address_that_a_vendor_adds_to_an_exported_load_file_is_withheld`.
+**Fix.** Nothing is guessed from a cell's look. The signed list has the digest of an unedited file. In any other, `import/edits.rs` compares each untidy cell with its document: an equal one was exported, and another was typed. Without a document the cell is refused, until `--cells` decides.
 
-**Cost.** A stored list of people in which a later entry begins with a blank comes back as bare addresses.
+**Test.** `tests/test_import_edited_exports.py`.
 
-**Still open.** Other edited cells are taken as they stand, such as a lone `Bob <bob@firm.com>`, or the tags `Hot; Counsel`. Reducing every address in a load file was tried. It changed stored values of that form, and failed `test_an_export_imports_as_the_same_documents`. A full fix needs an export that shows which cells were edited.
+**Cost.** An export with untidy keywords needs its signed list or the flag, to go into a new collection. A table with a signed list is read once more.

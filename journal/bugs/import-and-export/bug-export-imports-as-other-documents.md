@@ -10,4 +10,4 @@
 
 **Test.** `test_an_export_imports_as_the_same_documents`, with random records in each format.
 
-**Cost.** A table still can't tell an empty keyword from none. A load file without ranks and without text files looks like anyone's, and is tidied.
+**Cost.** A table still can't tell an empty keyword from none.

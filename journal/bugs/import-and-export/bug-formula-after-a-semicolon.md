@@ -10,4 +10,4 @@
 
 **Test.** `test_a_csv_has_no_formula_at_any_separator_and_comes_back_whole`, which splits with Python's `csv` and runs no spreadsheet; `every_short_text_comes_back_from_its_guards`.
 
-**Cost.** Other programs see more apostrophes, as before `-----Original Message`. In a CSV of 0.7.0, `import` takes a text's own apostrophe for a guard if it stands between such a break and a sign.
+**Cost.** Other programs see more apostrophes, as before `-----Original Message`.

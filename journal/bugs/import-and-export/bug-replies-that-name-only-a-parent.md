@@ -6,7 +6,7 @@
 
 **Cause.** `In-Reply-To` was taken for the thread's first message.
 
-**Fix.** The first pass over an import's mail follows each parent to the first message. A parent that isn't in the same import can't be followed, and replies without any such header still have only their subject.
+**Fix.** The first pass over an import's mail follows each parent to the first message. A parent of an earlier import [is looked up](bug-copies-get-different-threads.md), and replies without any such header still have only their subject.
 
 **Test.** `test_replies_that_name_only_their_parents_share_a_thread`.
 

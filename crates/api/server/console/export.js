@@ -11,7 +11,7 @@ import { fetchAll, hiddenSince, isFiltered } from "./reread.js";
 const PAGE = 1000;
 const PAGE_OF_MARKS = 5000;
 const LISTED_VALUES = 10;
-const FORMATS = { dat: loadFile, csv: (hits, content) => csv(rowsOf(hits, content)), jsonl: hitLines };
+const FORMATS = { dat: loadFile, csv: spreadsheet, jsonl: hitLines };
 
 // `run` runs the export as the page's current action. `onWithhold` adds a field to the query.
 export function askToExport(result, { run, onWithhold }) {
@@ -229,6 +229,12 @@ function rowsOf(hits, content) {
   const [[id, ...heading], ...rows] = documentRows(hits, content);
   const ranked = ([id, ...cells], at) => [at + 1, id, hits[at].score, hits[at].score_bits, ...cells];
   return [["rank", id, "score", "score_bits", ...heading], ...rows.map(ranked)];
+}
+
+// The first name gets no quotes. That tells `tideline import` that cells have guards after their breaks too.
+function spreadsheet(hits, content) {
+  const [mark, heading, ...rows] = csv(rowsOf(hits, content));
+  return [mark, heading.replace('"rank"', "rank"), ...rows];
 }
 
 // A Concordance load file, as `tideline export` writes one. A browser can't save a folder, so the text is a column.

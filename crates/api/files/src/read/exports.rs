@@ -1,11 +1,65 @@
 //! Knows the files that `export` and `salvage` write. Their values are those of a collection, and must come back as they were.
 
+use anyhow::{Result, bail};
 use tideline_model::score::to_unit_length;
 
 use super::Fields;
+use super::cells::Ambiguous;
+use crate::write::{unescape_formula, without_first_guard};
 
 /// How many multiples of a vector are tried.
 const MAX_MULTIPLES: u32 = 1 << 16;
+
+/// What the user, or the files beside a table, say of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Provenance {
+    #[default]
+    Unknown,
+    /// It is an export, which may have been edited.
+    Export,
+    UneditedExport,
+    /// If it is an export, it has been edited.
+    Edited,
+}
+
+/// Where the cells of a table have apostrophes against formulas.
+#[derive(Clone, Copy)]
+pub enum Guards {
+    Everywhere,
+    /// As in the exports whose heading has quotes around `rank`.
+    AtTheStart,
+    /// It has that heading, which a program that saves an export anew may write too.
+    Either,
+}
+
+impl Guards {
+    pub fn of(sample: &[u8], provenance: Provenance) -> Self {
+        match provenance {
+            _ if !sample.starts_with(br#""rank","#) => Self::Everywhere,
+            Provenance::UneditedExport => Self::AtTheStart,
+            Provenance::Unknown | Provenance::Export if begins_table(sample) => Self::Either,
+            _ => Self::Everywhere,
+        }
+    }
+
+    pub fn take_off(self, cell: &str) -> Result<String> {
+        Ok(match (self, without_first_guard(cell), unescape_formula(cell)) {
+            (Self::AtTheStart, text, _) => text.to_owned(),
+            (Self::Either, one, other) if one != other => bail!(Ambiguous(
+                "an apostrophe before a sign such as - or = may be the text's own, or a guard against formulas; give \
+                 --cells exported if the file is as it was exported, or --cells edited if it has been saved anew"
+                    .into()
+            )),
+            (_, _, text) => text.into_owned(),
+        })
+    }
+}
+
+pub fn is_export(sample: &[u8], provenance: Provenance) -> bool {
+    begins_table(sample)
+        || provenance == Provenance::UneditedExport
+        || (provenance == Provenance::Export && sample.starts_with("þidþ".as_bytes()))
+}
 
 pub fn is_ranked_table(columns: &[String]) -> bool {
     columns.get(..3).is_some_and(|first| first == ["rank", "id", "score"])
@@ -13,11 +67,12 @@ pub fn is_ranked_table(columns: &[String]) -> bool {
 
 /// Whether a table that begins so is an export. A program that saves a CSV file anew quotes all of its first cells or
 /// none. A load file that isn't ranked shows by its paths, such as `PROD_TEXT\0001\00000001.txt`.
-pub fn begins_table(sample: &[u8]) -> bool {
+fn begins_table(sample: &[u8]) -> bool {
     let mut lines = sample.split(|&byte| byte == b'\n').map(String::from_utf8_lossy);
     let (header, row) = (lines.next().unwrap_or_default(), lines.next().unwrap_or_default());
     let path = row.rsplit_once(r"_TEXT\").map(|it| it.1.replace(|it: char| it.is_ascii_digit(), "0"));
-    (header.starts_with(r#""rank","id","score""#) && !row.starts_with('"'))
+    header.starts_with(r#"rank,"id","score""#)
+        || (header.starts_with(r#""rank","id","score""#) && !row.starts_with('"'))
         || header.starts_with("þrankþ\x14þidþ\x14þscoreþ")
         || (header.starts_with("þidþ")
             && header.ends_with("þtext_pathþ\r")

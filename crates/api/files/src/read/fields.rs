@@ -50,6 +50,13 @@ pub(super) struct Untyped {
     pub is_exact: bool,
 }
 
+/// A cell of an export that means something else if it was typed in later.
+pub struct UntidyCell {
+    pub name: String,
+    pub exported: Attribute,
+    pub typed: Result<Option<Attribute>>,
+}
+
 pub(super) struct Given {
     pub name: String,
     pub raw: Raw,
@@ -269,6 +276,29 @@ impl Untyped {
         }
     }
 
+    pub fn untidy_cells<'a>(
+        &self,
+        schema: &Schema,
+        spelling_of: impl Fn(&str) -> &'a Spelling,
+    ) -> Vec<UntidyCell> {
+        let untidy = |Given { name, raw, .. }: &Given| {
+            let (Raw::Exported(cell), &kind @ (AttributeKind::Keyword | AttributeKind::Keywords)) =
+                (raw, schema.attributes.get(name)?)
+            else {
+                return None;
+            };
+            let (spelling, beside) = (spelling_of(name), Beside::default());
+            let exported = raw.typed(name, kind, spelling, beside).ok()??;
+            let typed = match trimmed(cell) {
+                "" => Ok(None),
+                cell => cells::parse(cell, name, kind, spelling, beside),
+            };
+            let is_same = matches!(&typed, Ok(Some(typed)) if *typed == exported);
+            (!is_same).then(|| UntidyCell { name: name.clone(), exported, typed })
+        };
+        self.attributes.iter().filter_map(untidy).collect()
+    }
+
     /// A float holds only some of a number's digits. So one that isn't plainly whole is taken as it is `written`.
     pub fn keep_digits(&mut self, schema: &Schema, written: impl FnOnce() -> BTreeMap<String, String>) {
         use AttributeKind::*;
@@ -309,12 +339,7 @@ impl Raw {
         Ok(Some(match (self, kind) {
             (Raw::Exported(cell), Keyword | Text) => Attribute::Keyword(cell.clone()),
             (Raw::Exported(cell), Keywords) if spelling.backslashes != Some(Backslashes::Escapes) => {
-                let entries = split_list(cell, LIST_SEPARATOR);
-                // An export puts no blank between two people, so someone has edited this cell.
-                let is_edited = spelling.has_addresses
-                    && entries.iter().skip(1).any(|it| it.starts_with(' '))
-                    && entries.iter().all(|it| addresses::is_address_list(it));
-                Attribute::Keywords(if is_edited { addresses::in_cell(cell, spelling) } else { entries })
+                Attribute::Keywords(split_list(cell, LIST_SEPARATOR))
             }
             (Raw::Cell(cell) | Raw::Exported(cell), _) => {
                 return cells::parse(cell, name, kind, spelling, beside);

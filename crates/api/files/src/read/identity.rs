@@ -84,6 +84,12 @@ impl MailFile {
         }
     }
 
+    /// Its name, or that of its maildir.
+    pub fn mailbox(&self) -> String {
+        let maildir = Path::new(&self.names[0]).ancestors().nth(2).filter(|_| self.is_in_maildir);
+        maildir.map_or(self.names[0].clone(), |folder| folder.display().to_string())
+    }
+
     fn id(&self, message: &Hashed, name: &str, digits: usize) -> DocId {
         let digest = message.clone().and(name.as_bytes()).and(self.constants.as_bytes()).0.finalize();
         format!("{PREFIX}{}", &digest.to_hex()[..digits]).as_str().into()

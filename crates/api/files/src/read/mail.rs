@@ -127,7 +127,7 @@ impl Messages {
     fn identify(&mut self, mut message: Message) -> Result<Identified> {
         let place = Place { number: message.number, piece: 1 };
         self.source = place.source(self.file_name());
-        if let Some(line) = message.envelope_within_length {
+        if let Some(line) = message.spanned_line {
             bail!(
                 "its line {line:?} may begin another message, but lies within its Content-Length. Give \
                  --content-lengths right if the line is its own, or --content-lengths stale if not"

@@ -46,12 +46,11 @@ pub enum ContentLengths {
 }
 
 /// What a message's headers show about a line that may begin another.
-enum Extent {
-    Unknown,
+struct Extent {
     /// The message goes on for so many lines after it.
-    Lines(usize),
-    /// Likewise, unless its length is stale.
-    DoubtfulLines(usize),
+    lines: usize,
+    /// False if that rests on a length which may be stale.
+    is_certain: bool,
 }
 
 pub struct Mailbox {
@@ -80,7 +79,7 @@ pub struct Message {
     /// The first of its lines that may be the envelope of another message.
     pub doubtful_line: Option<String>,
     /// The first envelope that is its own only if its length is right.
-    pub envelope_within_length: Option<String>,
+    pub spanned_line: Option<String>,
     /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
     pub joints: Vec<Range<usize>>,
     /// The number of each envelope that is a line of its own, and where that ends. Stored collections have it split there.
@@ -142,7 +141,7 @@ impl Mailbox {
         let (mut joints, mut is_in_body) = (Vec::new(), false);
         let (mut quoted, mut own_headers, mut body_length) = (Vec::new(), BTreeSet::new(), 0);
         // Where the headers say that the message goes on, this many lines from the last one on are known to be its own.
-        let (mut own_lines, mut envelope_within_length) = (0_usize, None);
+        let (mut own_lines, mut spanned_line) = (0_usize, None);
         while !self.next_line.is_empty() {
             let line = self.read_line()?;
             own_lines = own_lines.saturating_sub(1);
@@ -164,15 +163,11 @@ impl Mailbox {
             let verdicts = (verdict, self.judge_end(text, is_in_body, &own_headers)?);
             let is_text = matches!(verdicts, (FromLine::Text, (FromLine::Text, _)));
             if own_lines == 0 && !is_text && length_in_body > 0 && joints.is_empty() {
-                match self.announced_extent(&bytes, body_length + length_in_body)? {
-                    Extent::Lines(count) => own_lines = count + 1,
-                    Extent::DoubtfulLines(count)
-                        if matches!(verdicts, (FromLine::Envelope, _) | (_, (FromLine::Envelope, _))) =>
-                    {
-                        own_lines = count + 1;
-                        envelope_within_length.get_or_insert_with(|| excerpt(text));
-                    }
-                    _ => {}
+                let extent = self.announced_extent(&bytes, body_length + length_in_body)?;
+                let would_split = matches!(verdicts, (FromLine::Envelope, _) | (_, (FromLine::Envelope, _)));
+                if let Some(Extent { lines, is_certain }) = extent.filter(|it| it.is_certain || would_split) {
+                    own_lines = lines + 1;
+                    spanned_line = spanned_line.or((!is_certain).then(|| excerpt(text)));
                 }
             }
             let end = bytes.len() + text.len();
@@ -208,16 +203,7 @@ impl Mailbox {
         let doubtful_line = doubtful_line.or_else(|| unexplained.map(|it| excerpt(&bytes[it.clone()])));
         self.has_lengths = self.has_lengths && has_true_length(&mime::Part::parse(&bytes), body_length);
         let (id_length, is_last) = (id_length.unwrap_or(bytes.len()), self.next_line.is_empty());
-        Ok(Message {
-            number,
-            id_length,
-            is_last,
-            bytes,
-            doubtful_line,
-            envelope_within_length,
-            joints,
-            own_envelopes,
-        })
+        Ok(Message { number, id_length, is_last, bytes, doubtful_line, spanned_line, joints, own_envelopes })
     }
 
     /// How many of the next lines belong to the message that begins with `bytes`, if its headers show that it goes
@@ -225,21 +211,21 @@ impl Mailbox {
     ///
     /// A stale length may end before some envelope by chance. So one is certain only in a mailbox whose writer gives each
     /// message a true one, and only over an envelope that has none.
-    fn announced_extent(&mut self, bytes: &[u8], body_length: usize) -> Result<Extent> {
+    fn announced_extent(&mut self, bytes: &[u8], body_length: usize) -> Result<Option<Extent>> {
         let part = mime::Part::parse(bytes);
         let rest = announced_length(&part).and_then(|length| length.checked_sub(body_length));
-        let mut by_length = Extent::Unknown;
+        let mut by_length = None;
         if let Some(rest) = rest.filter(|&rest| rest > 0 && rest < MAX_LOOKAHEAD_BYTES)
             && self.content_lengths != Some(ContentLengths::Stale)
             && let Some((count, is_before_a_length)) = self.lines_of_last(rest)?
         {
             let is_certain = self.has_lengths && is_before_a_length && !self.announces_length(0)?;
             if is_certain || self.content_lengths == Some(ContentLengths::Right) {
-                return Ok(Extent::Lines(count));
+                return Ok(Some(Extent { lines: count, is_certain: true }));
             }
-            by_length = Extent::DoubtfulLines(count);
+            by_length = Some(Extent { lines: count, is_certain });
         }
-        Ok(self.lines_to_closing(&part)?.map_or(by_length, Extent::Lines))
+        Ok(self.lines_to_closing(&part)?.map(|lines| Extent { lines, is_certain: true }).or(by_length))
     }
 
     fn lines_to_closing(&mut self, part: &mime::Part) -> Result<Option<usize>> {
@@ -401,9 +387,7 @@ impl Mailbox {
 pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
     let first = Mailbox::new(lines, None)?.next_message()?;
     Ok(first.is_some_and(|first| {
-        !first.is_last
-            || !first.joints.is_empty()
-            || first.doubtful_line.or(first.envelope_within_length).is_some()
+        !first.is_last || !first.joints.is_empty() || first.doubtful_line.or(first.spanned_line).is_some()
     }))
 }
 
@@ -411,7 +395,7 @@ pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
 pub fn has_later_envelope(lines: Box<dyn BufRead + Send>) -> Result<bool> {
     let first =
         Mailbox::new(Box::new(b"From - Thu Jan  1 00:00:00 1970\n".chain(lines)), None)?.next_message()?;
-    Ok(first.is_some_and(|first| !first.is_last || first.envelope_within_length.is_some()))
+    Ok(first.is_some_and(|first| !first.is_last || first.spanned_line.is_some()))
 }
 
 /// An envelope before the line that closes the message's parts has been pasted into one of those. A split there

@@ -40,8 +40,9 @@ pub use cells::dates::{DateNumbers, DateOrder, parse_time_zone};
 pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
+pub use exports::Provenance;
 pub use family::MAIL_SURROUNDINGS;
-pub use fields::Fields;
+pub use fields::{Fields, UntidyCell};
 pub use identity::{Identity, MailFile, Place};
 pub use mailbox::ContentLengths;
 pub use profile::{ProposedSchema, profile};
@@ -131,6 +132,7 @@ pub struct Source {
     pub path: PathBuf,
     /// A .npy file with one row for each record.
     pub vectors: Option<PathBuf>,
+    pub provenance: Provenance,
     /// How it spells each attribute. [`profile`] fills this in, and the next fields too.
     spellings: BTreeMap<String, Spelling>,
     /// Whether at least half of its texts look like the paths of files.
@@ -154,11 +156,16 @@ impl Source {
         let source = |path| Self {
             path,
             vectors: vectors.map(Path::to_owned),
+            provenance: Provenance::Unknown,
             spellings: BTreeMap::new(),
             has_mostly_paths: false,
             replies: Arc::default(),
         };
         Ok(files.into_iter().map(source).collect())
+    }
+
+    pub fn is_table(&self) -> bool {
+        Format::of_input(&self.path).is_ok_and(Format::is_table)
     }
 
     pub fn is_mail(&self) -> bool {
@@ -236,6 +243,7 @@ pub struct Reader {
     finds_text: bool,
     /// The field that the last record's text came from.
     text_field: String,
+    untidy_cells: Vec<UntidyCell>,
 }
 
 impl Reader {
@@ -260,6 +268,7 @@ impl Reader {
             has_text: false,
             finds_text: !format.is_table() && options.fields.text == "text",
             text_field: String::new(),
+            untidy_cells: Vec::new(),
         })
     }
 
@@ -302,6 +311,11 @@ impl Reader {
     /// Whether the last record had a field for its text, even an empty one.
     pub fn has_text(&self) -> bool {
         self.has_text
+    }
+
+    /// Those of the last document, unless its file is known to be unedited. The document has them as they stand.
+    pub fn take_untidy_cells(&mut self) -> Vec<UntidyCell> {
+        std::mem::take(&mut self.untidy_cells)
     }
 
     /// `None` unless the last document is mail.
@@ -375,6 +389,9 @@ impl Reader {
             untyped.text = text.with_context(|| column.to_owned())?;
         }
         untyped.keep_digits(&self.schema, || self.records.written_numbers());
+        if self.source.provenance != Provenance::UneditedExport {
+            self.untidy_cells = untyped.untidy_cells(&self.schema, |name| self.spelling_of(name));
+        }
         let may_be_stored = untyped.is_exact && self.schema.metric == Metric::Cosine;
         let mut document = self.fields.document(untyped, &self.schema, |name| self.spelling_of(name))?;
         if may_be_stored {
@@ -414,7 +431,7 @@ fn open_records(
             return Ok((Box::new(messages), fields));
         }
         Format::Csv | Format::Dat => {
-            let (rows, fields) = table::Rows::open(path, options, schema)?;
+            let (rows, fields) = table::Rows::open(source, options, schema)?;
             return Ok((Box::new(rows), fields));
         }
         Format::Jsonl => (Box::new(jsonl::Lines::open(path, options)?), fields),

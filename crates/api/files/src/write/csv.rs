@@ -11,9 +11,19 @@ use super::formulas::escape_formula;
 pub struct SafeCsv<W: Write>(csv::Writer<W>);
 
 impl<W: Write> SafeCsv<W> {
-    pub fn new(mut output: W, heading: &[impl AsRef<str>]) -> Result<Self> {
-        output.write_all("\u{feff}".as_bytes())?;
+    pub fn new(output: W, heading: &[impl AsRef<str>]) -> Result<Self> {
+        Self::beginning(output, "", heading)
+    }
+
+    /// The first name gets no quotes. That tells `import` that cells have guards after their breaks too.
+    pub(super) fn for_export(output: W, heading: &[String]) -> Result<Self> {
+        Self::beginning(output, &format!("{},", heading[0]), &heading[1..])
+    }
+
+    fn beginning(mut output: W, start: &str, heading: &[impl AsRef<str>]) -> Result<Self> {
+        write!(output, "\u{feff}{start}")?;
         let mut builder = WriterBuilder::new();
+        builder.flexible(!start.is_empty());
         let mut csv = Self(
             builder.quote_style(QuoteStyle::NonNumeric).terminator(Terminator::CRLF).from_writer(output),
         );

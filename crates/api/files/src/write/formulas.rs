@@ -24,7 +24,7 @@ pub(crate) fn unescape_formula(cell: &str) -> Cow<'_, str> {
 }
 
 /// The exports of 0.7.0 have no other.
-pub(super) fn without_first_guard(cell: &str) -> &str {
+pub(crate) fn without_first_guard(cell: &str) -> &str {
     cell.strip_prefix(GUARD).filter(|text| escape_formula(text).starts_with(GUARD)).unwrap_or(cell)
 }
 

@@ -12,7 +12,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use csv::SafeCsv;
-pub(crate) use formulas::unescape_formula;
+pub(crate) use formulas::{unescape_formula, without_first_guard};
 pub use read_back::{ExportedRow, read_export, refuse_other_texts};
 use tideline_api::{Attribute, HitBody, Vector};
 use tideline_model::AttributeKind;
@@ -80,7 +80,7 @@ impl Writer {
         let format = Format::of(name).with_context(|| name.display().to_string())?;
         ensure!(!(columns.vectors && format.is_table()), "only .jsonl and .parquet files can hold vectors");
         let table = match format {
-            Format::Csv => Table::Csv(Box::new(SafeCsv::new(file, &columns.names())?)),
+            Format::Csv => Table::Csv(Box::new(SafeCsv::for_export(file, &columns.names())?)),
             Format::Dat => Table::Dat(dat::Table::new(file, name, &columns)?),
             Format::Mail => {
                 bail!("{}: mail can't be exported; use .dat, .csv, .jsonl or .parquet", name.display())

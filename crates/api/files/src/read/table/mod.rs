@@ -7,7 +7,6 @@ mod rows;
 
 use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read, Seek};
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 pub use header::Form;
@@ -18,9 +17,9 @@ use self::rows::Splitter;
 use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
 use super::cells::{boolean_word, trimmed};
-use super::{Fields, Options, Record, Records, exports, text};
+use super::exports::{Guards, Provenance};
+use super::{Fields, Options, Record, Records, Source, exports, text};
 use crate::load_file::TEXT_PATH;
-use crate::write::unescape_formula;
 
 /// The header is looked for within this many bytes.
 const SAMPLE_BYTES: u64 = 1 << 20;
@@ -42,10 +41,10 @@ pub struct Rows {
     id_column: String,
     /// Whether the user has said which line is the header, or that none is.
     is_header_named: bool,
-    /// Whether it is just as `export` wrote it.
+    /// Whether its cells are written as `export` writes them.
     is_export: bool,
-    /// Whether it began as the export of a CSV file, whose cells keep their guards in a spreadsheet.
-    has_guards: bool,
+    /// Those of a file that began as a CSV export. Its cells keep them in a spreadsheet.
+    guards: Option<Guards>,
     text_column: String,
     /// The columns that supply the text of a row whose own cell for it is empty.
     other_text_columns: Vec<String>,
@@ -58,9 +57,9 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn open(path: &Path, options: &Options, schema: &Schema) -> Result<(Self, Fields)> {
-        let file = File::open(path)?;
-        let (mut splitter, is_export) = begin(file.try_clone()?, options)?;
+    pub fn open(source: &Source, options: &Options, schema: &Schema) -> Result<(Self, Fields)> {
+        let file = File::open(&source.path)?;
+        let (mut splitter, is_export, guards) = begin(file.try_clone()?, options, source.provenance)?;
         let header = match options.columns.is_empty() {
             true => splitter.next_row()?.context("it is empty")?.context("its header")?,
             false => options.columns.clone(),
@@ -90,7 +89,7 @@ impl Rows {
         );
         let rows = Self {
             is_export,
-            has_guards: is_ranked && !splitter.dialect.is_load_file(),
+            guards: (is_ranked && !splitter.dialect.is_load_file()).then_some(guards),
             splitter,
             header,
             width: None,
@@ -143,8 +142,8 @@ impl Rows {
 
     fn record(&mut self, mut cells: Vec<String>) -> Result<Record> {
         self.check_width(&cells)?;
-        if self.has_guards {
-            cells.iter_mut().for_each(|cell| *cell = unescape_formula(cell).into_owned());
+        if let Some(guards) = self.guards {
+            cells = cells.iter().map(|cell| guards.take_off(cell)).collect::<Result<_>>()?;
         }
         // pandas and R write each row's number into a first column that has no name.
         if is_blank(&self.header[0]) && numbers::is_digits(&cells[0]) {
@@ -187,16 +186,16 @@ impl Rows {
     }
 }
 
-/// Opens the file at its header, or at its first row if it has none. Also says whether it is an export.
-fn begin(file: File, options: &Options) -> Result<(Splitter<Decoded>, bool)> {
+/// Opens the file at its header, or at its first row if it has none. Also says whether it is an export, and which guards it would have.
+fn begin(file: File, options: &Options, provenance: Provenance) -> Result<(Splitter<Decoded>, bool, Guards)> {
     let mut decoded = text::stream(file, options.encoding.as_deref())?;
     let mut sample = Vec::new();
     decoded.by_ref().take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     let start = header::find(&sample, options)?;
-    let is_export = exports::begins_table(&sample);
+    let (is_export, guards) = (exports::is_export(&sample, provenance), Guards::of(&sample, provenance));
     sample.drain(..start.bytes_before);
     let input = BufReader::with_capacity(64 << 10, Cursor::new(sample).chain(decoded));
-    Ok((Splitter::new(input, start.dialect, start.lines_before as u64), is_export))
+    Ok((Splitter::new(input, start.dialect, start.lines_before as u64), is_export, guards))
 }
 
 /// DOS ended a file with the byte 0x1a.

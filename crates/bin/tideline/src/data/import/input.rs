@@ -1,15 +1,20 @@
 //! The flags that name an import's files, and say how to read them.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tideline_files::{
-    Backslashes, ContentLengths, DateNumbers, DateOrder, Fields, Form, Options, Source, Spelling, Texts,
-    Thousands, TimeZone, parse_time_zone,
+    Backslashes, ContentLengths, DateNumbers, DateOrder, Fields, Form, Options, Provenance, Source, Spelling,
+    Texts, Thousands, TimeZone, parse_time_zone,
 };
 use tideline_model::AttributeKind;
+
+use crate::receipts::{SIGNED_LIST, sha256_of_file};
 
 /// The help lists the flags under this heading last, since an error names the one that a file needs.
 const SETTLING: &str = "For a file that can be read in two ways";
@@ -83,6 +88,10 @@ pub struct Input {
     /// Whether the backslashes in a list are `plain`, or `escapes` as in an export of 0.6.0 or earlier
     #[arg(long, value_name = "MEANING", value_parser = choice::<Backslashes>, help_heading = SETTLING)]
     backslashes: Option<Backslashes>,
+    /// Whether a table is just as it was `exported`, or has been `edited` [default: what its signed list and the
+    /// collection's documents show]
+    #[arg(long, value_name = "STATE", value_parser = choice::<Cells>, help_heading = SETTLING)]
+    pub cells: Option<Cells>,
     /// Whether the text's column has `paths` of text files, or the texts `inline`
     #[arg(long, value_name = "FORM", value_parser = choice::<Texts>, help_heading = SETTLING)]
     texts: Option<Texts>,
@@ -114,6 +123,13 @@ pub struct Input {
 /// It has a name because clap would take `Option<Option<_>>` for a flag whose value may be left out.
 type Quote = Option<char>;
 
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cells {
+    Exported,
+    Edited,
+}
+
 impl Input {
     pub fn sources(&self) -> Result<Vec<Source>> {
         let files = &self.files;
@@ -122,6 +138,13 @@ impl Input {
         let (mut sources, mut skipped) = (Vec::new(), Vec::new());
         for (place, path) in files.iter().enumerate() {
             sources.extend(Source::all_in(path, vectors.get(place).map(PathBuf::as_path), &mut skipped)?);
+        }
+        for source in sources.iter_mut().filter(|source| source.is_table()) {
+            source.provenance = match self.cells {
+                Some(Cells::Exported) => Provenance::UneditedExport,
+                Some(Cells::Edited) => Provenance::Edited,
+                None => provenance(&source.path),
+            };
         }
         for file in skipped {
             eprintln!("Skipped {file:?}, which is hidden and not known as a table or as mail");
@@ -174,6 +197,23 @@ impl Input {
             backslashes: self.backslashes,
             ..Spelling::default()
         }
+    }
+}
+
+/// The signed list of an export has its file's digest. The console saves only receipts.
+fn provenance(table: &Path) -> Provenance {
+    let Ok(list) = File::open(table.with_added_extension(SIGNED_LIST)) else {
+        return if table.with_extension("receipts.jsonl").exists() {
+            Provenance::Export
+        } else {
+            Provenance::Unknown
+        };
+    };
+    let last_page = BufReader::new(list).lines().map_while(Result::ok).last().unwrap_or_default();
+    let last_page: serde_json::Value = serde_json::from_str(&last_page).unwrap_or_default();
+    match sha256_of_file(table) {
+        Ok(digest) if last_page["file"] == digest.to_string() => Provenance::UneditedExport,
+        _ => Provenance::Export,
     }
 }
 

@@ -36,6 +36,8 @@ const MAY_BE_PURGED: &str = "a mailbox of this name may once have been one docum
                              purge. If that was not of this mailbox, give --bring-back purged";
 const MAY_BE_DELETED: &str = "a mailbox of this name was in the collection as one document, which was deleted. \
                               To add its messages in any case, give --bring-back deleted";
+const MAY_BE_REMOVED: &str = "it may be a message that was purged or deleted from this mailbox, and whose flags or place \
+                              have changed since. If no message with this reason is such a one, give --new-mail";
 
 /// Why a record is not sent.
 #[derive(Clone)]
@@ -67,10 +69,18 @@ pub struct MailCheck<'a> {
     last_mailbox: Option<(DocId, Option<Verdict>)>,
     /// The first message that the collection has or had.
     first_known: Option<String>,
+    /// For each mailbox, the records that the collection has no trace of. `None` if the user vouches for them.
+    strangers: Option<BTreeMap<String, Vec<Stranger>>>,
+}
+
+struct Stranger {
+    record: Record,
+    /// That of its family's message.
+    message_id: Option<Attribute>,
 }
 
 impl<'a> MailCheck<'a> {
-    pub fn new(remote: &'a Remote, fields: &'a Fields, bring_back: Vec<Removal>) -> Self {
+    pub fn new(remote: &'a Remote, fields: &'a Fields, bring_back: Vec<Removal>, is_new_mail: bool) -> Self {
         Self {
             remote,
             fields,
@@ -79,6 +89,7 @@ impl<'a> MailCheck<'a> {
             waiting: Default::default(),
             last_mailbox: None,
             first_known: None,
+            strangers: (!is_new_mail).then(BTreeMap::new),
         }
     }
 
@@ -93,7 +104,45 @@ impl<'a> MailCheck<'a> {
         Ok(verdicts)
     }
 
-    pub async fn judge_waiting(&mut self) -> Result<Findings> {
+    /// Returns what is known of the last records, and what could be known only at the end.
+    ///
+    /// A numbered id is a hash of flags and a place that its message may no longer have, and a purge leaves nothing else.
+    /// So in a mailbox with such ids, any stranger may be a message that was removed.
+    pub async fn finish(&mut self) -> Result<Findings> {
+        let mut findings = self.judge_waiting().await?;
+        let mut strangers = self.strangers.take().unwrap_or_default();
+        strangers.retain(|mailbox, _| self.recognizer.numbered_mailboxes.contains(mailbox));
+        let may_be_purged = !strangers.is_empty()
+            && !self.bring_back.contains(&Removal::Purged)
+            && self.remote.describe().await?.last_purge.0 > 0;
+        let mut is_doubtful = false;
+        for Stranger { record, message_id } in strangers.into_values().flatten() {
+            if record.family() == record.document.id {
+                is_doubtful = may_be_purged || self.was_deleted(message_id).await?;
+            }
+            if is_doubtful {
+                findings.verdicts.push((
+                    record.document.id.clone(),
+                    record,
+                    Verdict::Doubtful(MAY_BE_REMOVED.into()),
+                ));
+            }
+        }
+        Ok(findings)
+    }
+
+    async fn was_deleted(&self, message_id: Option<Attribute>) -> Result<bool> {
+        let name = self.fields.attribute_of("message_id");
+        let is_asked =
+            !self.bring_back.contains(&Removal::Deleted) && self.remote.schema.attributes.contains_key(name);
+        let filter = match message_id {
+            Some(id) => json!({"eq": {name: id}}),
+            None => json!({"not": {"exists": name}}),
+        };
+        Ok(is_asked && self.has_deleted(Some(serde_json::from_value(filter)?)).await?)
+    }
+
+    async fn judge_waiting(&mut self) -> Result<Findings> {
         let (mut records, _) = std::mem::take(&mut self.waiting);
         let own_ids = Vec::from_iter(records.iter().map(|it| it.document.id.clone()));
         let messages = Vec::from_iter(records.chunk_by(is_same_family).map(|family| &family[0]));
@@ -126,9 +175,24 @@ impl<'a> MailCheck<'a> {
                 None => self.judge_family(family, &standings).await?,
             });
         }
-        let judged = own_ids.into_iter().zip(records).zip(verdicts);
-        let verdicts = judged.filter_map(|((id, record), verdict)| Some((id, record, verdict?))).collect();
-        Ok(Findings { verdicts, held_ids })
+        let mut findings = Findings { verdicts: Vec::new(), held_ids };
+        let mut message_id = None;
+        for ((id, record), verdict) in own_ids.into_iter().zip(records).zip(verdicts) {
+            if record.family() == id {
+                message_id = record.document.attributes.get(self.fields.attribute_of("message_id")).cloned();
+            }
+            let is_stranger = record.document.id == id && standings[&record.family()] == Standing::New;
+            match (verdict, &mut self.strangers) {
+                (Some(verdict), _) => findings.verdicts.push((id, record, verdict)),
+                (None, Some(strangers)) if is_stranger => {
+                    let others = strangers.entry(origin_of(&record).identity.file.mailbox()).or_default();
+                    let message_id = message_id.clone().map(Into::into);
+                    others.push(Stranger { record: record.without_content(), message_id });
+                }
+                _ => {}
+            }
+        }
+        Ok(findings)
     }
 
     /// `lay/Inbox` and `skilling/Inbox` can give the same id, and only the user knows whether that is the same copy.

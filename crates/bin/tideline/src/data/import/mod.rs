@@ -3,6 +3,7 @@
 //! The node skips a record whose id it has or had. So an import can be interrupted, repeated or run twice at once,
 //! and changes no document unless it is told to. See journal/import-only-inserts.md.
 
+mod edits;
 mod history;
 mod input;
 mod mail;
@@ -15,6 +16,7 @@ mod schema;
 mod send;
 mod standing;
 mod survey;
+mod threads;
 mod totals;
 
 use std::io::Write as _;
@@ -62,6 +64,12 @@ pub struct Arguments {
     /// it lacks
     #[arg(long)]
     repeat: bool,
+    // Gains: a mailbox with numbered ids can grow after a purge; there is nothing to measure. Off because a purged
+    // message with other flags looks new. Give it once you have checked the messages that a refusal names. See
+    // journal/bugs/import-and-export/bug-purged-mail-with-other-flags.md.
+    /// The messages that may have been removed under another id, as an error says, were not
+    #[arg(long)]
+    new_mail: bool,
     // Gains: corrected records can be loaded; there is nothing to measure. Off because a repeated import would undo
     // what reviewers have changed in the input's columns. Give it if the input is newer than the collection. See
     // journal/import-only-inserts.md.
@@ -134,10 +142,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let rejects = arguments.rejects.as_ref().map(|path| Rejects::create(path, arguments.check));
     let mut totals = Totals::new(rejects.transpose()?);
     let existing = Remote::find(&arguments.connection, &arguments.collection).await?;
-    let mail_check = |remote| MailCheck::new(remote, &options.fields, arguments.bring_back.clone());
+    let mail_check =
+        |remote| MailCheck::new(remote, &options.fields, arguments.bring_back.clone(), arguments.new_mail);
     let mut mail = existing.as_ref().filter(|_| !arguments.check).map(mail_check);
     let records = Records::new(&sources, &options, &plan.schema, "checked");
-    let survey = Survey::take(records, &sources, mail.as_mut(), &mut totals).await?;
+    let mut survey =
+        Survey::take(records, &sources, &arguments, existing.as_ref(), mail.as_mut(), &mut totals).await?;
     if arguments.check {
         return print_summary(&arguments, &totals);
     }
@@ -158,7 +168,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let batch_size = arguments.batch_size as usize;
     let sender =
         Sender::new(remote.clone(), history, arguments.template(), batch_size, &mut totals, &mut progress);
-    let outcome = sender.send_all(Records::new(&sources, &options, &remote.schema, "sent"), &survey).await;
+    let outcome =
+        sender.send_all(Records::new(&sources, &options, &remote.schema, "sent"), &mut survey).await;
     outcome.inspect_err(|_| {
         eprintln!("{} records are in. The same command goes on from there.", progress.offset())
     })?;

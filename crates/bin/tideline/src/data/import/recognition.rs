@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde_json::json;
-use tideline_api::{After, Attribute, HitBody, SearchRequest};
+use tideline_api::{Attribute, HitBody};
 use tideline_files::{Fields, Identity, MailFile, Place};
 use tideline_model::{DocId, Value};
 
 use super::records::{Held, Record};
-use super::standing::{Standing, standings};
+use super::standing::{Standing, documents_passing, standings};
 use crate::data::Remote;
 
 /// How many numbers are tried past the highest that is known to have had a document.
@@ -22,7 +22,6 @@ const NUMBERS_PAST_THE_END: u64 = 300;
 /// New mail comes in runs. After so many unknown messages in a row, only a few numbers are tried for each.
 const THOROUGH_TRIES: u32 = 5;
 const FEW_NUMBERS: usize = 4;
-const HITS_A_PAGE: u32 = 5000;
 /// The attributes in which two copies of a message agree, even if a mail program has changed the flags of one.
 const CONTENT: [&str; 8] = ["message_id", "subject", "from", "to", "cc", "bcc", "sent", "body_digest"];
 
@@ -42,6 +41,8 @@ pub struct Recognizer<'a> {
     /// The names of the files that the collection knows just so. Without a custodian, any other name is another's file.
     known_files: HashSet<String>,
     mailbox: Mailbox,
+    /// The mailboxes and maildirs of the input whose mail the collection has or had under numbered ids.
+    pub numbered_mailboxes: HashSet<String>,
 }
 
 /// What is known of the numbered ids of the mailbox that is being read.
@@ -68,6 +69,7 @@ impl<'a> Recognizer<'a> {
             claimed: HashSet::new(),
             known_files: HashSet::new(),
             mailbox: Mailbox::default(),
+            numbered_mailboxes: HashSet::new(),
         }
     }
 
@@ -103,6 +105,18 @@ impl<'a> Recognizer<'a> {
                     found = found.map(|it| self.by_another_name(it));
                 }
             }
+            let identity = identity_of(message);
+            let is_numbered = match &found {
+                Some(Known::As(held)) => {
+                    !file.names.iter().flat_map(|it| identity.ids_by(it)).any(|id| id == held.id)
+                }
+                _ => self
+                    .mailbox
+                    .name
+                    .as_ref()
+                    .is_some_and(|name| *name == file.names[0] || self.has_custodian()),
+            };
+            self.numbered_mailboxes.extend(is_numbered.then(|| file.mailbox()));
             known.extend(found.map(|found| (message.document.id.clone(), found)));
         }
         Ok(known)
@@ -211,7 +225,8 @@ impl<'a> Recognizer<'a> {
         let (schema, attributes) = (&self.remote.schema, &message.document.attributes);
         let source = self.fields.attribute_of("source");
         let constants = attributes.iter().filter(|it| self.fields.constants.contains_key(it.0));
-        let constants = Vec::from_iter(constants.filter(|it| matches!(it.1, Value::Keyword(_))));
+        let constants =
+            Vec::from_iter(constants.filter(|it| !matches!(it.1, Value::Keywords(_) | Value::Text(_))));
         if !constants
             .iter()
             .map(|it| it.0.as_str())
@@ -230,24 +245,11 @@ impl<'a> Recognizer<'a> {
         );
         let wanted =
             self.compared_attributes().chain([source]).filter(|it| schema.attributes.contains_key(*it));
-        let mut request = SearchRequest {
-            k: Some(HITS_A_PAGE),
-            filter: Some(serde_json::from_value(json!({"and": all}))?),
-            scope: schema.cluster_by.as_ref().and_then(|name| attributes.get(name)).cloned().map(Into::into),
-            attributes: Some(BTreeSet::from_iter(wanted.map(str::to_owned)).into_iter().collect()),
-            ..Default::default()
-        };
-        let mut hits = Vec::new();
-        loop {
-            let page = self.remote.search(&request).await?.hits;
-            let last = page.last().filter(|_| page.len() == HITS_A_PAGE as usize);
-            request.after =
-                last.map(|it| After { score_bits: Some(it.score_bits), sort: None, id: it.id.clone() });
-            hits.extend(page.into_iter().filter(|hit| Identity::is_numbered(&hit.id)));
-            if request.after.is_none() {
-                return Ok(hits);
-            }
-        }
+        let wanted = BTreeSet::from_iter(wanted.map(str::to_owned)).into_iter().collect();
+        let scope = schema.cluster_by.as_ref().and_then(|name| attributes.get(name)).cloned().map(Into::into);
+        let mut hits = documents_passing(self.remote, json!({"and": all}), scope, wanted).await?;
+        hits.retain(|hit| Identity::is_numbered(&hit.id));
+        Ok(hits)
     }
 
     fn compared_attributes(&self) -> impl Iterator<Item = &str> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use indicatif::ProgressBar;
 use tideline_api::{DocumentBody, Vector};
-use tideline_files::{BadRecord, MailOrigin, Options, Reader, Source};
+use tideline_files::{BadRecord, MailOrigin, Options, Reader, Source, UntidyCell};
 use tideline_model::{DocId, Document, Schema, Value};
 
 use crate::table::progress_bar;
@@ -29,6 +29,7 @@ pub struct Record {
     /// A record without a field for the text says nothing about its document's text.
     pub has_text_field: bool,
     pub mail_origin: Option<MailOrigin>,
+    pub untidy_cells: Vec<UntidyCell>,
 }
 
 /// How a collection has or had a message.
@@ -66,6 +67,11 @@ impl Record {
         for value in self.document.attributes.values_mut().filter(|value| **value == own) {
             *value = Value::Keyword(family.as_str().into());
         }
+    }
+
+    /// What is needed to name the record later.
+    pub fn without_content(self) -> Self {
+        Self { document: Document { id: self.document.id, ..Document::default() }, mail_origin: None, ..self }
     }
 
     pub fn named(&self, reason: String) -> BadRecord {
@@ -131,6 +137,7 @@ impl<'a> Records<'a> {
                 columns: columns.clone(),
                 has_text_field: reader.has_text(),
                 mail_origin: reader.mail_origin(),
+                untidy_cells: reader.take_untidy_cells(),
                 document,
             })));
         }

@@ -79,7 +79,7 @@ impl<'a> Sender<'a> {
     }
 
     /// Reading the files blocks this thread, which is fine because the batches are sent on other threads.
-    pub async fn send_all(mut self, mut records: Records<'_>, survey: &Survey) -> Result<()> {
+    pub async fn send_all(mut self, mut records: Records<'_>, survey: &mut Survey) -> Result<()> {
         let field = |name| format!("attributes.{}", records.options.fields.attribute_of(name));
         self.surroundings = MAIL_SURROUNDINGS.map(field).into();
         let offset = self.progress.offset();
@@ -92,7 +92,7 @@ impl<'a> Sender<'a> {
                 continue;
             }
             met += 1;
-            survey.give_held_id(&mut record);
+            survey.complete(&mut record);
             if record.number <= offset {
                 self.totals.resumed += 1;
                 continue;

@@ -1,15 +1,16 @@
-//! Asks a collection which ids it has or had, by loads that write nothing.
+//! Asks a collection which ids it has or had, by loads that write nothing, and which documents it has.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use tideline_api::{DocumentBody, LoadRequest, Removal, Vector};
+use tideline_api::{After, Attribute, DocumentBody, HitBody, LoadRequest, Removal, SearchRequest, Vector};
 use tideline_model::{DocId, Document};
 
 use super::records::Record;
 use crate::data::Remote;
 
 pub const RECORDS_A_LOOKUP: usize = 1000;
+const HITS_A_PAGE: u32 = 5000;
 
 /// What the collection knows of an id. One that is to be brought back is new.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,4 +47,34 @@ pub fn outline(remote: &Remote, record: &Record) -> DocumentBody {
     attributes.retain(|name, _| remote.schema.attributes.contains_key(name));
     let document = Document { id: record.document.id.clone(), attributes, ..Document::default() };
     DocumentBody { text: None, ..DocumentBody::new(document, Vector::Packed) }
+}
+
+/// All documents that pass a filter, with these attributes. Without a scope, it searches all that the key may.
+pub async fn documents_passing(
+    remote: &Remote,
+    filter: serde_json::Value,
+    scope: Option<Attribute>,
+    attributes: Vec<String>,
+) -> Result<Vec<HitBody>> {
+    let (filter, attributes) = (Some(serde_json::from_value(filter)?), Some(attributes));
+    let mut request = SearchRequest { k: Some(HITS_A_PAGE), filter, attributes, ..Default::default() };
+    let of_key = match (&scope, &remote.schema.cluster_by) {
+        (None, Some(_)) => remote.key().await?.scopes,
+        _ => None,
+    };
+    let mut hits = Vec::new();
+    for scope in of_key.map_or(vec![scope], |scopes| scopes.into_iter().map(Some).collect()) {
+        request.scope = scope;
+        loop {
+            let page = remote.search(&request).await?.hits;
+            let last = page.last().filter(|_| page.len() == HITS_A_PAGE as usize);
+            request.after =
+                last.map(|it| After { score_bits: Some(it.score_bits), sort: None, id: it.id.clone() });
+            hits.extend(page);
+            if request.after.is_none() {
+                break;
+            }
+        }
+    }
+    Ok(hits)
 }

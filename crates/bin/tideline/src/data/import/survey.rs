@@ -3,15 +3,20 @@
 //! Of several records with one id, only the last is ever sent. So no write of an import has to replace an earlier
 //! one, and the writes may be sent in any order and any number of times.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail};
 use tideline_files::Source;
 use tideline_model::{Digest, DocId};
 
+use super::Arguments;
+use super::edits::Edits;
+use super::input::Cells;
 use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Verdict};
 use super::records::{Held, Record, Records};
+use super::threads::Threads;
 use super::totals::Totals;
+use crate::data::Remote;
 
 pub const CHANGED: &str = "the files have changed while they were imported; run the command again";
 
@@ -22,6 +27,8 @@ pub struct Survey {
     last: HashMap<[u8; 16], LastRecord>,
     /// The ids that messages have in the collection, by their own.
     held_ids: HashMap<DocId, Held>,
+    threads: Threads,
+    edits: Edits,
 }
 
 struct LastRecord {
@@ -36,13 +43,21 @@ impl Survey {
     pub async fn take(
         mut records: Records<'_>,
         sources: &[Source],
+        arguments: &Arguments,
+        remote: Option<&Remote>,
         mut mail: Option<&mut MailCheck<'_>>,
         totals: &mut Totals,
     ) -> Result<Self> {
-        let mut survey = Self { digest: Digest::default(), last: HashMap::new(), held_ids: HashMap::new() };
+        let mut survey = Self {
+            digest: Digest::default(),
+            last: HashMap::new(),
+            held_ids: HashMap::new(),
+            threads: Threads::new(&records.options.fields),
+            edits: Edits::new(arguments.input.cells == Some(Cells::Edited)),
+        };
         while let Some(record) = records.next()? {
             totals.records += 1;
-            let record = match record {
+            let mut record = match record {
                 Ok(record) => record,
                 Err(bad_record) => {
                     totals.reject(&bad_record)?;
@@ -50,12 +65,18 @@ impl Survey {
                 }
             };
             survey.add(&record, sources, totals)?;
-            if let Some(mail) = mail.as_mut().filter(|_| record.mail_origin.is_some()) {
+            survey.edits.add(&mut record, remote).await?;
+            if let Some((mail, remote)) = mail.as_mut().zip(remote).filter(|_| record.mail_origin.is_some()) {
+                survey.threads.observe(&record, remote);
                 survey.hold_back(mail.add(record).await?, totals)?;
             }
         }
-        if let Some(mail) = mail {
-            survey.hold_back(mail.judge_waiting().await?, totals)?;
+        survey.edits.judge_waiting(remote).await?;
+        if let Some((mail, remote)) = mail.zip(remote) {
+            survey.hold_back(mail.finish().await?, totals)?;
+            let held_ids = HashSet::<&DocId>::from_iter(survey.held_ids.values().map(|held| &held.id));
+            let is_of_input = |id: &DocId| held_ids.contains(id) || survey.last.contains_key(&short_hash(id));
+            survey.threads.look_up(remote, |id| !(arguments.replace && is_of_input(id))).await?;
         }
         totals.without_text = survey.last.values().filter(|last| last.is_blank).count() as u64;
         Ok(survey)
@@ -107,8 +128,13 @@ impl Survey {
         }
     }
 
-    /// Gives mail the id that it has in the collection, unless that is the own id of another record.
-    pub fn give_held_id(&self, record: &mut Record) {
+    /// Gives a record the values that depend on the collection. Mail also gets the id that it has there, unless that
+    /// is the own id of another record.
+    pub fn complete(&mut self, record: &mut Record) {
+        self.edits.tidy(record);
+        if record.mail_origin.is_some() {
+            self.threads.rename(record);
+        }
         let held = record.mail_origin.as_ref().and_then(|_| self.held_ids.get(&record.family()));
         if let Some(held) = held.filter(|held| !self.last.contains_key(&short_hash(&held.id))) {
             record.move_to_family(held);

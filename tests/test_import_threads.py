@@ -1,0 +1,49 @@
+"""A thread has one name, however its messages are spread over imports."""
+
+import pytest
+
+from test_import_ordinary_files import Importer
+
+
+@pytest.fixture
+def into(cluster):
+    return Importer(cluster)
+
+
+def mailbox(ids):
+    """Each message answers that of the letter before its own, and has an attachment."""
+    messages = []
+    for id in ids:
+        reply = f"In-Reply-To: <{chr(ord(id) - 1)}@x>\n" * (id != "a")
+        headers = f"From: a@x.com\nSubject: Deal\nMessage-ID: <{id}@x>\n{reply}Content-Type: image/png\n"
+        messages.append(f"From a@x.com Fri Dec  7 10:00:00 2001\n{headers}\n{id}\n\n")
+    return "".join(messages)
+
+
+def read_each(into, mailboxes, *flags):
+    for ids in mailboxes.split():
+        found = into.read("in.mbox", mailbox(ids), f"--set=custodian={ids}", *flags)
+    return found.values()
+
+
+@pytest.mark.parametrize("flags", [[], ["--cluster-by=custodian"]])
+@pytest.mark.parametrize("mailboxes", ["abc c", "c abc", "ab c", "d abc"])
+def test_two_custodians_copies_of_a_message_are_in_one_thread(into, mailboxes, flags):
+    assert len({it["thread"] for it in read_each(into, mailboxes, *flags)}) == 1
+
+
+def test_copies_stay_together_although_the_collection_has_their_thread_in_pieces(into):
+    messages = [it for it in read_each(into, "a d abcd") if not it["is_attachment"]]
+    assert len({(it["message_id"], it["thread"]) for it in messages}) == 4
+
+
+def test_a_replacement_joins_the_pieces_of_a_thread(into):
+    for ids, flags in [("a", []), ("d", []), ("abcd", ["--replace"])]:
+        found = into.read("in.mbox", mailbox(ids), *flags)
+    assert {it["thread"] for it in found.values()} == {"a@x"}
+
+
+def test_a_thread_gets_no_name_from_another_matter(into):
+    into.read("in.mbox", mailbox("abc"), "--set=matter=one", "--cluster-by=matter")
+    found = into.read("in.mbox", mailbox("c"), "--set=matter=two").values()
+    assert {it["thread"] for it in found if it["matter"] == "two"} == {"b@x"}
