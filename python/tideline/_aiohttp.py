@@ -51,7 +51,7 @@ class AsyncIo:
 
     async def request(
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, Mapping[str, str], bytes]:
         timeout = aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S)
         # The path is escaped already. Normalised again, the id `..` would be a step up.
         address = yarl.URL(url, encoded=True)
@@ -60,7 +60,7 @@ class AsyncIo:
             async with self._session.request(
                 method, address, headers=headers, data=body, timeout=timeout, allow_redirects=False
             ) as response:
-                return response.status, await response.read()
+                return response.status, response.headers, await response.read()
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

@@ -38,8 +38,8 @@ class Task(Awaitable[Outcome], Protocol[Outcome]):
 class Io(Protocol):
     async def request(
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
-    ) -> tuple[int, bytes]:
-        """Returns the status and the body, or raises `NotSent` or `NoAnswer`."""
+    ) -> tuple[int, Mapping[str, str], bytes]:
+        """Returns the status, the headers and the body, or raises `NotSent` or `NoAnswer`."""
 
     async def sleep(self, seconds: float) -> None: ...
 
@@ -74,7 +74,7 @@ class BlockingIo:
 
     async def request(
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, Mapping[str, str], bytes]:
         if (cancelled := _cancelled.get(None)) and cancelled.is_set():
             raise CancelledError
         timeout = httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S)
@@ -85,7 +85,7 @@ class BlockingIo:
             raise NotSent(f"can't reach {url}: {fault}") from fault
         except httpx.RequestError as fault:
             raise NoAnswer(f"no answer from {url}: {fault!r}") from fault
-        return response.status_code, response.content
+        return response.status_code, response.headers, response.content
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)

@@ -24,6 +24,10 @@ DEFAULT_URL = "http://127.0.0.1:7700"
 #: It stands for a vector within `encoded`. It never leaves this process, so no text has it.
 PLACEHOLDER = uuid.uuid4().hex
 GROUP_HEADER = "Tideline-Group"
+POSITION_HEADER = "Tideline-Position"
+LATE_HEADER = "Tideline-Late"
+#: A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
+RESENDS_IF_LATE = 3
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 #: After these, a change may or may not have been made.
@@ -41,6 +45,8 @@ class Nodes:
     urls: list[str]
     current: int
     has_connected: bool = False
+    #: The last position of the log that a node has given.
+    position: str | None = None
 
 
 class Transport:
@@ -140,9 +146,23 @@ class Transport:
             await self.io.sleep(random.uniform(pause_s / 2, pause_s))
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
+    async def _exchange(
+        self, method: str, url: str, content: bytes | None, timeout_s: float
+    ) -> tuple[int, bytes]:
+        """Says which position this client has seen, so that a node can tell if the request is late."""
+        for _ in range(1 + RESENDS_IF_LATE):
+            dated = self._headers | given(**{POSITION_HEADER: self._nodes.position})
+            status, headers, reply = await self.io.request(method, url, dated, content, timeout_s)
+            # Behind a gateway that drops the header, an old position would be refused for good.
+            if POSITION_HEADER in headers or status == 429:
+                self._nodes.position = headers.get(POSITION_HEADER)
+            if LATE_HEADER not in headers:
+                break
+        return status, reply
+
     async def _send(self, method: str, url: str, content: bytes | None, timeout_s: float) -> Any:
         try:
-            status, reply = await self.io.request(method, url, self._headers, content, timeout_s)
+            status, reply = await self._exchange(method, url, content, timeout_s)
         except NoAnswer:
             self._nodes.has_connected = True
             raise

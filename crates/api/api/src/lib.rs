@@ -106,3 +106,8 @@ pub const MAX_RESTORE_BYTES: usize = 16 * MAX_BODY_BYTES;
 /// The header that names the person behind a shared key, for the audit log and for fair scheduling.
 /// It grants no permission.
 pub const USER_HEADER: &str = "Tideline-User";
+
+/// The header in which a node gives its position in the log, and in which a client repeats the last one that it got.
+pub const POSITION_HEADER: &str = "tideline-position";
+/// The header of a refusal which says that the request may be older than a change that it would undo.
+pub const LATE_HEADER: &str = "tideline-late";

@@ -8,14 +8,16 @@ mod access;
 mod disclosure;
 mod failover;
 mod protocol;
+mod request;
 mod retention;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tideline_api::{EmbedRequest, EmbedResponse};
 
-use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use reqwest::{Certificate, Method, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
     AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse,
@@ -32,6 +34,7 @@ use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, S
 pub use crate::failover::{Failover, retry};
 use crate::protocol::Connections;
 pub use crate::protocol::Protocol;
+use crate::request::Request;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -88,6 +91,7 @@ pub struct Client {
     user: Option<String>,
     group: Option<String>,
     timeout: Duration,
+    position: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -102,6 +106,7 @@ impl Client {
             user: None,
             group: None,
             timeout: DEFAULT_TIMEOUT,
+            position: Arc::default(),
         })
     }
 
@@ -270,7 +275,7 @@ impl Client {
     }
 
     /// A report can legitimately take minutes, so its own timeout is added to the client's.
-    fn report_request(&self, collection: &str, route: &str, timeout_ms: Option<u32>) -> RequestBuilder {
+    fn report_request(&self, collection: &str, route: &str, timeout_ms: Option<u32>) -> Request {
         let timeout = self.timeout + Duration::from_millis(timeout_ms.unwrap_or(0).into());
         self.request(Method::POST, &["v1", "collections", collection, route]).timeout(timeout)
     }
@@ -370,7 +375,7 @@ impl Client {
         Ok(send(self.request(Method::GET, &["metrics"])).await?.text().await?)
     }
 
-    fn request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
+    fn request(&self, method: Method, segments: &[&str]) -> Request {
         let mut url = self.node.clone();
         url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(segments);
         let request =
@@ -379,7 +384,8 @@ impl Client {
             self.user.iter().fold(request, |request, user| request.header(USER_HEADER, user.as_bytes()));
         let request =
             self.group.iter().fold(request, |request, group| request.header(GROUP_HEADER, group.as_bytes()));
-        self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()))
+        let builder = self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()));
+        Request { builder, position: self.position.clone() }
     }
 }
 
@@ -388,7 +394,7 @@ fn parse_node(url: &str) -> Result<Url> {
     node.ok_or_else(|| Failure::NotSent(format!("{url} is not a URL like http://host:port")))
 }
 
-async fn send(request: RequestBuilder) -> Result<reqwest::Response> {
+async fn send(request: Request) -> Result<reqwest::Response> {
     let response = request.send().await?;
     match response.status() {
         StatusCode::OK => Ok(response),
@@ -396,11 +402,11 @@ async fn send(request: RequestBuilder) -> Result<reqwest::Response> {
     }
 }
 
-async fn read<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
+async fn read<T: DeserializeOwned>(request: Request) -> Result<T> {
     Ok(send(request).await?.json().await?)
 }
 
-async fn perform(request: RequestBuilder) -> Result<()> {
+async fn perform(request: Request) -> Result<()> {
     read::<Done>(request).await.map(drop)
 }
 

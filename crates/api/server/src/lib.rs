@@ -12,6 +12,7 @@ mod body;
 mod budget;
 mod extract;
 mod filter_copies;
+mod late;
 mod listener;
 mod metrics;
 mod models;
@@ -21,6 +22,7 @@ mod reply;
 mod responses;
 mod routes;
 mod shedding;
+mod stalls;
 mod weighing;
 
 use std::sync::Arc;
@@ -43,6 +45,7 @@ pub use crate::models::{EmbeddingModels, ModelEndpoint};
 use crate::observe::SlowLog;
 pub use crate::oidc::{IdentityProvider, OidcSettings};
 use crate::responses::ResponseMemory;
+use crate::stalls::Stalls;
 
 /// What the names and values of attributes mean in a review, as JSON. The console and the command line both read it.
 pub const VOCABULARY: &str = include_str!("../console/vocabulary.json");
@@ -63,6 +66,7 @@ struct App {
     audit: Option<AuditLog>,
     metrics: Metrics,
     slow_log: SlowLog,
+    stalls: Stalls,
     /// Writes have memory of their own, so that a bulk load can't crowd searches out.
     write_bodies: BodyMemory,
     other_bodies: BodyMemory,
@@ -125,6 +129,7 @@ pub async fn serve(
         archiving: Archiving::start(node.clone(), name.clone(), archives),
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
+        stalls: Stalls::new(),
         key_history: KeyHistory::load(&node).await,
         node,
         models,
@@ -143,6 +148,7 @@ pub async fn serve(
     tokio::select! {
         never = listener.serve(router, &tasks, &stopping, &env.failures, &env.memory, admission) => never,
         never = app.key_history.keep_up(&app.node) => never,
+        never = app.stalls.watch(&app.node) => never,
         never = app.follow_identity_provider() => never,
         () = stop => drop(listener),
     }

@@ -26,6 +26,7 @@ pub mod disks;
 mod export;
 mod follow;
 mod frame;
+mod guard;
 mod had_api_keys;
 mod join;
 mod keys;
@@ -64,6 +65,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, FoundingPermit, Settings};
+pub use guard::ChangeGuard;
 pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
 pub use store::stopped;

@@ -23,7 +23,7 @@ pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
 pub use tideline_consensus::disks::has_joined_no_cluster;
-pub use tideline_consensus::{FoundingPermit, HAD_API_KEYS_MARK, cluster_of};
+pub use tideline_consensus::{ChangeGuard, FoundingPermit, HAD_API_KEYS_MARK, cluster_of};
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
     AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot, Version,
@@ -32,7 +32,7 @@ use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
-use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec, Refusal};
+use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec, Outcome, Refusal};
 use tideline_transport::{Handler, Network, Service};
 use tokio::time::{sleep, timeout};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
@@ -164,7 +164,7 @@ impl Node {
         spec: CollectionSpec,
         creation: impl Fn(CollectionSpec) -> Command,
     ) -> Result<Arc<Collection>> {
-        let commit_with = |replicas| self.log.commit(creation(CollectionSpec { replicas, ..spec.clone() }));
+        let commit_with = |replicas| self.propose(creation(CollectionSpec { replicas, ..spec.clone() }));
         self.log.await_joining_nodes().await;
         let plan = || self.log.cluster_state().replicas_for(&spec, &self.log.configured_nodes());
         let planned = plan()?;
@@ -302,7 +302,7 @@ impl Node {
     /// Commits the command that `plan` makes of this node's cluster state, and plans again if that was outdated.
     async fn commit_planned(&self, plan: impl Fn(&ClusterState) -> Result<Command>) -> Result<()> {
         for _ in 0..MAX_PLANS {
-            match self.log.commit(plan(&self.log.cluster_state())?).await? {
+            match self.propose(plan(&self.log.cluster_state())?).await? {
                 Err(Refusal::Outdated) => drop(self.log.read_index().await?),
                 outcome => return Ok(outcome.map(drop)?),
             }
@@ -311,7 +311,12 @@ impl Node {
     }
 
     async fn commit(&self, command: Command) -> Result<Snapshot> {
-        Ok(self.log.commit(command).await??)
+        Ok(self.propose(command).await??)
+    }
+
+    async fn propose(&self, command: Command) -> Result<Outcome> {
+        ChangeGuard::check(&self.log.cluster_state())?;
+        self.log.commit(command).await
     }
 }
 

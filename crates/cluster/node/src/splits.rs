@@ -39,7 +39,7 @@ impl Node {
 
     /// Returns false if a split has begun, been cancelled or been switched since the position `seen`.
     async fn cancel_as_of(&self, collection: CollectionId, seen: Snapshot) -> Result<bool> {
-        match self.log.commit(Command::Split(SplitStep::Cancel { collection, seen })).await? {
+        match self.propose(Command::Split(SplitStep::Cancel { collection, seen })).await? {
             Err(Refusal::Outdated) => Ok(false),
             outcome => Ok(outcome.map(|_| true)?),
         }

@@ -41,6 +41,11 @@ impl ClusterState {
         self.api_keys.groups.keys().filter_map(|group| self.group_grant(group))
     }
 
+    /// The position of the last command that has set or revoked the group's grant, or may have been meant to.
+    pub fn grant_changed_at(&self, group: &str) -> Option<Snapshot> {
+        self.api_keys.groups.get(group).map(|it| it.changed_at).or(self.api_keys.unknown_group_revoked_at)
+    }
+
     /// Fails with `not_found` if the group has never had a grant.
     pub fn require_known_group(&self, group: &str) -> Result<(), Error> {
         let unknown = || Error::new(ErrorCode::NotFound, format!("no group named {group:?} has a grant"));

@@ -153,6 +153,11 @@ impl ClusterState {
         self.names.get(name).map(|id| &self.collections[id]).ok_or_else(absent)
     }
 
+    /// The position of the last drop of a collection with this name.
+    pub fn dropped_at(&self, name: &str) -> Option<Snapshot> {
+        self.dropped.get(name).copied()
+    }
+
     /// Looks a collection up by id, and fails with `not_found` if it has been dropped.
     pub fn collection_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>> {
         self.collections.get(&id).ok_or_else(|| Error::new(ErrorCode::NotFound, "the collection was dropped"))

@@ -44,7 +44,7 @@ pub struct Splits {
     /// The shards that don't serve: children before their switch, and parents after it.
     pub(crate) others: BTreeMap<ShardId, Arc<ShardState>>,
     /// The position at which a split last began, was cancelled or was switched.
-    pub(crate) changed_at: Snapshot,
+    pub changed_at: Snapshot,
     pub(crate) switched_at: Snapshot,
     /// Every number of shards that a split has set out for.
     pub(crate) counts: BTreeSet<u32>,

@@ -37,7 +37,8 @@ use caller::{MAX_USER_BYTES, Rejection, user_of};
 pub use clock::now;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
-use permissions::{Permission, is_repair, is_search, required_permission};
+pub use permissions::is_search;
+use permissions::{Permission, is_repair, required_permission};
 
 use crate::App;
 use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};

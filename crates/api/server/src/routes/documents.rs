@@ -13,6 +13,7 @@ use tideline_model::{
     AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, GroupGrant, LeftOut, Pacer, PatchByFilter,
     Ranking, Reader, Result, Schema, Scope, Search, Snapshot, Value,
 };
+use tideline_node::ChangeGuard;
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
 use tideline_scheduler::{Phase, inherit, timed};
@@ -105,10 +106,10 @@ pub async fn write(
     let caller = caller.for_write(&app, &name, &write).await?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
-    let task = async move {
+    let task = ChangeGuard::current().scope(async move {
         let _held = (share, permit);
         node.write_if_unchanged(destination.target(), write, unchanged_since).await
-    };
+    });
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
 }
@@ -171,7 +172,7 @@ pub async fn patch(
     let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
-    let task = async move {
+    let task = ChangeGuard::current().scope(async move {
         let _held = (share, for_filter, permit, candidates);
         let target = destination.target();
         match prepared {
@@ -180,7 +181,7 @@ pub async fn patch(
             }
             Err(error) => node.first_patch_or(error, target, as_sent).await,
         }
-    };
+    });
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&PatchResponse { snapshot, count })))

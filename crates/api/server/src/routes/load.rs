@@ -7,6 +7,7 @@ use tideline_api::{
     Difference, DocumentBody, LoadRequest, LoadResponse, Removal, Unembedded, check_label, parse,
 };
 use tideline_model::Result;
+use tideline_node::ChangeGuard;
 use tideline_node::{Load, Loaded, Loader, Record, Verdict, WriteTarget};
 use tideline_runtime::joined;
 use tideline_scheduler::{Permit, Phase, inherit, timed};
@@ -41,10 +42,10 @@ pub async fn load(
     let caller = caller.for_documents(&app, &name, touched).await?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let writes = app.writes.clone();
-    let task = async move {
+    let task = ChangeGuard::current().scope(async move {
         let _held = share;
         carry_out(&app, &caller, destination.target(), load, is_dry_run, permit).await
-    };
+    });
     let loaded = joined(writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, loaded.snapshot, json(&response(loaded))))
 }

@@ -8,6 +8,7 @@ use tideline_api::{
     Done, HoldSettings, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse,
 };
 use tideline_model::Scope;
+use tideline_node::ChangeGuard;
 use tideline_runtime::joined;
 use tideline_scheduler::{Demand, Phase, inherit, timed};
 use tideline_search::Lifetimes;
@@ -40,10 +41,10 @@ pub async fn purge(
     let node = app.node.clone();
     let (collection, author) = (name.clone(), caller.author(&user));
     // Like any write, it has a task of its own, so that it goes on if its client hangs up.
-    let task = async move {
+    let task = ChangeGuard::current().scope(async move {
         let _held = (share, permit);
         node.purge_by(Some(author), &collection, request.ids.into_iter().collect()).await
-    };
+    });
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
 }

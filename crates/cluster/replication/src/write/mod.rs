@@ -154,6 +154,7 @@ impl Replication {
             true => self.join_group().await?,
             false => (self.log.read_index().await?, Group::none()),
         };
+        tideline_consensus::ChangeGuard::check(&cluster_state)?;
         let collection = cluster_state.collection(collection)?.clone();
         collection.require_whole()?;
         let id = collection.id;

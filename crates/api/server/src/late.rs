@@ -1,0 +1,120 @@
+//! The middleware that keeps a request from undoing what was done after it was sent.
+//!
+//! A request can wait in the network or in a paused node, while its client gives up and takes it back through another
+//! node. So a change is refused if what it acts on has been made, dropped or set anew since it may have been sent.
+//! A client dates its request by repeating the last position that a node gave it. For one that doesn't, the node knows
+//! only of its own [stalls](crate::stalls).
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use axum::RequestExt;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::{HeaderValue, Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use tideline_api::{LATE_HEADER, POSITION_HEADER};
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_node::ChangeGuard;
+use tideline_state::ClusterState;
+use tokio::time::Instant;
+
+use crate::App;
+use crate::auth::is_search;
+
+const COLLECTION: &str = "/v1/collections/{name}";
+
+struct Change {
+    app: Arc<App>,
+    method: Method,
+    route: MatchedPath,
+    parameters: Vec<String>,
+    read_at: Instant,
+    /// The position that the client had seen.
+    stated: Option<Snapshot>,
+    first_checked_at: OnceLock<Snapshot>,
+    is_refused: AtomicBool,
+}
+
+pub async fn refuse_late_changes(
+    State(app): State<Arc<App>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    // The other routes are open to strangers, who must not learn how busy the cluster is.
+    let tells_position = route.as_str().starts_with("/v1/") && route.as_str() != "/v1/sign-in";
+    let mut response = match request.method().is_safe() || is_search(route.as_str()) {
+        true => next.run(request).await,
+        false => guard(app.clone(), route, request, next).await,
+    };
+    if tells_position {
+        response.headers_mut().insert(POSITION_HEADER, app.node.log.cluster_state().position().0.into());
+    }
+    response
+}
+
+async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Next) -> Response {
+    let parameters = request.extract_parts::<RawPathParams>().await;
+    let stated = request.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let change = Arc::new(Change {
+        app,
+        method: request.method().clone(),
+        route,
+        parameters: parameters.iter().flatten().map(|(_, value)| value.to_owned()).collect(),
+        read_at: request.extensions().get().map_or_else(Instant::now, |&crate::observe::ReadAt(at)| at),
+        stated: stated.map(Snapshot),
+        first_checked_at: OnceLock::new(),
+        is_refused: AtomicBool::new(false),
+    });
+    let checked = change.clone();
+    let mut response = ChangeGuard::new(move |state| checked.check(state)).scope(next.run(request)).await;
+    if change.is_refused.load(Ordering::Acquire) && response.status() == StatusCode::TOO_MANY_REQUESTS {
+        response.headers_mut().insert(LATE_HEADER, HeaderValue::from_static("true"));
+    }
+    response
+}
+
+impl Change {
+    fn check(&self, state: &ClusterState) -> Result<()> {
+        let sent_after = self.stated.unwrap_or(*self.first_checked_at.get_or_init(|| state.position()));
+        let is_in_stall = |position| self.app.stalls.may_hide(position, self.read_at);
+        let is_later = |position| position > sent_after || self.stated.is_none() && is_in_stall(position);
+        if !self.last_renewal(state).is_some_and(is_later) && !self.last_purge(state).is_some_and(is_in_stall)
+        {
+            return Ok(());
+        }
+        self.is_refused.store(true, Ordering::Release);
+        let message =
+            "this request may be older than a change that it would undo: send it again if it is still wanted";
+        Err(Error::new(ErrorCode::Overloaded, message))
+    }
+
+    /// When the thing that the request acts on was last made, dropped or set anew.
+    fn last_renewal(&self, state: &ClusterState) -> Option<Snapshot> {
+        let name = self.parameters.first()?;
+        if self.route.as_str() == "/v1/grants/{group}" {
+            return state.grant_changed_at(name);
+        }
+        let collection = state.collection(name).ok();
+        let renewal = match (self.method.as_str(), self.route.as_str().strip_prefix(COLLECTION)?) {
+            ("DELETE", "") => collection.map(|it| it.kept_at.unwrap_or(Snapshot(it.id.0))),
+            ("DELETE", "/holds/{label}") => {
+                collection.and_then(|it| it.holds.get(self.parameters.get(1)?).copied())
+            }
+            ("PUT", "/shards") => collection.map(|it| it.splits.changed_at),
+            ("DELETE", "/split") => {
+                collection.filter(|it| it.splitting_into().is_some()).map(|it| it.splits.changed_at)
+            }
+            _ => None,
+        };
+        renewal.max(state.dropped_at(name))
+    }
+
+    /// The last purge, if the request may repeat or undo one. Others can purge so often that no client's position would
+    /// ever be new enough, so only a stall makes this count.
+    fn last_purge(&self, state: &ClusterState) -> Option<Snapshot> {
+        let is_concerned = matches!(self.route.as_str().strip_prefix(COLLECTION)?, "/purge" | "/load");
+        Some(state.collection(self.parameters.first().filter(|_| is_concerned)?).ok()?.last_purge())
+    }
+}

@@ -1,0 +1,124 @@
+"""Requests that reach their node only after their client has given up, and taken them back through another node."""
+
+import os
+import signal
+import socket
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+import tideline
+from support import TIMEOUT_S, Cluster
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+NAMES = "held", "dropped", "written", "split", "purged"
+REQUESTS = {
+    "release": lambda client: client.collection("held").release_hold("trial"),
+    "drop": lambda client: client.drop_collection("dropped"),
+    "write": lambda client: client.collection("written").write([{"id": "a", "text": "late"}]),
+    "split": lambda client: client.collection("split").split(2),
+    "grant": lambda client: client.set_grant("contractors", role="write"),
+}
+
+
+class Detour:
+    """An address at which requests are taken down and never answered."""
+
+    def __init__(self):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+
+    def bytes_of(self, request, client):
+        with pytest.raises(tideline.OutcomeUnknown):
+            request(client)
+        with self.listener.accept()[0] as connection, connection.makefile("rb") as stream:
+            return stream.read()
+
+
+def given_up(cluster, requests, *, is_dated):
+    """What a client sends for each of the requests."""
+    client, detour = cluster.client(cluster.urls[0], retry_for_s=0), Detour()
+    for name in NAMES:
+        client.create_collection(name, shards=1).write([{"id": "a"}])
+    client.collection("held").place_hold("trial")
+    client.set_grant("contractors", role="read")
+    impatient = cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
+    impatient._inner._transport._nodes.position = (
+        client._inner._transport._nodes.position if is_dated else None
+    )
+    with detour.listener:
+        return [detour.bytes_of(request, impatient) for request in requests]
+
+
+def take_back(cluster):
+    others = cluster.client(cluster.urls[1:])
+    others.collection("held").write([{"id": "once there is a leader"}])
+    others.collection("held").place_hold("trial")
+    others.collection("split").cancel_split()
+    others.revoke_grant("contractors")
+    cluster.http.post(
+        f"{cluster.urls[1]}/v1/collections/purged/purge", json={"ids": ["a"]}
+    ).raise_for_status()
+    for name in "dropped", "written":
+        others.drop_collection(name)
+    for name in NAMES:
+        others.create_collection(name, shards=1).write([{"id": "a", "text": "acknowledged"}])
+
+
+def connect(cluster):
+    url = urlsplit(cluster.urls[0])
+    plain = socket.create_connection((url.hostname, url.port), TIMEOUT_S)
+    return cluster.trust.wrap_socket(plain, server_hostname=url.hostname)
+
+
+def deliver(connection, request):
+    connection.sendall(request)
+    return connection
+
+
+def assert_no_effect(cluster, connections):
+    for connection in connections:
+        with connection:
+            assert connection.recv(12)[-3:] in (b"429", b"503")
+    client = cluster.client(cluster.urls[0])
+    assert client.collection("held").describe()["holds"] == ["trial"] and client.grants() == []
+    assert {client.collection(name).document("a").text for name in NAMES} == {"acknowledged"}
+
+
+def test_requests_that_waited_in_a_paused_node_undo_nothing(own_cluster):
+    requests = given_up(own_cluster, REQUESTS.values(), is_dated=False)
+    purge = own_cluster.http.build_request("POST", own_cluster.urls[0], json={"ids": ["a"]})
+    head = [b"POST /v1/collections/purged/purge HTTP/1.1", *map(b": ".join, purge.headers.raw)]
+    requests.append(b"\r\n".join([*head, b"", purge.content]))
+    connections = [connect(own_cluster) for _ in requests]
+    os.kill(own_cluster.nodes[0]["pid"], signal.SIGSTOP)
+    try:
+        for connection, request in zip(connections, requests, strict=True):
+            deliver(connection, request)
+        time.sleep(1.1)
+        take_back(own_cluster)
+    finally:
+        os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
+    assert_no_effect(own_cluster, connections)
+
+
+@pytest.mark.parametrize("is_dated", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_requests_that_waited_in_the_network_undo_nothing(own_cluster, is_dated):
+    requests = given_up(own_cluster, REQUESTS.values(), is_dated=is_dated)
+    take_back(own_cluster)
+    assert_no_effect(own_cluster, (deliver(connect(own_cluster), request) for request in requests))
+
+
+def test_a_client_that_has_missed_the_changes_of_others_needs_no_retry(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=2) as cluster:
+        given_up(cluster, [], is_dated=True)
+        clients = [cluster.client(cluster.urls[0], retry_for_s=0) for _ in REQUESTS]
+        assert all(client.collections() for client in clients)
+        take_back(cluster)
+        for request, client in zip(REQUESTS.values(), clients, strict=True):
+            request(client)
+        assert clients[0].collection("held").describe()["holds"] == []
+        assert clients[0].collection("written").document("a").text == "late"
