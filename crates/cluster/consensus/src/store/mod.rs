@@ -443,7 +443,9 @@ fn load(disk: &dyn Disk, most_bytes: u64) -> io::Result<Image> {
     // would cut its log off at that record.
     let (mut image, is_intact) =
         loaded.map_err(|error| io::Error::other(format!("a later version of Tideline wrote it: {error}")))?;
-    let Promises { reserved, fenced } = Promises::read(disk)?;
+    // A store without a journal counts as lost, and so as having forgotten its promises.
+    let is_empty = disk.length(JOURNAL).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+    let Promises { reserved, fenced } = if is_empty { Promises::default() } else { Promises::read(disk)? };
     image.reserved = image.reserved.max(reserved);
     let fence = Some(Vote::new(fenced.first_term(), NOBODY));
     if fenced > Era(0) && image.vote < fence {

@@ -7,7 +7,7 @@ use tideline_transport::encode;
 use super::{Voter, metrics};
 use crate::liveness::ProcessId;
 use crate::message::{Appended, BoundReply, Chunk, RaftRequest};
-use crate::recovery::Tip;
+use crate::recovery::{Era, Tip};
 use crate::state_machine::Raft;
 use crate::store::open_raft_snapshot;
 use crate::types::Types;
@@ -45,7 +45,9 @@ impl Voter {
         if self.store.failure().is_some() && !is_heartbeat && !matches!(request, RaftRequest::Leads) {
             return None;
         }
-        let era = request.era();
+        // Raft refuses a request from before its vote, and only that reply tells an old leader to step down.
+        let voted_in = self.store.read(|image| Era::of(image.vote.map_or(0, |vote| vote.leader_id.term)));
+        let era = request.era().filter(|&era| era >= voted_in);
         let reply = match request {
             RaftRequest::PreVote(vote) | RaftRequest::Vote(vote) if !self.may_support(vote.last_log_id) => {
                 return None;

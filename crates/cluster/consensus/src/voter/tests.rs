@@ -167,6 +167,8 @@ async fn a_fence_that_is_granted_on_a_full_disk_voids_an_acknowledgement_and_out
         assert_eq!(voter.store.read(|image| (image.reserved, image.vote)), promised);
     };
     assert_eq!(tokio::join!(voter.handle(request), fence).0, None);
+    let reply = voter.handle(append(Vec::new())).await.expect("the old leader is told nothing");
+    assert!(matches!(decode(&reply), Some(crate::message::Appended::HigherVote(_))));
 }
 
 #[tokio::test(start_paused = true)]
