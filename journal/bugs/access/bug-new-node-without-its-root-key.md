@@ -15,4 +15,5 @@ It can't refuse them: its files and messages are those of a node that is cut off
 
 **Test.** The two in `tests/test_node_without_root_key.py`.
 
-**Cost.** In a cluster without keys, until a node has read the log, its status can take 0.2 s longer and a force 2 s. A force there can't be sent before most voters are up, and those of 0.7.0 don't count.
+**Cost.** In a cluster without keys, until a node has read the log, its status can take 0.2 s longer and a force 2 s. A force there can't be sent before most voters are up.
+A node of 0.7.0 can't say, and counts as knowing of no key, or a half-upgraded cluster without keys could not be forced. So the fix is whole only after the upgrade.
