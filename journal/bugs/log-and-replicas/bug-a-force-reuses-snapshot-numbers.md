@@ -10,9 +10,10 @@
 No log runs that fast, so none is ever ahead of the clock. The state keeps the skipped range, and a search in it gets `conflict`.
 
 At first a force skipped 10^12 positions. That fell short if the lost stretch had a restore, and put a restored cluster 116 days ahead of the clock, beyond the next restore's skip.
-That count is now only for a clock that is plainly wrong: before 2025, or behind the log or the archive.
+That count is now only for a force whose clock is plainly wrong: before 2025, or behind the log. A restore that added it could pass the limit on restored numbers.
 
 **Test.** `test_a_snapshot_that_a_force_has_lost_shows_no_other_documents`, and the two after it.
 
 **Cost.** Snapshots have 15 digits after a force. It needs version 6. If the lost history had a skip of its own, the clock must not be behind the one that made it.
-Nothing else is left of that history, so no rule could do without that.
+Otherwise the lost numbers are still to come, and are answered once the log has passed them. A model that tested this fix showed that with a force on a clock that was 20 s fast.
+A margin doesn't help, since the lost skip had it too. `a_skip_passes_a_lost_one_whose_clock_was_fast` is expected to fail.

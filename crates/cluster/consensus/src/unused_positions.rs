@@ -32,6 +32,14 @@ mod tests {
         SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
     }
 
+    /// A known issue: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "lost numbers are still to come")]
+    fn a_skip_passes_a_lost_one_whose_clock_was_fast() {
+        let skip = |seconds: u64| position_beyond(Snapshot(50), 1, at(1_800_000_000 + seconds));
+        assert!(skip(1) > skip(20), "lost numbers are still to come");
+    }
+
     #[test]
     fn a_skip_passes_all_earlier_ones_and_needs_no_clock_to_pass_a_plain_history() {
         let (known, today) = (Snapshot(50), 1_800_000_000);

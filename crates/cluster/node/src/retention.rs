@@ -158,7 +158,8 @@ impl Node {
             cluster_state = self.log.read_index().await?;
         }
         // The restore then counts every number that its source may have given out since the backup as lost.
-        let unused = position_beyond(origin.through, 1, self.env.time_of_day());
+        // It adds no count to an archive that is ahead of the clock, which could pass the limit on restored numbers.
+        let unused = position_beyond(origin.through, 0, self.env.time_of_day());
         if is_new
             && cluster_state.version() >= Version::V6
             && !cluster_state.has_made(&origin)
