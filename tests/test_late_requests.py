@@ -1,4 +1,4 @@
-"""Requests that reach their node only after their client has given up, and taken them back through another node."""
+"""Requests that reach their node only after their client has taken them back through another."""
 
 import os
 import signal
