@@ -76,3 +76,15 @@ def test_large_searches_that_are_only_in_each_others_way_are_told_to_try_again(n
     with ThreadPoolExecutor(4) as pool:
         statuses = pool.map(lambda search: node.ask(node.key, SEARCH, search)[0], [numbers(180_000)] * 24)
         assert set(statuses) <= {200, 429}
+
+
+def test_a_batch_whose_searches_are_only_in_each_others_way_is_not_too_large(node):
+    for first in range(0, 20_000, 2000):
+        some = range(first, first + 2000)
+        mail = [
+            {"id": f"x{n}", "text": "price", "attributes": {"family": f"family-x-{n // 2}"}} for n in some
+        ]
+        when_there_is_room(node, "write", {"upsert": mail})
+    search = {"filter": {"related": {"by": "family", "to": {"match": "price"}}}, "k": 1, "count": True}
+    for size in [128, 160, 200] * 6:
+        assert node.ask(node.key, f"POST {MAIL}/searches", {"searches": [search] * size})[0] in (200, 429)

@@ -10,7 +10,10 @@ After a first fix, an empty node of 64 MiB still gave `overloaded` for filters o
 **Fix.** A request counts what it has reserved on its node, as coordinator and for local shards (`scheduler/src/request_memory.rs`). A refusal is `too_large` if that sum is more than searches can ever have.
 So it is if the sum is over half of the limit, and all else on the node holds at most a sixteenth. A replica's refusal of this kind still moves the work to the next, which may be larger. It is final once all have given it.
 
+At first a batch's searches shared one sum, which made a batch `too_large` by how many happened to overlap. A model that tested the fix found that, and each search now has its own
+(`test_a_batch_whose_searches_are_only_in_each_others_way_is_not_too_large`).
+
 **Tests.** `a_search_that_could_be_parsed_but_never_sent_to_its_shards_is_too_large`, `test_a_search_that_an_empty_node_cannot_hold_is_not_told_to_try_again` and
 `test_large_searches_that_are_only_in_each_others_way_are_told_to_try_again`.
 
-**Cost.** None. A search that would fit if the node had fewer documents stays `overloaded`, since merges, moves and drops free those.
+**Cost.** A search at the very edge, which fits only on some tries, can be `too_large` on the others. A search that would fit if the node had fewer documents stays `overloaded`, since merges, moves and drops free those.

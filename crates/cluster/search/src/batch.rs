@@ -115,7 +115,7 @@ impl Coordinator<'_> {
         // The batch's own searches make the nodes slow, and moving them would only split their passes.
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes: true, ..Trace::default() };
         let of_batch = RequestContext::current();
-        let context = of_batch.for_part();
+        let context = RequestContext::new(of_batch.account);
         let left_out = options.left_out.take().unwrap_or_default();
         let work = async {
             let mut coordinator = self.for_search_of_batch(&trace);

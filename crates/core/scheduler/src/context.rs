@@ -72,19 +72,11 @@ impl RequestContext {
     /// The context of a request that reached its coordinator, another node, `age` ago.
     pub fn aged(account: Account, age: Duration) -> Arc<Self> {
         let now = Instant::now();
-        Self::with(account, now.checked_sub(age).unwrap_or(now), Arc::default())
-    }
-
-    /// The context of one search of this batch, which has its own deadline and times.
-    pub fn for_part(&self) -> Arc<Self> {
-        Self::with(self.account, Instant::now(), self.memory.clone())
-    }
-
-    fn with(account: Account, arrived: Instant, memory: Arc<RequestMemory>) -> Arc<Self> {
+        let arrived = now.checked_sub(age).unwrap_or(now);
         Arc::new(Self {
             account,
             arrived,
-            memory,
+            memory: Arc::default(),
             deadline: Mutex::default(),
             is_write: AtomicBool::new(false),
             local_cpu_ns: AtomicU64::new(0),

@@ -20,6 +20,8 @@ use crate::settings::LARGEST_PIECE_BYTES;
 
 /// A call that fails before its time is up is made once more, after this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A call of no more than this passes large ones in time even on a slow link, so it gets no more time for them.
+const PROMPT_BYTES: u64 = 64 << 10;
 /// No call lasts longer than this, whatever shares its link.
 const LONGEST_CALL: Duration = Duration::from_secs(60 * 60);
 /// How often a call of a large write looks how much shares its link.
@@ -162,7 +164,9 @@ impl Replication {
                 () = self.time_on_shared_link(bytes) => None,
             }
         } else {
-            self.call_among(node, request, bytes, all_bytes).await
+            let rival_bytes = if bytes > PROMPT_BYTES { self.writer.awaited.bytes() } else { 0 };
+            let limit = self.settings.timeout_for(bytes + rival_bytes);
+            self.call_within(limit, node, request, bytes, all_bytes).await
         };
         let (outcomes, rest) = reply.as_deref().and_then(decode_first).ok_or_else(no_reply)?;
         decode_first(rest).into_iter().for_each(|(position, _)| self.log.hear_of_position(node, position));

@@ -69,6 +69,23 @@ async fn large_writes_have_the_time_that_all_their_calls_take_on_one_slow_link()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_middling_write_has_the_time_to_wait_behind_a_large_one_on_a_slow_link() {
+    let cluster = Cluster::with(Settings::default(), 3).await;
+    cluster.hold(SPARE, 1..=3, Replication);
+    let write = async |id: &str, bytes, after_seconds| {
+        sleep(Duration::from_secs(after_seconds)).await;
+        let document = Document { id: id.into(), text: " ".repeat(bytes), ..Document::default() };
+        cluster.node(SPARE).replication.write("cases", Write::new(vec![Change::Upsert(document)]), None).await
+    };
+    let link = async {
+        sleep(Duration::from_secs(10)).await;
+        cluster.release(SPARE, 1..=3, Replication);
+    };
+    let (large, middling, ()) = futures::join!(write("a", 4_000_000, 0), write("b", 300_000, 1), link);
+    large.and(middling).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_key_is_answered_even_when_its_shards_are_down() {
     let mut cluster = Cluster::new().await;
     let number = cluster.try_write(sample(0), Some("a")).await.unwrap();
