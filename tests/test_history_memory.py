@@ -2,14 +2,26 @@
 
 import json
 import os
+import time
 from pathlib import Path
 
 import pytest
 
+from support import eventually
 from test_small_requests import MAIL, key_with, must, when_there_is_room
-from test_strangers_and_audit import CASES, Node, wait_until_idle
+from test_strangers_and_audit import CASES, Node
 
 LIMIT_MIB, DOCUMENTS = 64, 16_000
+
+
+def is_done_merging(node):
+    """A merge may rightly fill 90% of the limit. On a busy machine it hardly runs, but still holds that."""
+    merges = node.metric("tideline_merges_total")
+    for _ in range(30):
+        time.sleep(0.1)
+        if node.metric('tideline_memory_reserved_bytes{purpose="maintenance"}'):
+            return False
+    return node.metric("tideline_merges_total") == merges
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +38,8 @@ def rewritten(tmp_path_factory):
                 ]
                 when_there_is_room(node, "write", {"upsert": some})
             snapshots.append(must(node, f"GET {MAIL}")["snapshot"])
-        wait_until_idle(Path(f"/proc/{node.process.pid}"))
+        eventually("all writes to be saved", lambda: node.metric("tideline_longest_write_queue") == 0)
+        eventually("the merges to end", lambda: is_done_merging(node))
         yield node, snapshots
 
 

@@ -28,8 +28,12 @@ impl Replication {
     pub(crate) async fn keep_pinning(self: Arc<Self>) {
         let (memory, borrowers) = (&self.env.memory, Arc::<Borrowers>::default());
         let (reclaimed, node) = (borrowers.clone(), Arc::downgrade(&self));
+        // Whoever comes while another caller is freeing memory must wait for that, and then try again too.
+        let turn = Mutex::new(());
         memory.on_shortage(move || {
-            reclaimed.take_back() | node.upgrade().is_some_and(|it| it.release_history())
+            let (has_waited, _turn) =
+                turn.try_lock().map_or_else(|| (true, turn.lock()), |turn| (false, turn));
+            has_waited | reclaimed.take_back() | node.upgrade().is_some_and(|it| it.release_history())
         });
         let mut released_at = Instant::now();
         loop {
