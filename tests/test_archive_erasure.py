@@ -172,3 +172,14 @@ def test_backups_fail_until_the_files_that_an_encryption_replaced_are_deleted(
     case.write("b")
     assert bucket.backup(case, interrupt).returncode == 1
     assert bucket.backup(case, allow_no_deletion).returncode == 0
+
+
+def test_many_other_purges_do_not_silence_one_that_a_restore_has_undone(cluster):
+    case = Case(cluster, shards=1)
+    case.write("a", "secret")
+    case.backup()
+    case.purge("a")
+    case.drop_and_restore()
+    for batch in range(17):
+        case.purge(*(f"{batch}-{number}" for number in range(256)))
+    assert "has undone the purge" in cluster.spawn("backup", case.name, "--archive=archive").communicate()[1]

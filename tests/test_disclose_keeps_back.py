@@ -215,9 +215,17 @@ def test_a_search_that_is_repeated_after_the_purge_hands_over_nothing_unasked(cl
     assert "of a purged document" in cluster.refuse(*command)
 
 
-def test_a_collapsed_search_does_not_show_that_its_vector_is_no_purged_documents(cluster):
-    firm = Firm(cluster).fill()
-    firm.write(upsert=[{"id": "private", "text": "a diagnosis", "attributes": {"matter": "acme"}}])
-    receipts = firm.receipts([("search", {"text": "price", "vector": VECTOR, "collapse": {"by": "thread"}})])
-    cluster.run("purge", firm.name, "private", "--yes")
+def test_a_collapsed_search_hands_over_no_vector_of_a_purged_document(cluster):
+    """Its nearest neighbours are in its own thread, so no hit's score counts its rank."""
+    rows = [("first", "price price", [1, 0], "t"), ("opinion", "advice", [0.28, 0.96], "t")]
+    rows += [(f"reply{n}", "reply", [0.3 + n / 100, 0.96], "t") for n in range(12)]
+    rows += [(f"other{n}", "price list" + " x" * n, [1, -1 - n], f"o{n}") for n in range(12)]
+    kinds = {"matter": "keyword", "thread": "keyword"}
+    cases = collection_of(cluster, kinds, {"matter": "acme"}, cluster_by="matter", dimensions=2)
+    cases.write(
+        [dict(zip(["id", "text", "vector", "thread"], row, strict=True), matter="acme") for row in rows]
+    )
+    firm, search = Firm(cluster, cases.name), {"text": "price", "vector": [0.28, 0.96], "k": 10}
+    receipts = firm.receipts([("search", search)], collapse={"by": "thread"}, fusion={"rrf": {"window": 10}})
+    cluster.run("purge", firm.name, "opinion", "--yes")
     assert "that of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])

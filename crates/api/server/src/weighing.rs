@@ -58,7 +58,8 @@ pub fn check_could_rerun(request: &impl Serialize, json_bytes: usize, memory: &M
     let body = json.chars().map(escaped).sum::<usize>() + REST_OF_RECEIPT_BYTES;
     let Weight { parsed, sent } = weigh(json.as_bytes(), Place::InRequest);
     let subject = "body: the rerun of its receipt";
-    if body > most_body_bytes(memory) {
+    // The request is taken out of the body while the allocator still has the old copies of that.
+    if COPIES * body + 2 * json.len() > COPIES * most_body_bytes(memory) {
         return Err(Error::new(
             ErrorCode::TooLarge,
             format!("{subject} would take more memory than this node has"),

@@ -103,16 +103,20 @@ impl ClusterState {
             return;
         }
         let collection = self.collections[&commit.collection].clone();
+        let lost = self.lost_snapshots(&collection);
         let purges =
             Arc::make_mut(self.namesakes_of(&collection).purged_ids.entry(created(&collection)).or_default());
         // A purge with too many ids for hashes counts as naming all.
         let Some(ids) = &commit.ids else { return purges.clear() };
         purges.iter_mut().filter(|it| it.1.overlaps(ids)).for_each(|it| it.1 = it.1.without(ids));
         purges.push((at, ids.sample(IDS_OF_A_PURGE)));
-        let mut left: usize = purges.iter().map(|it| it.1.count()).sum();
-        purges.retain(|(_, ids)| {
-            let fits = left <= PURGED_IDS;
-            left -= ids.count();
+        // Those that a restore has undone have room of their own, so that new purges don't push them out.
+        let mut left = [0; 2];
+        purges.iter().for_each(|(number, ids)| left[usize::from(is_among(*number, &lost))] += ids.count());
+        purges.retain(|(number, ids)| {
+            let left = &mut left[usize::from(is_among(*number, &lost))];
+            let fits = *left <= PURGED_IDS;
+            *left -= ids.count();
             fits && ids.count() > 0
         });
     }
