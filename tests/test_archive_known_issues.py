@@ -4,6 +4,8 @@ import pytest
 
 from support import Cluster
 from test_archives import Case
+from test_disclose_keeps_back import searched_and_purged
+from test_s3 import bucket, puts_bodies, refusal, store  # noqa: F401
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -19,3 +21,23 @@ def test_a_scope_beyond_the_limit_on_chains_has_a_root_in_its_receipts(tmp_path)
                 [{"id": it, "attributes": {"matter": it}} for it in names]
             )
         assert "scope_root" in case.ok("POST", "/search", {"scope": "139999"})["receipt"]
+
+
+def test_a_package_has_no_three_words_that_were_a_deleted_and_purged_document(cluster):
+    cluster.refuse(*searched_and_purged(cluster, "Shred the list", "Shred the list", is_deleted=True)[1])
+
+
+def test_a_store_without_conditional_writes_takes_no_late_upload(cluster, bucket, monkeypatch):  # noqa: F811
+    def keep_back(request, forward):
+        return (
+            (uploads.append(forward) or refusal(403, "AccessDenied")) if puts_bodies(request) else forward()
+        )
+
+    monkeypatch.setenv("AWS_CONDITIONAL_PUT", "disabled")
+    case, uploads = Case(cluster, shards=1), []
+    case.write("a", "secret")
+    bucket.backup(case, keep_back)
+    case.purge("a")
+    case.backup(bucket.archive)
+    uploads[0]()
+    assert not bucket.runs()
