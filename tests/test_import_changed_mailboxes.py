@@ -196,3 +196,13 @@ def test_an_attached_message_that_was_purged_as_a_document_of_its_own_stays_out(
     cluster.run("purge", mail.name, *texts(mail), "--yes")
     cluster.run("import", mail.name, "Inbox.mbox", LAY, "--create", "--replace", "--rejects=rejects.jsonl")
     assert not texts(mail) and "a message within it" in rejects()[0]["reason"]
+
+
+@NUMBERED
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_mailbox_that_was_purged_whole_stays_out_whatever_its_flags_were(cluster, reviewed):
+    save("ken/Sent.mbox", mailbox(b"advice"))
+    save("ken/Inbox.mbox", mailbox(b"clawback", b"X-Keywords: todo\n"))
+    cases = reviewed("ken")
+    save("ken/Inbox.mbox", mailbox(b"clawback"))
+    check_repeat(cluster, cases, "ken", 1, "--rejects=rejects.jsonl")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from test_import_again import new_key
 from test_import_ordinary_files import Importer
 
 
@@ -47,3 +48,9 @@ def test_a_thread_gets_no_name_from_another_matter(into):
     into.read("in.mbox", mailbox("abc"), "--set=matter=one", "--cluster-by=matter")
     found = into.read("in.mbox", mailbox("c"), "--set=matter=two").values()
     assert {it["thread"] for it in found if it["matter"] == "two"} == {"b@x"}
+
+
+def test_a_key_with_scopes_finds_threads_in_all_of_them(into):
+    read_each(into, "abc", "--cluster-by=custodian")
+    key = new_key(into.cluster, collections=[into.name], scopes=["abc", "c"])
+    assert {it["thread"] for it in read_each(into, "c", key)} == {"a@x"}
