@@ -63,10 +63,11 @@ def test_a_fingerprint_confirms_no_guess_at_a_hidden_documents_words(cluster, th
 
     def outcomes(word):
         route, search = f"POST /v1/collections/{mail.name}/search", SEARCHES["collapse"] | {"text": word}
-        now = send(cluster, key, route, search).json()
-        assert "count" not in now
-        tries = [search | old | {"fingerprint": it} for it in [now["fingerprint"], "0" * 64]]
-        return now["fingerprint"], [send(cluster, key, route, it).status_code for it in tries]
+        now = send(cluster, key, route, search)
+        fingerprint = now.headers["tideline-fingerprint"]
+        assert "count" not in now.json()
+        tries = [search | old | {"fingerprint": it} for it in [fingerprint, "0" * 64]]
+        return fingerprint, [send(cluster, key, route, it).status_code for it in tries]
 
     assert outcomes("secret") == outcomes("absent") and outcomes("secret")[1] == [200, 403]
 

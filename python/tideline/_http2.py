@@ -105,4 +105,4 @@ async def _send(client: httpx.AsyncClient, request: httpx.Request) -> httpx.Resp
                     await note_progress("chunk")
     except TimeoutError as fault:
         raise httpx.ReadTimeout("timed out", request=request) from fault
-    return httpx.Response(response.status_code, content=b"".join(chunks))
+    return httpx.Response(response.status_code, headers=response.headers, content=b"".join(chunks))

@@ -148,7 +148,7 @@ class Transport:
 
     async def _exchange(
         self, method: str, url: str, content: bytes | None, timeout_s: float
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, bytes, str | None]:
         """Says which position this client has seen, so that a node can tell if the request is late."""
         for _ in range(1 + RESENDS_IF_LATE):
             dated = self._headers | given(**{POSITION_HEADER: self._nodes.position})
@@ -158,11 +158,11 @@ class Transport:
                 self._nodes.position = headers.get(POSITION_HEADER)
             if LATE_HEADER not in headers:
                 break
-        return status, reply
+        return status, reply, headers.get("tideline-fingerprint")
 
     async def _send(self, method: str, url: str, content: bytes | None, timeout_s: float) -> Any:
         try:
-            status, reply = await self._exchange(method, url, content, timeout_s)
+            status, reply, fingerprint = await self._exchange(method, url, content, timeout_s)
         except NoAnswer:
             self._nodes.has_connected = True
             raise
@@ -170,7 +170,7 @@ class Transport:
         try:
             answer = json.loads(reply)
             if status == 200:
-                return answer
+                return answer | {"fingerprint": fingerprint} if fingerprint else answer
             error = answer["error"]
             if not isinstance(error["retryable"], bool):
                 raise TypeError("a gateway's errors may have a code and a message too")

@@ -6,7 +6,7 @@
 
 **Cause.** A later page could not tell whether a hidden document had shaped the earlier ones.
 
-**Fix.** A `related` that isn't negated only loses hits, like any search, so its pages go on. The other searches return a `fingerprint` of their ranking, which the clients send with the next page. The node leaves the hidden documents out, and refuses only if the fingerprint is then another.
+**Fix.** A `related` that isn't negated only loses hits, like any search, so its pages go on. The other searches return a fingerprint of their ranking, which the clients send with the next page. It is a header, since a rerun must give the same body. The node leaves the hidden documents out, and refuses only if the fingerprint is then another.
 
 The node can't decide that from `after` alone. It would have to ask whether the hidden document matches, and anyone can make up an `after`. The refusal would then confirm guesses at that document's words. A fingerprint depends only on what the key sees when it is made.
 

@@ -36,9 +36,8 @@ pub struct SearchResponse {
     /// The buckets of each attribute that the request named in `facets`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub facets: BTreeMap<String, Vec<BucketBody>>,
-    /// Pass it with the next page. Present for a caller with a filter or scopes, under rank fusion, `collapse` or a
-    /// negated `related`.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// From [`Self::FINGERPRINT_HEADER`]. It is not in the body, which a rerun must give again.
+    #[serde(skip)]
     pub fingerprint: Option<String>,
     /// A signed record of this search and its answer. Keep it to rerun the search later, or to
     /// verify it without the cluster.
@@ -115,6 +114,8 @@ pub struct Highlight {
 }
 
 impl SearchResponse {
+    pub const FINGERPRINT_HEADER: &str = "tideline-fingerprint";
+
     /// Encodes the response to `answer` as JSON. The hits are converted one at a time and spliced
     /// into the empty `hits` list, so that they are never all in memory twice.
     pub fn write(
@@ -127,13 +128,15 @@ impl SearchResponse {
         let Answer { snapshot, hits, count, details: Details { sorts, facets }, .. } = answer;
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
-        let fingerprint = answer.fingerprint.map(|it| it.to_string());
         // A buffer that has to grow is in memory twice.
         let content_bytes = |hit: &Hit| hit.document.as_deref().map_or(0, |it| content_bytes(it, include));
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
-        append(&mut json, &Self { snapshot, hits: Vec::new(), count, facets, fingerprint, receipt, profile });
+        append(
+            &mut json,
+            &Self { snapshot, hits: Vec::new(), count, facets, fingerprint: None, receipt, profile },
+        );
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
         if include == Include::default() && !form.excerpt && sorts.is_empty() {
             append_bare_hits(&mut json, &hits);

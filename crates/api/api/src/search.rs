@@ -60,7 +60,7 @@ pub struct SearchRequest {
     /// since, instead of refusing the snapshot. Some searches also need `fingerprint` for that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub skip_hidden: bool,
-    /// The `fingerprint` of an earlier page, if that had one. `skip_hidden` then goes on unless the hidden documents
+    /// An earlier page's header `Tideline-Fingerprint`. `skip_hidden` then goes on unless the hidden documents
     /// have changed the ranking.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<String>,

@@ -254,7 +254,12 @@ impl Client {
         collection: &str,
         request: &SearchRequest,
     ) -> Result<SearchResponse> {
-        read(self.request(Method::POST, &["v1", "collections", collection, "search"]).json(request)).await
+        let response =
+            send(self.request(Method::POST, &["v1", "collections", collection, "search"]).json(request))
+                .await?;
+        let fingerprint = response.headers().get(SearchResponse::FINGERPRINT_HEADER);
+        let fingerprint = fingerprint.and_then(|it| it.to_str().ok()).map(str::to_owned);
+        Ok(SearchResponse { fingerprint, ..response.json().await? })
     }
 
     /// Runs several searches at one snapshot.

@@ -22,21 +22,26 @@ function exactly(integer) {
 }
 
 // Throws an error with the API's `code` unless the node answers with a result.
-export async function send(method, path, body, signal) {
+async function exchange(method, path, body, signal) {
   const headers = { "content-type": "application/json", ...(await credentials()) };
   const response = await fetch(path, { method, headers, body: toJson(body), signal }).catch(() => {
     throw new Error("The node that served this page doesn't answer. Any other node has the same console.");
   });
   const text = await response.text();
-  if (response.ok) return text;
+  if (response.ok) return { text, fingerprint: response.headers.get("tideline-fingerprint") };
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   if (response.status === 401 && !headers.authorization) throw new Error("This cluster needs an API key, or a sign-in.");
   const { message, code } = fromJson(text).error;
   throw Object.assign(new Error(message), { code });
 }
 
+export const send = async (...request) => (await exchange(...request)).text;
+
 // Sends a POST if there is a body, and otherwise a GET.
-export const call = async (path, body, signal) => fromJson(await send(body ? "POST" : "GET", path, body, signal));
+export async function call(path, body, signal) {
+  const { text, fingerprint } = await exchange(body ? "POST" : "GET", path, body, signal);
+  return fingerprint ? { ...fromJson(text), fingerprint } : fromJson(text);
+}
 
 // A result is read at one snapshot, and must go on working while colleagues hide some of its documents from the user.
 export function post(collection, route, body, signal) {

@@ -150,14 +150,18 @@ pub async fn search(
     form.add_times(&mut answer, &RequestContext::current());
     let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();
-    let (snapshot, count) = (answer.snapshot, answer.count);
+    let (snapshot, count, fingerprint) = (answer.snapshot, answer.count, answer.fingerprint);
     // The answer's own share takes over. On a full node, both would not fit.
     drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     let node = app.node.clone();
     let body = move || form.write(answer, &name, &caller, asked_at, (&node, &key));
-    let response = with_window(window, count, app.responses.send(bytes, body).await?);
+    let mut response = with_window(window, count, app.responses.send(bytes, body).await?);
+    if let Some(fingerprint) = fingerprint {
+        let value = fingerprint.to_string().try_into().expect("hex digits");
+        response.headers_mut().insert(SearchResponse::FINGERPRINT_HEADER, value);
+    }
     Ok(with_audited_snapshot(collection, snapshot, response))
 }
 
