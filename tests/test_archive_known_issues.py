@@ -41,3 +41,18 @@ def test_a_store_without_conditional_writes_takes_no_late_upload(cluster, bucket
     case.backup(bucket.archive)
     uploads[0]()
     assert not bucket.runs()
+
+
+def test_the_late_first_try_of_a_repeated_upload_is_kept_out_of_minio(cluster, bucket):  # noqa: F811
+    def like_minio(request, forward):
+        uploads.extend([(request, forward)] * puts_bodies(request))
+        if "If-Match" in request.headers and not any(map(request.path.endswith, bucket.keys())):
+            bucket.send("PUT", request.path).raise_for_status()
+        return forward()
+
+    case, uploads = Case(cluster, shards=1), []
+    case.write("a", "secret")
+    bucket.backup(case, like_minio).check_returncode()
+    case.purge("a")
+    bucket.backup(case, like_minio).check_returncode()
+    assert like_minio(*uploads[0]).status_code == 412

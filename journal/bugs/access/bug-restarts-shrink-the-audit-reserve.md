@@ -9,3 +9,6 @@
 **Fix.** With under 4 MiB free, a node goes on in the newest file, which keeps its blocks. It first ends a torn line.
 
 **Test.** `test_restarts_on_a_full_disk_leave_the_root_key_its_room` and `going_on_in_the_newest_file_keeps_its_room_and_ends_a_torn_line`.
+
+**Still open.** A start also gives up the spare room of the voter's log, and the other program takes it. The revocation then fails there. No cure has been tried:
+`test_the_root_key_revokes_after_a_restart_on_a_disk_that_stays_full` is expected to fail.

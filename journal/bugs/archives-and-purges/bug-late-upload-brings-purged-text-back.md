@@ -14,3 +14,4 @@ A model that tested this found that MinIO of 2025-01-20 lets a missing file meet
 **Test.** `test_a_late_upload_is_kept_out_of_a_store_where_a_missing_file_meets_every_condition`, `test_an_upload_that_a_store_shows_late_brings_no_purged_content_back`, and `test_late_repeats_of_a_backups_puts_leave_its_archive_whole` for the first condition.
 
 **Cost.** One more request for each file of a run, and an empty old version of each in a bucket with versions. A store without conditional writes gets a plain upload, and keeps the bug.
+So does MinIO if an upload's repeat has succeeded and its first try comes late, since a full file is deleted without a blocker. Both have tests in `tests/test_archive_known_issues.py`.
