@@ -3,6 +3,7 @@
 import json
 import os
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -24,10 +25,10 @@ def is_done_merging(node):
     return node.metric("tideline_merges_total") == merges
 
 
-@pytest.fixture(scope="module")
-def rewritten(tmp_path_factory):
+@contextmanager
+def node_with_history(folder, limit_mib):
     """A node with more history than it can hold, in ids and in the column `path`; and its snapshots."""
-    with Node(tmp_path_factory.mktemp("node"), "--memory-limit", f"{LIMIT_MIB}MiB") as node:
+    with Node(folder, "--memory-limit", f"{limit_mib}MiB") as node:
         must(node, f"PUT {MAIL}", {"shards": 4, "attributes": {"path": "keyword", "privileged": "boolean"}})
         ids, snapshots = [os.urandom(125).hex() for _ in range(DOCUMENTS)], []
         for _ in range(16):
@@ -41,6 +42,12 @@ def rewritten(tmp_path_factory):
         eventually("all writes to be saved", lambda: node.metric("tideline_longest_write_queue") == 0)
         eventually("the merges to end", lambda: is_done_merging(node))
         yield node, snapshots
+
+
+@pytest.fixture(scope="module")
+def rewritten(tmp_path_factory):
+    with node_with_history(tmp_path_factory.mktemp("node"), LIMIT_MIB) as made:
+        yield made
 
 
 @pytest.mark.parametrize("asker", ["confined key", "filter"])
@@ -58,8 +65,10 @@ def test_old_snapshots_keep_a_node_within_its_limit(rewritten, asker):
     assert {json.loads(answer)["count"] for status, answer in answers[:-1] if status == 200} == {DOCUMENTS}
 
 
-def test_the_files_of_old_snapshots_give_way_to_writes(rewritten):
-    node, snapshots = rewritten
-    for snapshot in snapshots:
-        assert must(node, f"POST {MAIL}/search", {"snapshot": snapshot, "count": True})["count"] == DOCUMENTS
-        must(node, f"POST {CASES}/write", {"upsert": [{"id": str(snapshot)}]})
+def test_the_files_of_old_snapshots_give_way_to_writes(tmp_path):
+    """Every search must be answered, so this node has ample room for any one snapshot, but not for all."""
+    with node_with_history(tmp_path, 112) as (node, snapshots):
+        for snapshot in snapshots:
+            search = {"snapshot": snapshot, "count": True}
+            assert must(node, f"POST {MAIL}/search", search)["count"] == DOCUMENTS
+            must(node, f"POST {CASES}/write", {"upsert": [{"id": str(snapshot)}]})

@@ -8,7 +8,8 @@
 
 **Fix.** Before a node refuses any reservation, it frees the files of history that no running search has marked as in use.
 
-**Test.** `test_the_files_of_old_snapshots_give_way_to_writes`. It once got a search refused on a loaded machine, which we could not repeat. Reading showed two causes, and both are mended.
-It took a node for idle whose merges still held memory. And a reservation that came while another was freeing the files was refused without waiting for that.
+**Test.** `test_the_files_of_old_snapshots_give_way_to_writes`. Its first form had a node of 64 MiB, and got a search refused in about one run of five.
+That node used 41 MiB at rest, and one snapshot's files took up to 20, depending on the merges. The refusal was right, so the test now has a larger node, on which the old program still fails it.
+Reading also showed that a reservation was refused while another was still freeing the files. It now waits for that.
 
 **Cost.** On such a node, a search of an old snapshot reads its files again after a write.
