@@ -47,6 +47,6 @@ What is left is a second message to each shard, and reading the earlier patches.
 
 ## What it leaves
 
-- **Reading** has [a narrower rule](bugs/access/bug-own-tag-keeps-a-document-readable.md), since she saw the document when she patched it.
+- **Reading.** A search can't replay every match's history. She gains no document, since she saw it when she patched it. But the second grant goes on showing it, with those of its earlier states that pass its filter, even if a mark later hides it from the first.
 - **Upserts.** A writer can already delete a document under one grant and write a copy under another.
 - **Histories without their authors.** Splits and restores keep them. An export and an import into a new collection don't.

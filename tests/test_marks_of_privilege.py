@@ -26,6 +26,7 @@ IN_OTHER_WORDS = [
     ("notes", "text", "Counsel's advice, keep back", "notes~*"),
     ("logged", "date", "2001-12-07", "logged~*"),
     ("folder", "keyword", "Legal", "folder=Legal"),
+    ("folder", "keyword", "Legal/Inbox", "folder=Legal/Inbox"),
     ("doc_type", "keywords", ["Email", "Advice"], "doc_type=Advice"),
 ]
 
@@ -108,7 +109,11 @@ def test_a_folder_that_mentions_privilege_stays_a_mark_and_a_family_is_none(clus
 def test_what_programs_file_a_document_under_stops_no_export(visit, cluster):  # noqa: F811
     filed = {"Folder": "\\Sent Items", "DocType": "E-Mail", "File Type": "Adobe Acrobat", "mime_type": "a/b"}
     filed |= {"Group Identifier": "ABC-1", "thread_group": "t7", "group": "acme", "subject": "Legal"}
-    filed |= {"Folder Path": r"\jsmith\Inbox", "Doc Type": "Microsoft Word", "Message Type": "IPM.Note"}
+    filed |= {
+        "Folder Path": r"\Top of Personal Folders\Inbox",
+        "Doc Type": "Microsoft Word",
+        "Message Type": "IPM.Note",
+    }
     filed |= {"Group Begin": "ABC-1", "Group Number": "g7"}
     cases = collection_of(cluster, dict.fromkeys(filed, "keyword"), filed, cluster_by="group")
     assert exported(cluster, cases) == "a"

@@ -1,11 +1,13 @@
 """A mark ends no paging that it leaves whole, and a refusal tells nothing of the marked document."""
 
 import uuid
+from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
 
 import tideline
+from support import Proxy, Relay
 from test_console import visit  # noqa: F401
 from test_sign_on import UNMARKED, mark, send
 from test_small_requests import MAIL, key_with, make_mail, must
@@ -70,6 +72,29 @@ def test_a_fingerprint_confirms_no_guess_at_a_hidden_documents_words(cluster, th
         return fingerprint, [send(cluster, key, route, it).status_code for it in tries]
 
     assert outcomes("secret") == outcomes("absent") and outcomes("secret")[1] == [200, 403]
+
+
+def test_an_export_of_threads_goes_on_after_a_mark_on_another_document(cluster, threads, monkeypatch):
+    mail, key = threads
+    fingerprints = []
+
+    def request(*target, **body):
+        response = cluster.http.request(*target, **body, headers={"Authorization": f"Bearer {key}"})
+        if "tideline-fingerprint" in response.headers:
+            fingerprints.append(response.headers["tideline-fingerprint"])
+            mark(mail, "other")
+        return response
+
+    def end_headers(relay, end=Relay.end_headers):
+        while fingerprints:
+            relay.send_header("tideline-fingerprint", fingerprints.pop())
+        end(relay)
+
+    monkeypatch.setattr(Relay, "end_headers", end_headers)
+    node = SimpleNamespace(http=SimpleNamespace(request=request), urls=cluster.urls)
+    with Proxy(node, lambda _path, _request, answer: answer) as proxy:
+        flags = ["--match=memo", "--collapse=thread", "--page-size=25", "--url", proxy.url]
+        assert "Exported 60 of 120" in cluster.run("export", mail.name, *flags, "-o", "out.csv")
 
 
 def test_the_console_shows_more_threads_after_a_mark(visit, cluster, threads):  # noqa: F811

@@ -105,4 +105,6 @@ async def _send(client: httpx.AsyncClient, request: httpx.Request) -> httpx.Resp
                     await note_progress("chunk")
     except TimeoutError as fault:
         raise httpx.ReadTimeout("timed out", request=request) from fault
+    # The chunks have been decoded already.
+    response.headers.pop("content-encoding", None)
     return httpx.Response(response.status_code, headers=response.headers, content=b"".join(chunks))

@@ -1,20 +1,28 @@
-# A person's own tag kept a privileged document readable
+# A person's own tag keeps a privileged document readable
 
-**How it showed.** Ada reviews what is not privileged through one group, and reads what is tagged `hot` through another. She tagged a document as `hot`, and a colleague marked it as privileged. Her search as the second group still found it.
+**This is open.**
+
+**How it shows.** Ada reviews what is not privileged through one group, and reads what is tagged `hot` through another. She tags a document as `hot`, and a colleague marks it as privileged. Her search as the second group still finds it.
 
 **Found by** a model that listed the known bugs from the documents, and confirmed on a cluster of three nodes.
 
-**Cause.** [The rule against self-admission](../../self-admission.md) was applied only to the ids that a change names.
+**Cause.** [The rule against self-admission](../../self-admission.md) replays a document's history, and is applied only to the ids that a change names.
 
-**Fix.** Before a person's read, each shard lists her *self-kept* documents, and the read leaves them out. `model/src/self_admission/reading.rs` defines them. A shard finds her patches by its segments' authors, keeps the documents that one filter shows and another hides, and replays only their histories. The receipt's request excludes the ids of its own scope, so reruns and `verify` are unchanged.
+**An attempt that was undone.** Before a person's read, each shard listed the documents that only her own patches kept in the filter, and that a group which can have allowed those patches now hid. Every read left them out, and the receipt's request excluded their ids. That passed this test on all routes, with reruns and `verify`. A model that tested it then found:
 
-| other cure | why not |
+- A write doesn't record its grant, so any group's grant had to count. One that she had never had silently took unprivileged documents from her, and revoking her first group opened the marked ones again.
+- After she had patched 100,000 documents, her searches took 340 to 540 ms instead of 5, since each looked up all those ids.
+- Each mark changed the filter in her receipts, so her exports began again without bound.
+- An upsert that redacted the document, moved it to another matter or added the mark to the same list still left it readable.
+
+Another attempt needs each write to record its grant, and an index of patches by author.
+
+**Other cures that were weighed.**
+
+| cure | what speaks against it |
 |---|---|
-| Leave out all that is self-admitted | Whoever does both levels of review would silently lack her own documents, say in a privilege log. So would someone who has moved from the first level to the second. |
-| Judge only fetches and hits | Counts, facets and `match` would still tell the document's words. |
+| Apply the rule to fetches and to a search's hits | Counts, facets and `match` would still tell the document's words, and one such hit would fail a whole search. |
 | Refuse her tag | She can join the second group later, or have two tokens. |
-| State the rule in the receipt, and not the ids | No digest covers a write's author, so `verify` could not check it. |
+| Leave out all that she has admitted herself | Whoever does both levels of review would silently lack her own documents, say in a privilege log. |
 
-**Test.** `tests/test_own_tags.py`.
-
-**Cost.** One more round for each read of a person, from cluster version 6 on. It is skipped unless some group may patch an attribute of her filter, and has a test that this filter lacks. Its work grows with the shard's patches. Her receipts name the ids, which she has seen before.
+**Test.** `test_a_persons_own_tag_does_not_keep_a_privileged_document_readable`, which is expected to fail.

@@ -352,7 +352,6 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
                 group_grant: None,
                 key_owner: None,
                 left_out: None,
-                reader: None,
                 author: None,
                 idempotency_key: Some(&key.to_string()),
                 access_filter: None,

@@ -279,7 +279,6 @@ impl From<SearchResponse> for Answer {
             count,
             details,
             statistics,
-            self_kept: Vec::new(),
             fingerprint: fingerprint.and_then(|it| it.parse().ok()),
             profile: profile.unwrap_or_default(),
         }

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    AccessFilter, DocId, Error, Filter, Like, Match, Related, Result, Score, Syntax, Value, Written,
+    AccessFilter, Error, Filter, Like, Match, Related, Result, Score, Syntax, Value, Written,
 };
 use utoipa::ToSchema;
 
@@ -207,23 +207,9 @@ impl FilterBody {
     pub fn within(asked: Option<Self>, access_filter: &AccessFilter) -> Result<Self> {
         Self::copies_within(asked.as_ref(), access_filter)?;
         let forced = Self::from(access_filter.filter());
-        let Some(asked) = asked else { return Ok(forced) };
-        Ok(asked.and_everywhere(forced))
-    }
-
-    /// Makes these documents fail a filter that [`Self::within`] has confined, and each `related` in it.
-    pub(crate) fn exclude(confined: &mut Option<Self>, ids: &[DocId]) {
-        if ids.is_empty() {
-            return;
-        }
-        let values = ids.iter().map(|id| Value::Keyword(id.to_string())).collect();
-        let others = Filter::Not(Box::new(Filter::In { attribute: Filter::ID.into(), values }));
-        *confined = confined.take().map(|filter| filter.and_everywhere(Self::from(&others)));
-    }
-
-    fn and_everywhere(mut self, forced: Self) -> Self {
-        self.narrow_related(&forced);
-        Self::And(vec![self, forced])
+        let Some(mut asked) = asked else { return Ok(forced) };
+        asked.narrow_related(&forced);
+        Ok(Self::And(vec![asked, forced]))
     }
 
     /// Adds `forced` to the inner filter of each `related`.

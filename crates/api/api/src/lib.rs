@@ -37,7 +37,6 @@ mod scope_history;
 mod score_bits;
 mod search;
 mod secret;
-mod self_kept;
 mod sentence;
 mod sign_in;
 mod signers;

@@ -40,7 +40,7 @@ export const send = async (...request) => (await exchange(...request)).text;
 // Sends a POST if there is a body, and otherwise a GET.
 export async function call(path, body, signal) {
   const { text, fingerprint } = await exchange(body ? "POST" : "GET", path, body, signal);
-  return fingerprint ? { ...fromJson(text), fingerprint } : fromJson(text);
+  return Object.defineProperty(fromJson(text), "fingerprint", { value: fingerprint });
 }
 
 // A result is read at one snapshot, and must go on working while colleagues hide some of its documents from the user.

@@ -137,10 +137,7 @@ pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     });
     let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);
     let values = answer.details.sorts.iter().flatten().chain(buckets);
-    let self_kept: usize = answer.self_kept.iter().map(|id| HIT_BYTES + id.as_str().len()).sum();
-    request_bytes
-        + self_kept
-        + hits.chain(values.map(|value| 2 * NUMBER_BYTES + value.bytes())).sum::<usize>()
+    request_bytes + hits.chain(values.map(|value| 2 * NUMBER_BYTES + value.bytes())).sum::<usize>()
 }
 
 /// An estimate of the memory that a document takes as part of a response.

@@ -409,17 +409,12 @@ impl<'a> Loader<'a> {
         let past =
             PastQuery { access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())) };
         let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
-        let reader = self.target.reader.map(|it| &**it);
-        let self_kept = self.node.searcher.self_kept_among(name, &ids, Some(snapshot), reader).await?;
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
             let mut bytes = 0;
             for (place, last) in page {
                 tokio::task::coop::consume_budget().await;
-                let judged = match self_kept.contains(&ids[place]) {
-                    true => Err(outside("the last version of", &ids[place])),
-                    false => self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await,
-                };
+                let judged = self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await;
                 plan.for_fields.add(judged.as_ref().map_or(0, Judgement::field_bytes))?;
                 plan.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled }| {
                     plan.overruled.extend((!overruled.is_empty()).then_some((place, overruled)));

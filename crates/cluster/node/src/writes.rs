@@ -3,12 +3,10 @@
 //! On the way, each patch gets a random salt, a patch by filter is turned into patches by id, and the write's
 //! preconditions are attached.
 
-use std::sync::Arc;
-
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
     AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, GroupGrant, LeftOut,
-    Patch, PatchByFilter, Reader, Result, Search, Snapshot, Version, Write,
+    Patch, PatchByFilter, Result, Search, Snapshot, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -51,8 +49,6 @@ pub struct WriteTarget<'a> {
     pub group_grant: Option<&'a GroupGrant>,
     /// For a patch by filter at an old snapshot: what has been hidden since, and is to be left out.
     pub left_out: Option<&'a LeftOut>,
-    /// The author as a reader, to whom a patch by filter or a load must tell nothing of a self-kept document.
-    pub reader: Option<&'a Arc<Reader>>,
     pub author: Option<&'a Author>,
 }
 
@@ -68,7 +64,6 @@ impl<'a> WriteTarget<'a> {
             may_hide: false,
             group_grant: None,
             left_out: None,
-            reader: None,
             author: None,
         }
     }
@@ -215,9 +210,7 @@ impl Node {
         let mut ids = Vec::new();
         let mut memory = Vec::new();
         loop {
-            // Only the first page may be refused for what has been hidden since the snapshot.
-            let left_out = target.left_out.cloned().or_else(|| page.after.is_some().then(LeftOut::default));
-            let options = Options { left_out, reader: target.reader.cloned(), ..Options::default() };
+            let options = Options { left_out: target.left_out.cloned(), ..Options::default() };
             let answer = self.searcher.search(target.collection, page.clone(), options).boxed().await;
             let answer = answer.map_err(|error| match error.code {
                 ErrorCode::SnapshotPurged if is_fresh && page.snapshot.is_some() => {

@@ -39,14 +39,12 @@ impl Searcher {
     ) -> Result<Snapshot> {
         let (trace, grant, began) =
             (Trace::default(), options.grant.take(), self.log.cluster_state().position());
-        let reader = options.reader.take();
         let work = async {
             // A batch is long by nature, so its time says nothing of the load.
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut shared = Coordinator::begin(self, &trace, collection, snapshot).await?;
             let is_unchecked = |it: &BatchedSearch| it.options.left_out.is_none();
             shared.check_snapshot(grant.as_ref().filter(|_| searches.iter().any(is_unchecked))).await?;
-            shared.find_self_kept(reader.as_deref(), !searches.iter().any(is_unchecked)).await?;
             shared.is_confined = grant.is_some();
             shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             while shared.known_chain.is_none() {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tideline_index::SelfKept;
 use tideline_model::{
     AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, LeftOut, NodeId, Query,
     RankKey, Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics,
@@ -51,8 +50,6 @@ pub(crate) struct Coordinator<'a> {
     /// The filter that the asker's key forces, which limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
     pub left_out: LeftOut,
-    /// Those of all scopes, so that a batch can share them.
-    pub self_kept: Arc<[SelfKept]>,
     pub is_rerun: bool,
     /// Whether the asker has a filter or scopes.
     pub is_confined: bool,
@@ -116,7 +113,6 @@ impl<'a> Coordinator<'a> {
             salvage: None,
             access_filter: None,
             left_out: LeftOut::default(),
-            self_kept: Arc::default(),
             is_rerun: false,
             is_confined: false,
             known_chain: None,
@@ -137,7 +133,6 @@ impl<'a> Coordinator<'a> {
             room: self.room.clone(),
             early_ranking: Mutex::default(),
             left_out: LeftOut::default(),
-            self_kept: self.self_kept.clone(),
             ..*self
         }
     }
@@ -162,7 +157,6 @@ impl<'a> Coordinator<'a> {
     pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
         self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
-        let self_kept = self.leave_out_self_kept(search.scope.as_ref());
         self.left_out.narrow_search(&mut search);
         let mut _related = None;
         while _related.is_none()
@@ -191,7 +185,7 @@ impl<'a> Coordinator<'a> {
                         return Err(self.hidden_since());
                     }
                     let count = answer.count.filter(|_| wants_count);
-                    return Ok(Answer { self_kept, fingerprint, count, ..answer });
+                    return Ok(Answer { fingerprint, count, ..answer });
                 }
                 Err(failure) => self.follow_split(failure).await?,
             }

@@ -6,12 +6,8 @@
 //! The verdict depends only on the key and the snapshot. If it depended on the
 //! query, the id or the scope as well, the refusal would say what the hidden document holds.
 
-use std::sync::Arc;
-
 use tideline_index::View;
-use tideline_model::{
-    DocId, Error, ErrorCode, Filter, Grant, LeftOut, Reader, Result, ShardId, Snapshot, Value,
-};
+use tideline_model::{DocId, Error, ErrorCode, Filter, Grant, LeftOut, Result, ShardId, Snapshot};
 use tideline_postings::Pacer;
 use tideline_protocol::Task;
 use tideline_runtime::Env;
@@ -39,24 +35,10 @@ impl Searcher {
     }
 
     /// See [`View::may_have_deleted`]. The filters must be validated.
-    pub async fn may_have_deleted(
-        &self,
-        collection: &str,
-        sought: Filter,
-        access: Filter,
-        reader: Option<&Reader>,
-    ) -> Result<bool> {
+    pub async fn may_have_deleted(&self, collection: &str, sought: Filter, access: Filter) -> Result<bool> {
         let trace = Trace::default();
         let work = async {
-            let mut present = Coordinator::begin(self, &trace, collection, None).await?;
-            present.find_self_kept(reader, true).await?;
-            // As with any hidden document, its deletion counts whatever is sought.
-            let values: Arc<[_]> =
-                present.self_kept.iter().map(|it| Value::Keyword(it.id.to_string())).collect();
-            let sought = match values.is_empty() {
-                true => sought,
-                false => Filter::Or(vec![sought, Filter::In { attribute: Filter::ID.into(), values }]),
-            };
+            let present = Coordinator::begin(self, &trace, collection, None).await?;
             let task = Task::MayHaveDeleted(sought, access);
             Ok(present.gather::<bool>(&task, present.every_shard()).await?.into_values().any(|it| it))
         };
@@ -66,13 +48,7 @@ impl Searcher {
 
 impl Coordinator<'_> {
     /// Leaves out what is hidden if that has been found, and otherwise checks the snapshot.
-    pub async fn confine(
-        &mut self,
-        grant: Option<&Grant>,
-        reader: Option<&Reader>,
-        left_out: Option<LeftOut>,
-    ) -> Result<()> {
-        self.find_self_kept(reader, left_out.is_some()).await?;
+    pub async fn confine(&mut self, grant: Option<&Grant>, left_out: Option<LeftOut>) -> Result<()> {
         let Some(left_out) = left_out else { return self.check_snapshot(grant).await };
         self.left_out = left_out;
         Ok(())

@@ -33,7 +33,6 @@ mod requests;
 mod retry_budget;
 mod rounds;
 mod routes;
-mod self_kept;
 mod shelves;
 mod sorted;
 mod splits;
@@ -51,8 +50,8 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use tideline_consensus::Log;
 use tideline_model::{
-    Answer, DocId, Document, Error, ErrorCode, Grant, LeftOut, NodeId, Reader, Report, ReportResult, Result,
-    Search, ShardId, Snapshot,
+    Answer, DocId, Document, Error, ErrorCode, Grant, LeftOut, NodeId, Report, ReportResult, Result, Search,
+    ShardId, Snapshot,
 };
 use tideline_protocol::{Frame, Order, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -184,8 +183,6 @@ pub struct Options {
     /// already. This only refuses a snapshot that shows what they hide now, and keeps the statistics of
     /// terms that lie wholly beyond the filter out of the answer.
     pub grant: Option<Grant>,
-    /// The asker, if that is a person under a filter. What is self-kept for them is left out.
-    pub reader: Option<Arc<Reader>>,
     /// The documents to leave out. If this is given, the snapshot is not refused, so it must hold all that
     /// [`Searcher::hidden_now`] has found for the grant.
     pub left_out: Option<LeftOut>,
@@ -200,7 +197,6 @@ impl Default for Options {
             request_id: None,
             is_watched: false,
             grant: None,
-            reader: None,
             left_out: None,
             is_rerun: false,
         }
@@ -291,7 +287,7 @@ impl Searcher {
         let tolerates_slow_nodes = self.admission.is_overloaded();
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
         let (grant, left_out) = (options.grant.take(), options.left_out.take());
-        let (reader, is_rerun) = (options.reader.take(), options.is_rerun);
+        let is_rerun = options.is_rerun;
         let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
@@ -303,7 +299,7 @@ impl Searcher {
             } else {
                 Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?
             };
-            coordinator.confine(grant.as_ref(), reader.as_deref(), left_out).await?;
+            coordinator.confine(grant.as_ref(), left_out).await?;
             coordinator.salvage = salvage;
             coordinator.access_filter = access_filter;
             coordinator.is_rerun = is_rerun;
@@ -340,7 +336,6 @@ impl Searcher {
         salvage: Option<&Salvage>,
     ) -> Result<ReportResult> {
         let (grant, left_out) = (options.grant.take(), options.left_out.take());
-        let reader = options.reader.take();
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let (asked, began) = (report.snapshot, self.log.cluster_state().position());
         let work = async {
@@ -348,7 +343,7 @@ impl Searcher {
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut coordinator =
                 Box::pin(Coordinator::begin(self, &trace, collection, report.snapshot)).await?;
-            Box::pin(coordinator.confine(grant.as_ref(), reader.as_deref(), left_out)).await?;
+            Box::pin(coordinator.confine(grant.as_ref(), left_out)).await?;
             coordinator.salvage = salvage;
             loop {
                 match Box::pin(coordinator.report(report.clone())).await {

@@ -198,13 +198,12 @@ impl AccessFilter {
     }
 
     fn is_enforced_in_filter(&self, filter: Option<&Filter>) -> bool {
+        let is_bound = |filter: &Filter| {
+            *filter == self.0 || matches!(filter, Filter::And(parts) if parts.contains(&self.0))
+        };
         filter.is_some_and(|filter| {
-            self.binds(filter) && filter.all_related().iter().all(|related| self.binds(&related.to))
+            is_bound(filter) && filter.all_related().iter().all(|related| is_bound(&related.to))
         })
-    }
-
-    fn binds(&self, filter: &Filter) -> bool {
-        *filter == self.0 || matches!(filter, Filter::And(parts) if parts.iter().any(|part| self.binds(part)))
     }
 
     /// A digest that is the same for equal filters. It is part of the idempotency keys in the log,

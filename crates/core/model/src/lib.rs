@@ -84,7 +84,7 @@ pub use report::{
 pub use revisions::{Revision, RevisionCollector, RevisionKind, RevisionQuery, Revisions};
 pub use schema::{AttributeKind, Metric, Schema};
 pub use scope::{ErasedScope, Scope, Traces};
-pub use self_admission::{Reader, SelfAdmission, SelfAdmissionQuery, SelfKeeping, SelfKeptQuery};
+pub use self_admission::{SelfAdmission, SelfAdmissionQuery};
 pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};
 pub use sort::{Sort, SortKey};
 pub use statistics::{StatedStatistics, Statistics};

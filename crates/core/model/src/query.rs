@@ -239,8 +239,6 @@ pub struct Answer {
     pub details: Details,
     /// The statistics of the whole corpus that the text was scored with, if the search had text.
     pub statistics: Option<StatedStatistics>,
-    /// The documents of its scope that were left out as [self-kept](crate::SelfKeeping). Its receipt must exclude them.
-    pub self_kept: Vec<crate::DocId>,
     /// A confined caller gets it, if the search [needs one](Search::needs_fingerprint).
     pub fingerprint: Option<Digest>,
     pub profile: Profile,

@@ -105,11 +105,7 @@ impl View {
         Ok(false)
     }
 
-    pub(crate) async fn paced_change(
-        &self,
-        (_, place, ordinal): ChangeRef,
-        pace: &mut Pacer,
-    ) -> Result<Change> {
+    async fn paced_change(&self, (_, place, ordinal): ChangeRef, pace: &mut Pacer) -> Result<Change> {
         let segment = &self.all_segments()[place as usize];
         let change = segment.change(&mut segment.row_reader(), ordinal)?;
         pace.spend(change.document().map_or(0, |document| document.content_bytes())).await;
@@ -130,7 +126,7 @@ impl View {
     }
 
     /// The changes up to the snapshot, oldest first. There are none if the id has never had a document.
-    pub(crate) fn changes_from_last_purge(&self, id: &DocId, kinds: &[Kind]) -> Result<Vec<ChangeRef>> {
+    fn changes_from_last_purge(&self, id: &DocId, kinds: &[Kind]) -> Result<Vec<ChangeRef>> {
         let segments = self.all_segments();
         let kind = |&(_, place, ordinal): &ChangeRef| segments[place as usize].rows.kind(ordinal);
         let mut changes = purge::changes_to(segments, id.as_str(), kinds, Snapshot(0))?;

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, header};
 use tideline_api::{Attribute, Secret, USER_HEADER};
 use tideline_model::{
     AccessFilter, AccessRole, Author, Change, CollectionId, DocId, Document, Error, ErrorCode, Grant,
-    GroupGrant, Reader, Result, Scope, Snapshot, Write,
+    GroupGrant, Result, Scope, Write,
 };
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState};
@@ -363,29 +363,6 @@ impl Caller {
     /// The key's grant, if a filter or scopes confine it. Every search and report must be given this.
     pub fn confinement(&self) -> Option<Grant> {
         Some(self.grant()).filter(|grant| grant.is_confined()).cloned()
-    }
-
-    /// The caller, if that is a person whose own patches could keep a document in their sight. Every read must heed this.
-    pub fn reader(&self) -> Option<Arc<Reader>> {
-        let Self::Person(Person { token, .. }) = self else { return None };
-        let grant = self.group_grant().filter(|it| it.grant.access_filter.is_some())?.grant.clone();
-        Some(Arc::new(Reader {
-            person: token.name[..].into(),
-            grant,
-            groups: token.groups.clone(),
-            now: now(),
-        }))
-    }
-
-    /// Those of the documents that a read of `snapshot` has just found which must count as absent after all.
-    pub async fn self_kept_among(
-        &self,
-        app: &App,
-        collection: &str,
-        ids: &[DocId],
-        snapshot: Snapshot,
-    ) -> Result<BTreeSet<DocId>> {
-        app.node.searcher.self_kept_among(collection, ids, Some(snapshot), self.reader().as_deref()).await
     }
 
     /// Prefixes a request id with the key's name, so that no key can cancel another key's search or

@@ -68,7 +68,6 @@ pub async fn search_all(
         timeout: deadline.time_left(),
         request_id,
         grant: caller.confinement(),
-        reader: caller.reader(),
         ..Options::default()
     };
     let count = |copies, (place, it): (usize, &SearchRequest)| {

@@ -1,7 +1,6 @@
 //! The routes that write, patch and fetch documents.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
@@ -11,7 +10,7 @@ use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
     AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, GroupGrant, LeftOut, Pacer, PatchByFilter,
-    Ranking, Reader, Result, Schema, Scope, Search, Snapshot, Value,
+    Ranking, Result, Schema, Scope, Search, Snapshot, Value,
 };
 use tideline_node::ChangeGuard;
 use tideline_node::WriteTarget;
@@ -40,7 +39,6 @@ pub(super) struct Destination {
     access_filter: Option<AccessFilter>,
     filter_made_for: Option<CollectionId>,
     may_hide: bool,
-    reader: Option<Arc<Reader>>,
     author: Author,
 }
 
@@ -63,7 +61,6 @@ impl Destination {
             access_filter,
             filter_made_for,
             may_hide: caller.grant().may_hide(),
-            reader: caller.reader(),
             author: caller.author(user),
         })
     }
@@ -78,7 +75,6 @@ impl Destination {
             filter_made_for: self.filter_made_for,
             may_hide: self.may_hide,
             left_out: None,
-            reader: self.reader.as_ref(),
             author: Some(&self.author),
         }
     }
@@ -316,9 +312,7 @@ async fn fetch(
     let pace = &mut Pacer::within(&app.node.env.memory.room_for_searches());
     let document = match (document.filter(|_| !left_out.contains(&id)), access_filter) {
         (Some(document), Some(access_filter)) => {
-            let is_shown = access_filter.allows(&document, pace).await?
-                && caller.self_kept_among(app, name, std::slice::from_ref(&id), snapshot).await?.is_empty();
-            is_shown.then_some(document)
+            access_filter.allows(&document, pace).await?.then_some(document)
         }
         (document, _) => document,
     };

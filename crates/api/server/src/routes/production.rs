@@ -44,8 +44,7 @@ pub async fn sign(
     let deadline = KeyWait::default().deadline(None);
     let second = SecondSnapshot { app: &app, caller: &caller, collection: &collection, deadline };
     let left_out = second.without_receipt(snapshot, search.scope.as_ref()).await?;
-    let options =
-        Options { grant: caller.confinement(), reader: caller.reader(), left_out, ..Options::default() };
+    let options = Options { grant: caller.confinement(), left_out, ..Options::default() };
     let hits = Box::pin(app.node.searcher.search(&collection, search, options)).await?.hits;
     caller.confirm(&app).await?;
     let bytes = hits.iter().flat_map(|hit| &hit.document).map(|document| document.text.len() as u64).sum();

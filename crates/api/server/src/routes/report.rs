@@ -90,15 +90,10 @@ async fn report(
         }
     };
     caller.grant().check_scope(report.scope.as_ref())?;
-    let options = Options {
-        timeout: deadline.time_left(),
-        grant: caller.confinement(),
-        reader: caller.reader(),
-        ..Options::default()
-    };
+    let options =
+        Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() };
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
     let key = deadline.cover(app.node.signer.key()).await?;
-    let request = request.without(&reported.self_kept);
     let receipt = Receipt::for_report(name, &request, &reported, asked_at);
     let receipt = issued_to(&caller, &app.node, report.scope.clone().map(|scope| scope.value), receipt);
     let findings = request.findings(&report.read_under(reported.token_rule)?, reported.figures);

@@ -12,8 +12,8 @@ use tideline_api::{
 };
 use tideline_model::scope_chain::ChainMask;
 use tideline_model::{
-    AccessRole, Answer, CollectionId, Digest, DocId, Error, ErrorCode, Grant, LeftOut, Query, Report, Result,
-    Scope, Search,
+    AccessRole, Answer, CollectionId, Digest, Error, ErrorCode, Grant, LeftOut, Query, Report, Result, Scope,
+    Search,
 };
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
@@ -114,7 +114,6 @@ pub async fn rerun(
     let options = Options {
         timeout: deadline.time_left(),
         grant: caller.confinement(),
-        reader: caller.reader(),
         left_out,
         ..Options::default()
     };
@@ -178,7 +177,6 @@ async fn answer_again(
     .await?;
     check_chain(node, receipt, answer.chain)?;
     receipt.check_token_rule(answer.token_rule)?;
-    let mismatch = blaming_self_kept(mismatch, &answer.self_kept);
     receipt.is_for_answer(&answer).then_some(answer).ok_or(mismatch)
 }
 
@@ -200,10 +198,7 @@ async fn findings_again(
     check_chain(node, receipt, reported.chain)?;
     receipt.check_token_rule(reported.token_rule)?;
     let findings = request.findings(&report.clone().read_under(reported.token_rule)?, reported.figures);
-    receipt
-        .is_for_findings(&findings)
-        .then_some(findings)
-        .ok_or(blaming_self_kept(mismatch, &reported.self_kept))
+    receipt.is_for_findings(&findings).then_some(findings).ok_or(mismatch)
 }
 
 /// Makes the `first` attempt, and if that meets a purge, `salvage` in the time that is left. With the
@@ -225,11 +220,6 @@ where
         }
         outcome => Ok((outcome?, if hides_any { hidden_since() } else { another_answer() })),
     }
-}
-
-/// Another answer is no sign of damage if the rerun has left these documents out.
-fn blaming_self_kept(mismatch: Error, self_kept: &[DocId]) -> Error {
-    if self_kept.is_empty() || mismatch.code == ErrorCode::SnapshotPurged { mismatch } else { hidden_since() }
 }
 
 fn hidden_since() -> Error {

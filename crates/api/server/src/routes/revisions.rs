@@ -77,15 +77,9 @@ async fn look_up(app: &App, caller: Caller, name: String, id: DocId, page: Page)
     }
     let caller = caller.for_ids(app, &name, std::slice::from_ref(&id)).await?;
     let absent = Error::new(ErrorCode::NotFound, format!("{name} has had no document {:?}", id.as_str()));
-    let (snapshot, page) = app
-        .node
-        .searcher
-        .revisions(&name, id.clone(), caller.grant(), (page.before.map(Snapshot), limit))
-        .await?;
-    let page = match page {
-        Some(page) if caller.self_kept_among(app, &name, &[id], snapshot).await?.is_empty() => page,
-        _ => return Err(absent.into()),
-    };
+    let (snapshot, page) =
+        app.node.searcher.revisions(&name, id, caller.grant(), (page.before.map(Snapshot), limit)).await?;
+    let page = page.ok_or(absent)?;
     let response =
         app.responses.send(page.bytes, move || to_json(&DocumentHistory::new(snapshot, page))).await?;
     Ok(with_audited_snapshot(name, snapshot, response))

@@ -81,7 +81,6 @@ impl ReplyForm {
     ) -> Vec<u8> {
         let may_go_back = node.log.cluster_state().version() < Version::V5;
         let request = if may_go_back { self.request.for_version_4() } else { self.request };
-        let request = request.without(&answer.self_kept);
         let receipt =
             Receipt { hidden: self.hidden, ..Receipt::new(collection, &request, &answer, asked_at) };
         let receipt = issued_to(caller, node, request.scope.map(Into::into), receipt);
@@ -135,15 +134,8 @@ pub async fn search(
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let window = form.request.fusion_window();
-    let options = Options {
-        timeout,
-        request_id,
-        is_watched,
-        grant: caller.confinement(),
-        reader: caller.reader(),
-        left_out,
-        is_rerun: false,
-    };
+    let options =
+        Options { timeout, request_id, is_watched, grant: caller.confinement(), left_out, is_rerun: false };
     let candidates = app.responses.reserve(&search)?;
     // This future is large. Boxed, it isn't copied by each layer above, and costs a refusal nothing.
     let mut answer = Box::pin(app.node.searcher.search(&name, search, options)).await?;

@@ -105,7 +105,7 @@ async fn may_have_deleted(
         Some(access_filter) => access_filter.validated_filter(&schema)?,
         None => Filter::And(Vec::new()),
     };
-    app.node.searcher.may_have_deleted(name, sought, access, caller.reader().as_deref()).await.map(Some)
+    app.node.searcher.may_have_deleted(name, sought, access).await.map(Some)
 }
 
 async fn may_see(app: &App, caller: &Caller, name: &str, id: &DocId, snapshot: Snapshot) -> Result<bool> {
@@ -117,6 +117,5 @@ async fn may_see(app: &App, caller: &Caller, name: &str, id: &DocId, snapshot: S
         found => found?.1,
     };
     let Some(document) = document else { return Ok(false) };
-    Ok(access_filter.allows(&document, &mut Pacer::within(&app.node.env.memory.room_for_searches())).await?
-        && caller.self_kept_among(app, name, std::slice::from_ref(id), snapshot).await?.is_empty())
+    access_filter.allows(&document, &mut Pacer::within(&app.node.env.memory.room_for_searches())).await
 }

@@ -4,8 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
     CollectionId, Digest, DocId, Error, Filter, Include, Lineage, PastQuery, RankKey, RevisionQuery, Scope,
-    Score, SelfAdmissionQuery, SelfKeptQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics,
-    TallyQuery, TextQuery,
+    Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -151,9 +150,6 @@ pub enum Task {
     Groups(String),
     /// Like `Groups`, with an `Option<BestPassage>` for this vector.
     BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
-    /// Answered with a list of `SelfKept`, as of this earlier snapshot and the request's. It looks only at the
-    /// requested ids, if there are any. It needs version 6.
-    SelfKept(Snapshot, Box<SelfKeptQuery>),
 }
 
 impl Task {
@@ -178,7 +174,6 @@ impl Task {
             | Task::Revisions(_)
             | Task::ScopesToErase
             | Task::SelfAdmitted(_)
-            | Task::SelfKept(..)
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersionsWith(_)

@@ -37,7 +37,6 @@ pub(crate) enum ShardAnswer {
 impl Coordinator<'_> {
     pub async fn report(&mut self, report: Report) -> Result<ReportResult> {
         let mut report = self.collection.schema.validate_report(report)?;
-        let self_kept = self.leave_out_self_kept(report.scope.as_ref());
         self.left_out.narrow_report(&mut report);
         self.require_version_5(report.feature_of_version_5()).await?;
         let Report { subject, within, scope, .. } = report;
@@ -56,7 +55,6 @@ impl Coordinator<'_> {
             chain,
             token_rule: self.collection.schema.token_rule,
             figures,
-            self_kept,
         })
     }
 

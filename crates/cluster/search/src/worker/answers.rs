@@ -31,7 +31,18 @@ impl LeafTask {
                 let share = worker.statistics(&view, text).await?;
                 encode(&(share, worker.terms_within(&view, text, filter, &self.room).await?))
             }
-            Task::Lifetimes => self.lifetimes(view, part).await?,
+            Task::Lifetimes => {
+                let (ids, room) = (part.ids.clone(), self.room.clone());
+                let lifetimes = move || {
+                    let changes = ids.iter().map(|id| view.supersessions(id)).sum::<Result<usize>>()?;
+                    let _held = room.hold(changes * past::LISTED_CHANGE_BYTES)?;
+                    ids.iter()
+                        .map(|id| view.lifetimes(id))
+                        .collect::<Result<Vec<_>>>()
+                        .map(|all| encode(&all))
+                };
+                worker.env.compute(0, lifetimes).await?
+            }
             Task::Presence(_) | Task::Standings(..) | Task::LastVersions | Task::LastVersionsWith(_) => {
                 self.look_up(view, part, task).await?
             }
@@ -40,11 +51,9 @@ impl LeafTask {
                 worker.shelves.replay(&view, *earlier, &self.room).await?;
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
-            Task::HiddenSince(..)
-            | Task::Revisions(_)
-            | Task::ScopesToErase
-            | Task::SelfAdmitted(_)
-            | Task::SelfKept(..) => self.look_back(view, part, task).await?,
+            Task::HiddenSince(..) | Task::Revisions(_) | Task::ScopesToErase | Task::SelfAdmitted(_) => {
+                self.look_back(view, part, task).await?
+            }
             Task::MayHaveDeleted(sought, access) => {
                 let _held = self.room.hold(view.bytes_to_judge_deletions())?;
                 encode(&hidden::may_have_deleted(&worker.env, view, sought.clone(), access.clone()).await?)
@@ -78,18 +87,8 @@ impl LeafTask {
         })
     }
 
-    async fn lifetimes(&self, view: View, part: &ShardRequest) -> Result<Bytes> {
-        let (ids, room) = (part.ids.clone(), self.room.clone());
-        let lifetimes = move || {
-            let changes = ids.iter().map(|id| view.supersessions(id)).sum::<Result<usize>>()?;
-            let _held = room.hold(changes * past::LISTED_CHANGE_BYTES)?;
-            ids.iter().map(|id| view.lifetimes(id)).collect::<Result<Vec<_>>>().map(|all| encode(&all))
-        };
-        self.worker.env.compute(0, lifetimes).await
-    }
-
     async fn look_back(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {
-        if let Task::HiddenSince(earlier, ..) | Task::SelfKept(earlier, _) = task {
+        if let Task::HiddenSince(earlier, ..) = task {
             self.worker.shelves.replay(&view, *earlier, &self.room).await?;
         }
         let answer = super::pasts::answer(view, task.clone(), part.ids.clone(), Pacer::within(&self.room));

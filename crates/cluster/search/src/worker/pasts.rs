@@ -23,7 +23,6 @@ pub(super) async fn answer(view: View, task: Task, ids: Vec<DocId>, mut pace: Pa
             Ok(encode(&pages))
         }
         Task::SelfAdmitted(query) => Ok(encode(&view.self_admitted(&ids, &query, &mut pace).await?)),
-        Task::SelfKept(earlier, query) => Ok(encode(&view.self_kept(ids, earlier, &query, &mut pace).await?)),
         Task::ScopesToErase => {
             let mut scopes = Vec::new();
             for id in &ids {

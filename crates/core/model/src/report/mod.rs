@@ -54,8 +54,6 @@ pub struct ReportResult {
     /// The rule of the collection that was counted.
     pub token_rule: TokenRule,
     pub figures: Figures,
-    /// The documents of its scope that were left out as [self-kept](crate::SelfKeeping). Its receipt must exclude them.
-    pub self_kept: Vec<crate::DocId>,
 }
 
 /// A pattern that can stand for several tokens, and the `text` attribute that it is searched in, if

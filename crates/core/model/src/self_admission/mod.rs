@@ -7,7 +7,6 @@
 //! The rule reads only the document's history and the one grant. So it holds whichever groups the person's earlier
 //! tokens had.
 
-mod reading;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +15,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::reading::{Reader, SelfKeeping, SelfKeptQuery};
 use crate::{Author, Change, Document, Grant, Pacer, Patch, Result, Schema, ValidatedAccessFilter};
 
 /// Asks whether a person has brought a document into a grant's filter.
@@ -95,13 +93,9 @@ impl<'a> SelfAdmission<'a> {
 
     /// Whether the person could have made this patch under the grant itself.
     async fn allows(&self, patch: &Patch, twins: &Twins, pace: &mut Pacer) -> Result<bool> {
-        Ok(self.may_make(patch)
+        Ok(self.query.grant.check_patch(patch.edit.operations().map(|(name, _)| name)).is_ok()
             && self.shows(&twins.real, pace).await?
             && self.shows(&twins.unaided, pace).await?)
-    }
-
-    fn may_make(&self, patch: &Patch) -> bool {
-        self.query.grant.check_patch(patch.edit.operations().map(|(name, _)| name)).is_ok()
     }
 
     async fn shows(&self, document: &Document, pace: &mut Pacer) -> Result<bool> {

@@ -133,7 +133,6 @@ pub async fn run(
             Err(error) if has_families && is_due_to_a_mark(&error) && page_size < Search::MAX_K => {
                 page_size = Search::MAX_K
             }
-            Err(error) if error.is::<FilterChanged>() => {}
             outcome => break (draft, marked, outcome?),
         }
     };
@@ -324,17 +323,6 @@ struct Pages<'a> {
     may_skip: bool,
 }
 
-/// A node has added to the filter of a later page, to leave out a document that has become self-kept. The receipts
-/// would not verify as pages of one search, so they are read again.
-#[derive(Debug)]
-struct FilterChanged;
-
-impl std::fmt::Display for FilterChanged {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("the pages have different filters")
-    }
-}
-
 struct Totals {
     snapshot: Snapshot,
     /// The first page's second snapshot, if it has one.
@@ -364,7 +352,7 @@ impl Pages<'_> {
         self.request.count = false;
         self.request.fingerprint = page.fingerprint.clone();
         let wanted = count.min(limit);
-        let (mut hits, filter) = (0, page.receipt.search()?.filter);
+        let mut hits = 0;
         let bar = progress_bar(wanted);
         loop {
             let after = page.hits.last().map(|last| last.after());
@@ -375,10 +363,11 @@ impl Pages<'_> {
             let Some(after) = after.filter(|_| hits < wanted) else { break };
             self.request.after = Some(after);
             page = self.next(limit - hits).await?;
-            ensure!(page.receipt.hidden.is_none() || page.receipt.search()?.filter == filter, FilterChanged);
         }
         bar.finish_and_clear();
-        ensure!(hits == wanted || page.receipt.hidden.is_none(), later_marks::HIDDEN_SINCE);
+        // The fingerprint of `collapse` has shown that no match is hidden.
+        let is_whole = self.request.collapse.is_some() && self.request.fingerprint.is_some();
+        ensure!(hits == wanted || is_whole || page.receipt.hidden.is_none(), later_marks::HIDDEN_SINCE);
         // Under a limit, another match moves up for each one that is hidden between two pages.
         if wanted < count && self.request.after.is_some() && page.receipt.hidden.is_some() {
             self.request = SearchRequest { after: None, count: true, ..self.request };

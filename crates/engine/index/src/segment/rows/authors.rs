@@ -73,15 +73,6 @@ impl<'a> AuthorReader<'a> {
         Ok(authors)
     }
 
-    /// How many writes have an author.
-    pub fn count(&self) -> u32 {
-        self.count
-    }
-
-    pub fn write(&mut self, place: u32) -> Result<(Snapshot, Author)> {
-        Ok((Snapshot(self.entry(place)?[0]), self.author(place)?))
-    }
-
     fn entry(&mut self, place: u32) -> Result<[u64; 4]> {
         let start = place as usize * ENTRY_BYTES;
         let words = self.writes.read(start..start + ENTRY_BYTES)?.as_chunks().0;
