@@ -9,7 +9,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -84,29 +84,9 @@ impl AuditFiles {
         let shares_disk = others.iter().any(|other| device_of(other) == device_of(folder));
         let folder = folder.to_owned();
         let mut files = Self { folder, shares_disk, file_bytes, newest: None, allocated_bytes: 0 };
-        if Space::in_folder(&files.folder, shares_disk).is_ok_and(|it| it.free_bytes < 4 * SET_ASIDE_BYTES) {
-            files.go_on_in_newest().ok();
-        }
         // A node must be able to start on a failing disk. The first line will try again.
         files.make_room(0).ok();
         Ok(files)
-    }
-
-    /// Keeps the room that the last process had set aside. On a full disk, a new file would not get all of it back.
-    fn go_on_in_newest(&mut self) -> io::Result<()> {
-        let path = file_path(&self.folder, newest_number(&self.folder)?);
-        let mut file = File::options().read(true).append(true).open(path)?;
-        flock(&file, FlockOperation::NonBlockingLockExclusive)?;
-        let mut last = *b"\n";
-        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
-        if last != *b"\n" {
-            file.write_all(b"\n")?;
-        }
-        let metadata = file.metadata()?;
-        // Blocks that only describe the file are counted too, and take less than a step.
-        self.allocated_bytes = metadata.blocks() * 512 / STEP_BYTES * STEP_BYTES;
-        self.newest = Some(Arc::new(OpenFile { bytes: metadata.len().into(), ..OpenFile::new(file) }));
-        Ok(())
     }
 
     pub fn shares_disk(&self) -> bool {
@@ -283,20 +263,6 @@ async fn sync_soon(open: Arc<OpenFile>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[cfg(target_os = "linux")]
-    #[tokio::test]
-    async fn going_on_in_the_newest_file_keeps_its_room_and_ends_a_torn_line() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = file_path(folder.path(), 1);
-        let mut files = AuditFiles::open(folder.path(), &[], FILE_BYTES).unwrap();
-        (&files.newest.take().unwrap().file).write_all(b"torn").unwrap();
-        files.allocated_bytes = 0;
-        files.go_on_in_newest().unwrap();
-        assert_eq!(files.allocated_bytes, SET_ASIDE_BYTES);
-        files.append(b"next\n").unwrap();
-        assert_eq!(fs::read_to_string(path).unwrap(), "torn\nnext\n");
-    }
 
     #[tokio::test]
     async fn a_full_file_and_a_restart_each_begin_a_new_file() {
