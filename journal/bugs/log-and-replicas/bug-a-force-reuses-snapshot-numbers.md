@@ -12,6 +12,9 @@ No log runs that fast, so none is ever ahead of the clock. The state keeps the s
 At first a force skipped 10^12 positions. That fell short if the lost stretch had a restore, and put a restored cluster 116 days ahead of the clock, beyond the next restore's skip.
 That count is now only for a force whose clock is plainly wrong: before 2025, or behind the log. A restore that added it could pass the limit on restored numbers.
 
+A model that tested this found that one force in 50 skipped nothing. A command had reached the leader before it had any cluster state, so it opened as an ordinary one. It now waits for that state
+(`a_forced_leader_that_is_asked_at_once_still_begins_its_lineage`).
+
 **Test.** `test_a_snapshot_that_a_force_has_lost_shows_no_other_documents`, and the two after it.
 
 **Cost.** Snapshots have 15 digits after a force. It needs version 6. If the lost history had a skip of its own, the clock must not be behind the one that made it.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
@@ -52,6 +52,11 @@ impl Voter {
         let raft = self.raft().filter(Raft::is_leader).ok_or(LeaderError::NotLeading)?;
         match request {
             LeaderRequest::Commit(commands) => {
+                // The opening is made from the cluster state, which a leader lacks until it has applied its first entry.
+                let lacks_state = self.context.tail.lineage() < self.store.lineage();
+                if lacks_state && !self.leadership.confirmations.share(confirm(&raft)).boxed().await {
+                    return Err(LeaderError::NotLeading);
+                }
                 self.admit(&raft, &commands, binding.map(|binding| binding.ticket)).await?;
                 let Some(&Command::Once { ticket, .. }) = commands.first().map(Arc::as_ref) else {
                     return self.propose(&raft, commands).await;

@@ -297,3 +297,19 @@ async fn a_leader_that_applies_late_gives_the_sender_of_a_copy_no_cause_for_an_a
     assert!(commit(1).await.unwrap().is_ok());
     assert!(tail.check_confirmed(tail.position(), seen_by_follower), "{:?}", tail.alarm());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_leader_that_is_asked_at_once_still_begins_its_lineage() {
+    let (voter, _) = new_voter().await;
+    voter.recover().await.unwrap();
+    let confirmed = Command::Confirm(tideline_state::Safeguard::Access, Default::default());
+    let entry = Entry { log_id: log_id(3), payload: EntryPayload::Normal(Arc::new(confirmed).into()) };
+    let forced = Vote::new(Tip::end_of(Default::default()).term + 1, NOBODY);
+    voter.store.write([JournalRecord::Entry(entry), JournalRecord::Vote(forced)]);
+    let raft = voter.start_raft().await.unwrap();
+    voter.tell(NodeId(1), RaftRequest::Campaign);
+    raft.wait(None).metrics(|now| now.state.is_leader(), "elected").await.unwrap();
+    let tick = LeaderRequest::Commit(vec![Arc::new(Command::Tick(1))]);
+    assert!(voter.serve(tick, None).await.is_ok());
+    assert!(voter.context.tail.cluster_state().position().0 > 1 << 32);
+}
