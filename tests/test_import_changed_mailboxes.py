@@ -151,11 +151,29 @@ def test_a_mailbox_is_known_when_its_folder_is_given(cluster, reviewed):
     check_repeat(cluster, cases, "ken", 2)
 
 
-def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed):
+def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed, request):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch lunch advice clawback")))
-    check_repeat(
-        cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4, "--new-mail"
+    flags = ["--new-mail"] * (request.node.callspec.params["reviewed"] == "numbered ids")
+    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4, *flags)
+
+
+def test_a_message_that_now_gets_a_date_is_not_doubled(cluster, mail):  # noqa: F811
+    content = ENVELOPE + b"Message-ID: <a@x>\nDate: 7 Dec 2001 10:00 IST\n\nHold\n"
+    words = ["import", mail.name, save("Inbox.mbox", content), LAY, "--create"]
+    cluster.run(*words, "--read-as=sent:IST=")
+    [held] = documents(cluster, mail.name).values()
+    older = cluster.client().create_collection(uuid.uuid4().hex, attributes=kinds(cluster, mail.name))
+    older.write([held | {"id": "M-" + "0" * 24}])
+    assert "may be the message" in cluster.refuse(
+        "import", older.name, *words[2:], "--read-as=sent:IST=+05:30"
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_renamed_mailbox_brings_no_purged_mail_back(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
+    cluster.run("import", cases.name, save("Old.mbox", mailbox(b"clawback")), LAY, "--rejects=rejects.jsonl")
+    assert not texts(cases, text="clawback")
 
 
 def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed):

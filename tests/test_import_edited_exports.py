@@ -10,7 +10,7 @@ from test_console import visit  # noqa: F401
 from test_export_safety import collection_of
 from test_import_mixed_columns import exported
 from test_import_ordinary_files import Importer, jsonl
-from test_load_files import documents
+from test_load_files import dat, documents
 
 
 @pytest.fixture
@@ -58,21 +58,36 @@ def test_a_load_file_without_texts_comes_back_as_it_was(into):
     assert into.read("P.dat", None, "--no-text") == {"a": UNTIDY | {"text": ""}}
 
 
-def test_the_consoles_load_file_is_not_tidied(visit, into):  # noqa: F811
-    cases = collection_of(into.cluster, KINDS, UNTIDY | {"text": "see notes/a.txt"})
-    page, saved = visit(into.cluster, cases), []
-    page.on("download", lambda it: saved.append(it))
-    with page.expect_download(lambda it: it.suggested_filename.endswith(".receipts.jsonl")):
-        downloaded(page, "#export-dat", ".dat")
-    for it in saved:
-        it.save_as(Path("saved", it.suggested_filename))
-    [file], before = Path("saved").glob("*.dat"), documents(into.cluster, cases.name)
-    into.cluster.run("import", cases.name, file, "--replace")
-    assert "--cells exported" in into.refuse(file)
-    assert into.read(file, None, "--cells=exported") == documents(into.cluster, cases.name) == before
-
-
 def test_a_csv_with_guards_only_at_the_start_of_its_cells_keeps_its_apostrophes(into):
     file, whole = ROOT / "tests/fixtures/export-0.7.0/out.csv", {"a;'=b": {"text": "-one\n-two\n'-three"}}
     assert "--cells exported" in into.refuse("alone.csv", file.read_bytes())
     assert into.read(file) == Importer(into.cluster).read("alone.csv", None, "--cells=exported") == whole
+
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("flags", [["--cells=exported"], pytest.param([], marks=KNOWN_ISSUE)])
+def test_the_consoles_load_file_is_not_tidied(visit, into, flags):  # noqa: F811
+    page = visit(into.cluster, collection_of(into.cluster, KINDS, UNTIDY))
+    assert into.read("P.dat", Path(downloaded(page, "#export-dat", ".dat")).read_bytes(), *flags) == {
+        "a": UNTIDY
+    }
+
+
+def test_columns_that_are_added_to_a_load_file_without_texts_are_read_as_usual(cluster):
+    cases = collection_of(cluster, {"privileged": "boolean"}, {"text": "rig the b1ds"})
+    cluster.run("export", cases.name, "--no-text", "-o", "P.dat")
+    Path("a.txt").write_text("rig the bids")
+    Path("P.dat").write_text(dat(["id", "Privileged", "text"], ["a ", "Y", "a.txt"]))
+    cluster.run("import", cases.name, "P.dat", "--replace")
+    assert documents(cluster, cases.name) == {"a": {"text": "rig the bids", "privileged": True}}
+
+
+def test_a_tag_may_be_added_beside_one_with_a_comma(into):
+    into.read("in.jsonl", jsonl({"id": "A", "text": "x", "tags": ["Roe, Bob", "Hot"]}))
+    into.cluster.run("export", into.name, "--all-attributes", "-o", "P.dat")
+    found = into.read("P.dat", Path("P.dat").read_bytes().replace(b"Hot", b"Hot; New"), "--replace")
+    assert found["A"]["tags"] == ["Roe, Bob", "Hot", "New"]

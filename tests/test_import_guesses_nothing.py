@@ -203,3 +203,13 @@ def test_replies_that_name_only_their_parents_share_a_thread(into):
     found = into.read("in.mbox", b"".join(ENVELOPE + HEADERS + head + b"\nHello\n\n" for head in heads))
     threads = {it["message_id"][0]: it["thread"] for it in found.values()}
     assert {threads[it] for it in "1234"} == {"1@x"} and threads["8"] == threads["9"] != "1@x"
+
+
+def test_an_impossible_offset_of_a_zone_is_refused(into):
+    assert "offset" in into.refuse("a.eml", "Date: 7 Dec 2001 10:00 BST\n\nHold\n", "--read-as=sent:BST=+60")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_mail_with_a_malformed_date_gets_one_or_is_named(into):
+    found = into.read("a.eml", "Date: 7 Dec 2001 10:00 +-0500\n\nHold\n", "--rejects=rejects.jsonl")
+    assert all("sent" in it for it in found.values())

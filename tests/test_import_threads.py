@@ -1,5 +1,7 @@
 """A thread has one name, however its messages are spread over imports."""
 
+import re
+
 import pytest
 
 from test_import_again import new_key
@@ -54,3 +56,28 @@ def test_a_key_with_scopes_finds_threads_in_all_of_them(into):
     read_each(into, "abc", "--cluster-by=custodian")
     key = new_key(into.cluster, collections=[into.name], scopes=["abc", "c"])
     assert {it["thread"] for it in read_each(into, "c", key)} == {"a@x"}
+
+
+def test_a_replacement_splits_no_thread(into):
+    read_each(into, "a d abcd")
+    assert (
+        len({it["thread"] for it in read_each(into, "abcd", "--replace") if it["custodian"] == "abcd"}) == 1
+    )
+
+
+def without_reply_headers(into, mailboxes):
+    for ids in mailboxes.split():
+        content = re.sub(r"Deal\n(.*\n)In-Reply-To.*\n", r"RE: Deal\n\1", mailbox(ids))
+        found = into.read("in.mbox", content, f"--set=custodian={ids}")
+    return [it for it in found.values() if not it["is_attachment"]]
+
+
+def test_replies_without_headers_share_a_thread_across_imports(into):
+    assert (
+        len({it["thread"] for it in without_reply_headers(into, "a ab c abc") if it["custodian"] != "a"}) == 1
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_first_message_that_came_alone_is_in_the_thread_of_its_subject(into):
+    assert len({it["thread"] for it in without_reply_headers(into, "a ab")}) == 1

@@ -6,6 +6,8 @@
 
 **Cause.** Such a file has no ranks and no paths, so its bytes are those of anyone's load file.
 
-**Fix.** The receipts or the signed list beside it show that it is an export, and so does `--cells exported`.
+**Fix, in part.** A signed list with the file's digest shows that it is an export, and so does `--cells exported`.
+
+**Tried.** The console saves no such list, so its receipts were taken for the sign. But they don't show that the file is unedited. A column `Privileged` that a vendor had added then became a second attribute, and paths were stored as texts. That was worse, and was undone. Without the flag, the test of the console is expected to fail.
 
 **Test.** `test_the_consoles_load_file_is_not_tidied` and `test_a_load_file_without_texts_comes_back_as_it_was`.

@@ -15,8 +15,6 @@ const MAX_MULTIPLES: u32 = 1 << 16;
 pub enum Provenance {
     #[default]
     Unknown,
-    /// It is an export, which may have been edited.
-    Export,
     UneditedExport,
     /// If it is an export, it has been edited.
     Edited,
@@ -37,7 +35,7 @@ impl Guards {
         match provenance {
             _ if !sample.starts_with(br#""rank","#) => Self::Everywhere,
             Provenance::UneditedExport => Self::AtTheStart,
-            Provenance::Unknown | Provenance::Export if begins_table(sample) => Self::Either,
+            Provenance::Unknown if begins_table(sample) => Self::Either,
             _ => Self::Everywhere,
         }
     }
@@ -56,9 +54,7 @@ impl Guards {
 }
 
 pub fn is_export(sample: &[u8], provenance: Provenance) -> bool {
-    begins_table(sample)
-        || provenance == Provenance::UneditedExport
-        || (provenance == Provenance::Export && sample.starts_with("þidþ".as_bytes()))
+    begins_table(sample) || provenance == Provenance::UneditedExport
 }
 
 pub fn is_ranked_table(columns: &[String]) -> bool {

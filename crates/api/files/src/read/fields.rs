@@ -289,6 +289,12 @@ impl Untyped {
             };
             let (spelling, beside) = (spelling_of(name), Beside::default());
             let exported = raw.typed(name, kind, spelling, beside).ok()??;
+            // It is known how an export spells its lists.
+            let spelling = &Spelling {
+                list_separator: spelling.list_separator.or(Some(LIST_SEPARATOR)),
+                backslashes: spelling.backslashes.or(Some(Backslashes::Plain)),
+                ..spelling.clone()
+            };
             let typed = match trimmed(cell) {
                 "" => Ok(None),
                 cell => cells::parse(cell, name, kind, spelling, beside),

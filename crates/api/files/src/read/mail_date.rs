@@ -34,7 +34,9 @@ impl Zones {
         let mut offsets = BTreeMap::new();
         for (name, meant) in meanings.into_iter().flatten().filter(|it| is_abbreviation(it.0)) {
             let read = || {
-                offset(&meant.to_ascii_uppercase()).context("--read-as: a zone is an offset, such as +05:30")
+                offset(&meant.to_ascii_uppercase())
+                    .filter(|it| Date::parse(&format!("2000-01-01T00:00:00{it}")).is_ok())
+                    .context("--read-as: a zone is an offset, such as +05:30")
             };
             offsets.insert(name.to_ascii_uppercase(), (!meant.is_empty()).then(read).transpose()?);
         }

@@ -200,20 +200,16 @@ impl Input {
     }
 }
 
-/// The signed list of an export has its file's digest. The console saves only receipts.
+/// The signed list of an export has its file's digest.
 fn provenance(table: &Path) -> Provenance {
     let Ok(list) = File::open(table.with_added_extension(SIGNED_LIST)) else {
-        return if table.with_extension("receipts.jsonl").exists() {
-            Provenance::Export
-        } else {
-            Provenance::Unknown
-        };
+        return Provenance::Unknown;
     };
     let last_page = BufReader::new(list).lines().map_while(Result::ok).last().unwrap_or_default();
     let last_page: serde_json::Value = serde_json::from_str(&last_page).unwrap_or_default();
     match sha256_of_file(table) {
         Ok(digest) if last_page["file"] == digest.to_string() => Provenance::UneditedExport,
-        _ => Provenance::Export,
+        _ => Provenance::Unknown,
     }
 }
 

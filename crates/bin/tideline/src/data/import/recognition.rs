@@ -258,12 +258,14 @@ impl<'a> Recognizer<'a> {
         CONTENT.into_iter().map(|name| self.fields.attribute_of(name)).chain(custodians.map(String::as_str))
     }
 
-    /// A collection may have been filled before it had an attribute for digests.
+    /// A collection may have been filled before it had an attribute for digests, or before a date's zone was explained.
     fn is_alike(&self, message: &Record, hit: &HitBody) -> bool {
         let held = |name| self.value_of(hit, name);
-        let [id, digest] = ["message_id", "body_digest"].map(|name| self.fields.attribute_of(name));
-        let mut compared =
-            self.compared_attributes().filter(|&name| name != digest || held(digest).is_some());
+        let [id, digest, sent] =
+            ["message_id", "body_digest", "sent"].map(|name| self.fields.attribute_of(name));
+        let mut compared = self
+            .compared_attributes()
+            .filter(|&name| ![digest, sent].contains(&name) || held(name).is_some());
         let own = |name| message.document.attributes.get(name).cloned().and_then(comparable);
         (held(id).is_some() || held(digest).is_some())
             && compared.all(|name| held(name).and_then(comparable) == own(name))

@@ -77,6 +77,9 @@ impl Survey {
             let held_ids = HashSet::<&DocId>::from_iter(survey.held_ids.values().map(|held| &held.id));
             let is_of_input = |id: &DocId| held_ids.contains(id) || survey.last.contains_key(&short_hash(id));
             survey.threads.look_up(remote, |id| !(arguments.replace && is_of_input(id))).await?;
+            if arguments.replace {
+                survey.threads.keep_whole();
+            }
         }
         totals.without_text = survey.last.values().filter(|last| last.is_blank).count() as u64;
         Ok(survey)

@@ -77,10 +77,17 @@ impl Threads {
         Ok(())
     }
 
+    /// Has each of the import's threads get a single name, even if that parts a copy from its original.
+    pub fn keep_whole(&mut self) {
+        self.held.clear();
+    }
+
     /// Takes each record of mail in order. A copy keeps to its original even if the collection has their thread in pieces.
     pub fn rename(&mut self, record: &mut Record) {
         if let Some([id, thread]) = self.of_message(record) {
             self.current = id.and_then(|id| self.held.get(id)).or_else(|| self.names.get(thread?)).cloned();
+            // Later replies without headers can find their thread only by this name.
+            self.current.take_if(|_| thread.is_some_and(|it| it.starts_with("subject-")));
         }
         if let Some((value, name)) =
             record.document.attributes.get_mut(&self.attributes[1]).zip(self.current.clone())
