@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from support import eventually
+from test_history_memory import is_done_merging
 from test_small_requests import MAIL, leave_unread, make_mail, must, when_there_is_room
 from test_strangers_and_audit import CASES, Node, wait_until_idle
 
@@ -88,3 +90,20 @@ def test_a_batch_whose_searches_are_only_in_each_others_way_is_not_too_large(nod
     search = {"filter": {"related": {"by": "family", "to": {"match": "price"}}}, "k": 1, "count": True}
     for size in [128, 160, 200] * 6:
         assert node.ask(node.key, f"POST {MAIL}/searches", {"searches": [search] * size})[0] in (200, 429)
+
+
+def test_the_columns_of_sorts_keep_no_small_search_out(node):
+    wide, names = "/v1/collections/wide", [f"a{number}" for number in range(20)]
+    must(node, f"PUT {wide}", {"shards": 2, "attributes": dict.fromkeys(names, "keyword")})
+    for first in range(0, 30_000, 500):
+        some = [
+            {"id": str(first + n), "attributes": {it: os.urandom(60).hex() for it in names}}
+            for n in range(500)
+        ]
+        eventually(
+            "room", lambda some=some: node.ask(node.key, f"POST {wide}/write", {"upsert": some})[0] == 200
+        )
+    eventually("the merges to end", lambda: is_done_merging(node))
+    for name in names[1:]:
+        assert node.ask(node.key, f"POST {wide}/search", {"sort": {"by": name}, "k": 1})[0] in (200, 429)
+    must(node, f"POST {wide}/search", {"filter": {"eq": {"a0": "x"}}})

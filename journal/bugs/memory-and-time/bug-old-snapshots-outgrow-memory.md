@@ -11,6 +11,8 @@
 **What that missed.** A model that tested the fix took a node of 128 MiB to 223 with one search by a confined key, and to 153 with a filter on long keywords.
 The check for hidden documents read in every file with a later removal. It reserved each from the pool for searches, which had room again as soon as the file was read. Columns were not reserved at all.
 The check now skips files that began after the snapshot. Whatever a search leaves in memory, columns included, is read only if the process has room for it (`Room::hold_for_cache`).
+A sort without a filter still skipped that, and its columns then kept small searches out. It now reserves too, and a node beyond 90% frees its columns
+(`test_the_columns_of_sorts_keep_no_small_search_out`).
 
 **Test.** `test_searches_of_old_snapshots_reserve_the_files_of_history_that_they_read` and `test_old_snapshots_keep_a_node_within_its_limit`.
 

@@ -24,8 +24,11 @@ impl SegmentView {
 
     /// Whether so many patches have changed the attribute that it should get [`Self::fold_patches`] before
     /// it is read.
+    /// So it must if the column is large and not in memory, since only that step reserves for it.
     pub fn must_fold(&self, attribute: &str) -> bool {
-        self.patched().must_fold(attribute, self.snapshot, self.max_unfolded_patches)
+        const LARGE_COLUMN_BYTES: u64 = 64 << 10;
+        self.segment.memory_to_read_column(attribute) > LARGE_COLUMN_BYTES
+            || self.patched().must_fold(attribute, self.snapshot, self.max_unfolded_patches)
     }
 
     /// Works those patches into a column, in steps. Reading the attribute would do the same, but couldn't

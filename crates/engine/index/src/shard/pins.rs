@@ -41,6 +41,14 @@ impl ShardStore {
         self.state().segments.iter().filter(|segment| segment.release_if_unused()).count() > 0
     }
 
+    /// Frees all columns that can be read again. The first pass only makes them count as idle.
+    pub fn release_columns(&self) {
+        for segment in self.state().segments.iter() {
+            segment.release_idle_columns();
+            segment.release_idle_columns();
+        }
+    }
+
     /// Frees the columns and the old segments that nothing has used since the last call.
     pub fn release_unused(&self) {
         self.state().segments.iter().for_each(|segment| segment.release_idle_columns());

@@ -69,6 +69,14 @@ impl Replication {
             replica.update_memory();
         }
         memory.refresh();
+        // Most searches need columns, so those go only when the node is close to its limit.
+        if memory.used_bytes() > memory.limit_bytes() / 10 * 9 {
+            for replica in self.replicas() {
+                replica.index().inspect(|index| index.release_columns());
+                replica.update_memory();
+            }
+            memory.refresh();
+        }
         true
     }
 
