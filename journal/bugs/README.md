@@ -176,6 +176,14 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A snapshot that a force had lost showed other documents after a restore](log-and-replicas/bug-restore-answers-a-snapshot-that-a-force-lost.md)
 - [Two lone nodes with their configurations in one folder shared `cluster-id`](log-and-replicas/bug-configurations-share-a-cluster-id.md)
 - [Open bugs that trials of the fixes found](log-and-replicas/open-bugs-of-the-fixes.md)
+- [An added node had no audit log](log-and-replicas/bug-added-node-has-no-audit-log.md)
+- [Cancellations that were sent together got `overloaded`](log-and-replicas/bug-cancellations-refuse-each-other.md)
+- [A lone voter without marks served another cluster's data](log-and-replicas/bug-empty-marks-vouch-for-foreign-data.md)
+- [A request that had waited in a paused node undid what came after it](log-and-replicas/bug-late-request-undoes-a-later-one.md)
+- [A new leader ended the wait for the rest of a zone](log-and-replicas/bug-new-leader-ends-the-zone-wait.md)
+- [Seeds on copies from before their first start founded a second cluster](log-and-replicas/bug-seeds-found-a-second-cluster.md)
+- [Five hosts in three zones stopped when the zone with three of them was lost](log-and-replicas/bug-three-of-five-votes-in-one-zone.md)
+- [Checks that no longer ran, and showed no bug once they did](log-and-replicas/checks-that-showed-no-bug.md)
 
 ## Import and export
 
@@ -328,6 +336,25 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The same JSONL file again emptied a text](import-and-export/bug-repeat-empties-a-text.md)
 - [A load file or mail with an underscore was skipped unnamed](import-and-export/bug-underscore-hides-a-load-file.md)
 - [A date took the wrong zone, or lost its time](import-and-export/bug-zone-of-an-unused-time.md)
+- [A bulk tag reached a family that was to be withheld](import-and-export/bug-bulk-tag-misses-a-hidden-member.md)
+- [Tag all sent its patch after Cancel](import-and-export/bug-cancel-does-not-stop-tag-all.md)
+- [The console's load file was tidied on import](import-and-export/bug-consoles-load-file-is-tidied.md)
+- [Two custodians' copies of a message got different threads](import-and-export/bug-copies-get-different-threads.md)
+- [A message was split within its Content-Length](import-and-export/bug-envelope-within-a-lone-length.md)
+- [Records that shared a list all got its last values](import-and-export/bug-generator-reuses-a-list.md)
+- [Mail without an extension beside a table was skipped unnamed](import-and-export/bug-hidden-mail-beside-a-table.md)
+- [An upload wrote long after Ctrl-C](import-and-export/bug-interrupted-upload-writes-later.md)
+- [A late copy of a load that had written nothing overwrote a later write](import-and-export/bug-late-copy-of-an-idle-load.md)
+- [A load file's encoding garbled its text files](import-and-export/bug-load-files-encoding-garbles-its-texts.md)
+- [A mark within metadata did not stop an export](import-and-export/bug-marks-within-metadata.md)
+- [More ended an export without a word](import-and-export/bug-more-ends-an-export.md)
+- [A CSV export of 0.7.0 lost an apostrophe on import](import-and-export/bug-older-csv-loses-an-apostrophe.md)
+- [Mail that is pasted with its envelope splits a plain message](import-and-export/bug-pasted-envelope-splits-a-message.md)
+- [Purged mail of 0.7.0 came back with other flags](import-and-export/bug-purged-mail-with-other-flags.md)
+- [The export of a rerun had a family that was marked since](import-and-export/bug-rerun-exports-a-withheld-family.md)
+- [The rerun of a sample exported the whole population](import-and-export/bug-rerun-of-a-sample-exports-all.md)
+- [A phone's messages were not embedded](import-and-export/bug-sent-and-received-are-not-embedded.md)
+- [A spreadsheet's term with a comma ran as a phrase](import-and-export/bug-term-with-a-comma-runs-as-a-phrase.md)
 
 ## Archives, receipts and purges
 
@@ -437,6 +464,14 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A user's `manifest.json` stopped backups and restores](archives-and-purges/bug-users-manifest-stops-backups.md)
 - [`verify` rejected true answers of a half-upgraded cluster](archives-and-purges/bug-verify-rejects-answers-of-an-upgrade.md)
 - [Bugs of archives and receipts that stay open](archives-and-purges/open-bugs-of-archives.md)
+- [The `backup` of 0.7.0 was not refused by an upgraded node](archives-and-purges/bug-backup-across-releases-is-not-refused.md)
+- [After a restore, a backup erased a hold that only its archive had](archives-and-purges/bug-backup-erases-a-hold-after-a-restore.md)
+- [A repeated encryption succeeded although the plain files were still there](archives-and-purges/bug-encryption-forgets-plain-files.md)
+- [After a force, a purge ended although a stopped node had the text](archives-and-purges/bug-erasing-omits-a-node-after-a-force.md)
+- [A killed backup's upload brought purged text back](archives-and-purges/bug-late-upload-brings-purged-text-back.md)
+- [The kept files of a lost collection kept every purge from ending](archives-and-purges/bug-lost-collection-stops-all-purges.md)
+- [For a shard that served, `restore --lost-shard` said to drop the collection](archives-and-purges/bug-lost-shard-advises-a-drop.md)
+- [A restore that went on with a fork's archive swallowed a write](archives-and-purges/bug-restore-goes-on-with-a-fork.md)
 
 ## Access and connections
 
@@ -503,6 +538,12 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Tokens without a grant could fill the audit log](access/bug-tokens-without-a-grant-fill-the-audit-log.md)
 - [`versions` forgot a person's second group](access/bug-versions-forgets-a-group.md)
 - [Leaks that were weighed and left](access/leaks-that-were-weighed.md)
+- [A search overran its deadline while its audit line was synced](access/bug-audit-sync-overruns-a-deadline.md)
+- [A mark on any document ended a confined key's paging](access/bug-mark-ends-paging.md)
+- [A provider's new key under an old id was refused for a minute](access/bug-new-key-under-an-old-id.md)
+- [A confined key overrode a patch that was made while it could not see the document](access/bug-override-after-a-lifted-mark.md)
+- [A repeated change could undo a colleague's](access/bug-repeated-change-undoes-a-colleagues.md)
+- [Restarts on a full disk used up the root key's room in the audit log](access/bug-restarts-shrink-the-audit-reserve.md)
 
 ## Memory and time
 
@@ -597,7 +638,6 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A full disk stopped revocations, and with one restart the whole cluster](memory-and-time/bug-full-disk-stops-the-log.md)
 - [A hedge gave up live work for an absent replica](memory-and-time/bug-hedge-to-an-absent-replica.md)
 - [A key's long filter stalled its node](memory-and-time/bug-keys-filter-stalls-a-node.md)
-- [Three needless refusals (open)](memory-and-time/bug-needless-refusals.md)
 - [A hung disk took its node past the memory limit](memory-and-time/bug-notes-pile-up-behind-a-hung-disk.md)
 - [Searches of old snapshots took a node past its memory limit](memory-and-time/bug-old-snapshots-outgrow-memory.md)
 - [The spare file kept no room on a file system that compresses](memory-and-time/bug-spare-file-compresses.md)
@@ -606,3 +646,14 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Most routes didn't count their unread answers](memory-and-time/bug-unread-answers.md)
 - [A nearly full node never reran an old receipt](memory-and-time/bug-full-node-refuses-old-receipts.md)
 - [The test of backup requests depended on its random draws](memory-and-time/bug-backup-test-depends-on-its-draws.md)
+- [The shares that clients are assured of took a full node past its memory limit](memory-and-time/bug-answers-pass-a-full-nodes-limit.md)
+- [A checked write starves beside a document that keeps changing (open)](memory-and-time/bug-checked-write-starves.md)
+- [Ctrl-C could hang the blocking client for ever](memory-and-time/bug-ctrl-c-hangs-the-client.md)
+- [Searches of old snapshots stopped all writes to a node](memory-and-time/bug-history-stops-writes.md)
+- [Over HTTP/2, a search waited for another request's timeout](memory-and-time/bug-http2-ignores-the-timeout.md)
+- [Idempotency keys took a voter that didn't lead past its memory limit](memory-and-time/bug-keys-outgrow-a-follower.md)
+- [A large frame on a slow link got other requests refused with `no_quorum`](memory-and-time/bug-large-frame-holds-up-the-log.md)
+- [A large write never got through a link of 10 Mbit/s](memory-and-time/bug-large-write-on-a-slow-link.md)
+- [Just above the highest rate, searches are late instead of refused (open)](memory-and-time/bug-late-instead-of-refused.md)
+- [The tests of the memory limit were changed after they had failed (no bug)](memory-and-time/bug-memory-tests-were-loosened.md)
+- [A search failed if its node was paused across a split's switch](memory-and-time/bug-search-paused-across-a-split.md)
