@@ -355,6 +355,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The rerun of a sample exported the whole population](import-and-export/bug-rerun-of-a-sample-exports-all.md)
 - [A phone's messages were not embedded](import-and-export/bug-sent-and-received-are-not-embedded.md)
 - [A spreadsheet's term with a comma ran as a phrase](import-and-export/bug-term-with-a-comma-runs-as-a-phrase.md)
+- [The export of a reviewer's rerun search has a family that was marked since (open)](import-and-export/bug-rerun-of-a-filtered-receipt-exports-a-family.md)
+- [A chat's message of three numbers is not embedded (open)](import-and-export/bug-three-numbers-pass-for-a-time.md)
 
 ## Archives, receipts and purges
 
