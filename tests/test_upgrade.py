@@ -317,7 +317,11 @@ def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade(previou
         receipts = firm.receipts(REQUESTS[:2])
         firm.write(delete=["A012", "deleted"], patch=[{"id": "A001", "remove": {"tags": ["smokinggun"]}}])
         receipts += firm.receipts(REQUESTS[:2])
-        assert_verdict(firm.disclose(receipts, "--with-attributes", "tags"), 4, "with 10 withheld")
+        refusal = cluster.refuse(*firm.disclosing(receipts, "--accept", "--with-attributes", "tags")[1])
+        doubts = [it.strip() for it in refusal.splitlines() if it.strip().startswith("receipt ")]
+        assert doubts == ['receipt 2, 4: a vector that may be that of a purged document, such as "A011"']
+        package = firm.disclose(receipts, "--accept-contents", "--with-attributes", "tags")
+        assert_verdict(package, 4, "with 10 withheld")
         assert_verdict(firm.disclose(firm.receipts(REQUESTS[:1], scope="matter99")), 0)
         unaffected = firm.receipts([("search", {"text": "acmeword"})])
         firm.call("POST", "/purge", {"ids": ["advice1"]})

@@ -14,6 +14,8 @@ To refuse every change after a stall would be simpler, but a busy machine stalls
 
 **Test.** Those in `tests/test_late_requests.py`.
 
+As a layer of its own, the guard made each waiting search larger, and a node with thousands of them reached 131 MiB of 128. `test_the_http2_requests_of_all_connections_share_one_bound` showed that.
+
 **Cost.** One header each way. For five seconds after a stall, a client without it can get a needless `overloaded`, and so can any purge or load if others have purged meanwhile.
 
 **What is left.** A request without the header that waits anywhere else is byte for byte a new one, so no node can refuse it. The second case of `test_requests_that_waited_in_the_network_undo_nothing` is expected to fail.

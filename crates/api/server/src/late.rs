@@ -5,11 +5,12 @@
 //! A client dates its request by repeating the last position that a node gave it. For one that doesn't, the node knows
 //! only of its own [stalls](crate::stalls).
 
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use axum::RequestExt;
-use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::extract::{MatchedPath, RawPathParams, Request};
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -36,22 +37,25 @@ struct Change {
     is_refused: AtomicBool,
 }
 
-pub async fn refuse_late_changes(
-    State(app): State<Arc<App>>,
-    route: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
+/// Runs a routed request. Thousands of searches may wait in here, so the future holds no copy of the request, as an
+/// `async fn` or a layer of its own would.
+pub fn run_unless_late(app: &Arc<App>, request: Request, next: Next) -> impl Future<Output = Response> {
+    let route = request.extensions().get::<MatchedPath>().cloned();
     // The other routes are open to strangers, who must not learn how busy the cluster is.
-    let tells_position = route.as_str().starts_with("/v1/") && route.as_str() != "/v1/sign-in";
-    let mut response = match request.method().is_safe() || is_search(route.as_str()) {
-        true => next.run(request).await,
-        false => guard(app.clone(), route, request, next).await,
+    let tells_position =
+        route.as_ref().is_some_and(|it| it.as_str().starts_with("/v1/") && it.as_str() != "/v1/sign-in");
+    let change = route.filter(|it| !request.method().is_safe() && !is_search(it.as_str()));
+    let served: Pin<Box<dyn Future<Output = Response> + Send>> = match change {
+        Some(route) => Box::pin(guard(app.clone(), route, request, next)),
+        None => Box::pin(next.run(request)),
     };
-    if tells_position {
-        response.headers_mut().insert(POSITION_HEADER, app.node.log.cluster_state().position().0.into());
+    async move {
+        let mut response = served.await;
+        if tells_position {
+            response.headers_mut().insert(POSITION_HEADER, app.node.log.cluster_state().position().0.into());
+        }
+        response
     }
-    response
 }
 
 async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Next) -> Response {

@@ -43,13 +43,14 @@ use permissions::{Permission, is_repair, required_permission};
 use crate::App;
 use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};
 use crate::body::discard;
+use crate::late::run_unless_late;
 use crate::listener::{Streams, ThreadWait, keep_until_read, reserve_read_ahead};
 use crate::observe::RequestId;
 use crate::reply::{ErrorResponse, status_of};
 
 /// A request whose caller has been identified.
 struct AuthenticatedRequest<'a> {
-    app: &'a App,
+    app: &'a Arc<App>,
     caller: Caller,
     permission: Permission,
     /// The collection that the path names, or the empty string if it names none.
@@ -92,7 +93,7 @@ pub async fn authorize(
     let destroys = suspension::destroys(method.as_str(), route.as_str());
     let is_repair = is_repair(method.as_str(), route.as_str());
     if permission == Permission::Nothing {
-        return next.run(request).await;
+        return run_unless_late(&app, request, next).await;
     }
     // Requests for the cluster's status aren't logged, so that an operator can always see it.
     let audit = app.audit.as_ref().filter(|_| permission != Permission::Overview);
@@ -192,7 +193,8 @@ impl AuthenticatedRequest<'_> {
         let mut response = match entered {
             Ok(allowed) => {
                 request.extensions_mut().insert(allowed.clone());
-                self.leave(&allowed, next.run(request).await)
+                let response = run_unless_late(self.app, request, next).await;
+                self.leave(&allowed, response)
             }
             Err(error) => refuse(request, error).await,
         };

@@ -47,7 +47,6 @@ use utoipa_axum::routes;
 
 use crate::App;
 use crate::auth::{authorize, refuse_unrouted, user_parameter};
-use crate::late::refuse_late_changes;
 use crate::observe::observe;
 use crate::reply::{encoded, to_json};
 
@@ -136,7 +135,6 @@ pub fn router(app: Arc<App>) -> Router {
     let description = Bytes::from(to_json(&defaults::in_words(&description)));
     router
         .route("/openapi.json", get(move || async move { encoded(description) }))
-        .route_layer(middleware::from_fn_with_state(app.clone(), refuse_late_changes))
         .route_layer(middleware::from_fn_with_state(app.clone(), authorize))
         .merge(console::router())
         .method_not_allowed_fallback(|app, method, uri, request| {

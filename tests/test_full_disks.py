@@ -1,4 +1,4 @@
-"""Open bugs of disks that another program keeps full."""
+"""Disks that another program keeps full."""
 
 import os
 import subprocess
@@ -7,10 +7,6 @@ from contextlib import suppress
 import pytest
 
 from support import Cluster
-
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
 
 
 @pytest.fixture
