@@ -12,7 +12,6 @@ mod body;
 mod budget;
 mod extract;
 mod filter_copies;
-mod late;
 mod listener;
 mod metrics;
 mod models;

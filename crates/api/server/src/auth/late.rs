@@ -1,4 +1,4 @@
-//! The middleware that keeps a request from undoing what was done after it was sent.
+//! The guard that keeps a request from undoing what was done after it was sent.
 //!
 //! A request can wait in the network or in a paused node, while its client gives up and takes it back through another
 //! node. So a change is refused if what it acts on has been made, dropped or set anew since it may have been sent.
@@ -20,8 +20,8 @@ use tideline_node::ChangeGuard;
 use tideline_state::ClusterState;
 use tokio::time::Instant;
 
+use super::permissions::is_search;
 use crate::App;
-use crate::auth::is_search;
 
 const COLLECTION: &str = "/v1/collections/{name}";
 
