@@ -54,6 +54,30 @@ def test_sent_and_received_are_embedded_unless_they_say_only_when_or_by_which_se
     assert [request["input"] for request in endpoint.requests] == [["\n".join(chat)]]
 
 
+def test_a_message_of_three_numbers_is_embedded(node, endpoint):  # noqa: F811
+    times = [
+        "12/7/2001 10:00 AM",
+        "07.12.01",
+        "07-Dec-2001 23:14:00-08:00",
+        "Fri Dec  7 13:14:00 2001",
+        "10:02",
+    ]
+    said = [
+        "$1,500,000",
+        "1,500,000",
+        "1.500.000",
+        "713-555-0100",
+        "500 at 31.25",
+        "$5 today",
+        "60:40",
+        "5 10 15",
+    ]
+    text = "\n".join(["From: +1 555 0100", "To: +1 555 0101", *(f"Sent: {it}" for it in times + said)])
+    endpoint.requests.clear()
+    node.client().collection("mail").upload([{"id": "prices", "text": text}])
+    assert [request["input"] for request in endpoint.requests] == [["\n".join(f"Sent: {it}" for it in said)]]
+
+
 def test_an_upload_that_is_run_again_embeds_the_later_record_of_a_repeated_id(node, endpoint):  # noqa: F811
     records = [{"id": "a", "text": "draft"}, {"id": "a", "text": SENTENCE * 10}]
     mail, calls = node.client(retry_for_s=0).collection("mail"), itertools.count()

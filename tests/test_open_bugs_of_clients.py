@@ -1,4 +1,4 @@
-"""Known issues of the console and of embedding."""
+"""Known issues of the console."""
 
 import pytest
 from playwright.sync_api import expect
@@ -8,7 +8,6 @@ from support import eventually
 from test_console import visit  # noqa: F401
 from test_console_acts_on_what_was_shown import families
 from test_console_reruns_and_waits import begin_export, rerun
-from test_long_texts import endpoint, node  # noqa: F401
 from test_sign_on import UNMARKED, mark
 
 pytestmark = pytest.mark.xfail(
@@ -29,10 +28,3 @@ def test_the_rerun_of_a_reviewers_search_exports_no_withheld_family(visit, clust
     begin_export(page)
     eventually("the export's end", lambda: "Nothing was exported" in page.text_content("body") or files)
     assert files == []
-
-
-def test_a_message_of_three_numbers_is_embedded(node, endpoint):  # noqa: F811
-    endpoint.requests.clear()
-    text = "From: +1 555 0100\nTo: +1 555 0101\nSent: $1,500,000\nSent: deal"
-    node.client().collection("mail").upload([{"id": "a", "text": text}])
-    assert "$1,500,000" in endpoint.requests[0]["input"][0]

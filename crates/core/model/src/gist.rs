@@ -24,9 +24,10 @@ const TRANSPORT_PREFIXES: [&str; 11] = [
     "thread-index",
     "dkim-",
 ];
-/// A time is written with these words, or with their first three letters or more.
-const WORDS_OF_TIME: &str = "monday tuesday wednesday thursday friday saturday sunday january february march \
-    april may june july august september october november december today yesterday now at st nd rd th am pm a.m p.m \
+const MONTHS: &str = "january february march april may june july august september october november december";
+/// A time is written with those and these words, or with their first three letters or more.
+const WORDS_OF_TIME: &str = "monday tuesday wednesday thursday friday saturday sunday \
+    today yesterday now at st nd rd th am pm a.m p.m \
     t z utc gmt est edt cst cdt mst mdt pst pdt bst cet cest eastern central mountain pacific standard daylight time";
 
 /// A text without its messages' headers, but for their subjects. A block of headers may also come after a banner, or
@@ -160,16 +161,45 @@ fn is_stamp(value: &str) -> bool {
 }
 
 fn is_time(text: &str) -> bool {
-    let is_known = |word: &str| {
-        WORDS_OF_TIME.split(' ').any(|known| known == word || (word.len() >= 3 && known.starts_with(word)))
+    let is_among = |list: &str, word: &str| {
+        list.split(' ').any(|known| known == word || (word.len() >= 3 && known.starts_with(word)))
     };
     let text = text.to_ascii_lowercase();
     let pieces = text.split(|it: char| !it.is_alphabetic() && it != '.');
-    let mut words = pieces.map(|piece| piece.trim_matches('.')).filter(|word| !word.is_empty()).peekable();
-    let numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|number| !number.is_empty()).count();
-    // One or two bare numbers may be a price.
-    let is_dated = words.peek().is_some() || numbers >= 3 || (numbers == 2 && text.contains(':'));
-    text.trim().is_empty() || (is_dated && words.all(is_known))
+    let words: Vec<_> = pieces.map(|piece| piece.trim_matches('.')).filter(|word| !word.is_empty()).collect();
+    let names_month = words.iter().any(|word| is_among(MONTHS, word));
+    text.trim().is_empty()
+        || (text.contains(char::is_alphanumeric)
+            && text
+                .chars()
+                .all(|it| it.is_ascii_alphanumeric() || it.is_whitespace() || ",()+-./:".contains(it))
+            && words.iter().all(|word| is_among(MONTHS, word) || is_among(WORDS_OF_TIME, word))
+            && has_only_numbers_of_a_time(&text, names_month))
+}
+
+/// Whether each number has a place in one date, one time of day and its zone. Any other may be a price or a phone's.
+fn has_only_numbers_of_a_time(text: &str, names_month: bool) -> bool {
+    let (mut has_day, mut has_year, mut has_clock, mut has_zone) = (false, false, false, false);
+    let fills = |place: &mut bool| !std::mem::replace(place, true);
+    let runs = text.split(|it: char| !it.is_ascii_digit() && !"+-./:".contains(it));
+    runs.filter(|run| run.contains(char::is_numeric)).all(|run| {
+        let digits = || run.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
+        let numbers: Vec<u32> = digits().map(|it| it.parse().unwrap_or(u32::MAX)).collect();
+        if has_clock && run.starts_with(['+', '-']) {
+            return digits().map(str::len).sum::<usize>() <= 4 && fills(&mut has_zone);
+        }
+        if run.contains(':') {
+            return matches!(numbers[..], [0..24, 0..60, ..]) && fills(&mut has_clock);
+        }
+        match numbers[..] {
+            [1..=31] if names_month && !has_day => fills(&mut has_day),
+            [0..100 | 1900..2100] if names_month => fills(&mut has_year),
+            [1900..2100, 1..=12, 1..=31]
+            | [1..=12, 1..=31, 0..100 | 1900..2100]
+            | [1..=31, 1..=12, 0..100 | 1900..2100] => fills(&mut has_day) && fills(&mut has_year),
+            _ => false,
+        }
+    })
 }
 
 /// A message can look like a list too, so the line above must show that its list goes on.
