@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from support import TIMEOUT_S
 from test_import_loses_nothing import ENVELOPE, HEADERS, HTML, multipart
 from test_import_ordinary_files import Importer, jsonl, save
 from test_load_files import dat
@@ -209,7 +210,16 @@ def test_an_impossible_offset_of_a_zone_is_refused(into):
     assert "offset" in into.refuse("a.eml", "Date: 7 Dec 2001 10:00 BST\n\nHold\n", "--read-as=sent:BST=+60")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_mail_with_a_malformed_date_gets_one_or_is_named(into):
     found = into.read("a.eml", "Date: 7 Dec 2001 10:00 +-0500\n\nHold\n", "--rejects=rejects.jsonl")
-    assert all("sent" in it for it in found.values())
+    assert [it["sent"] for it in found.values()] == ["2001-12-07T15:00:00.000Z"]
+
+
+@pytest.mark.parametrize("outer", ["", "From: a@x.com\nContent-Type: message/rfc822\n\n"])
+@pytest.mark.parametrize("date", ["31 Feb 2001 10:00 +0000", "03/04/2001 10:00", "7 Dec 2001 10:00 0530"])
+def test_mail_whose_date_has_no_single_reading_is_imported_and_named(into, date, outer):
+    file = save("a.eml", f"{outer}Date: {date}\n\nHold\n")
+    process = into.cluster.spawn("import", into.name, file, "--create")
+    summary, said = process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == 0 and "Ranges of dates will miss 1 message," in summary
+    assert said.count(f'message a.eml: the date "{date}"') == 1

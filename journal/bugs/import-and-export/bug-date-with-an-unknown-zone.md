@@ -6,7 +6,7 @@
 
 **Cause.** Few names of zones were known, and any other made the date absent without a word.
 
-**Fix.** The usual names with one meaning are read. `IST` and `BST` have several, and even the day in UTC depends on the zone. So a message whose date lacks only the meaning of an abbreviation is a bad record, until `--read-as 'sent:IST=+05:30'` gives it. A header that is malformed, such as one with `+-0500` or 31 February, has no reading to choose. It still gives no date, and `{"not": {"exists": "sent"}}` lists such messages. So does a zone that is spelt out in unknown words.
+**Fix.** The usual names with one meaning are read. `IST` and `BST` have several, and even the day in UTC depends on the zone. So a message whose date lacks only the meaning of an abbreviation is a bad record, until `--read-as 'sent:IST=+05:30'` gives it. [Malformed headers](bug-malformed-date-is-dropped-silently.md) are another matter.
 
 **Test.** `test_a_date_may_name_any_zone_that_has_one_meaning` and `test_mail_with_an_ambiguous_zone_loses_no_date_unasked`.
 

@@ -9,7 +9,7 @@ use tideline_model::{AttributeKind, Digest};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
-use super::mail_date::Zones;
+use super::mail_date::{Sent, Zones};
 use super::mime::{self, Content, Part};
 use super::threads::{Replies, digest_of_words, spelt};
 use super::{Record, calendar, charset, html, mail_date, transfer};
@@ -20,6 +20,7 @@ const MAX_MEMBERS: usize = 100_000;
 const MAX_DEPTH: usize = 100;
 /// What an encoded attached message counts for in that depth, since each one is held as a copy.
 const ENCODED_DEPTH: usize = 20;
+const MAX_QUOTED_CHARACTERS: usize = 100;
 
 /// The attribute that copies of a message or of an attachment share.
 pub const BODY_DIGEST: &str = "body_digest";
@@ -49,11 +50,18 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
 
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
-pub fn records(raw: &[u8], id: &str, source: &str, replies: &Replies, zones: &Zones) -> Result<Vec<Record>> {
+/// With them come those of their Date headers that can't be read.
+pub fn records(
+    raw: &[u8],
+    id: &str,
+    source: &str,
+    replies: &Replies,
+    zones: &Zones,
+) -> Result<(Vec<Record>, Vec<String>)> {
     let part = Part::parse(raw);
     let message = part.headers();
     ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
-    let mut family = Family { members: Vec::new(), uuencoded: Vec::new(), zones };
+    let mut family = Family { members: Vec::new(), uuencoded: Vec::new(), unread_dates: Vec::new(), zones };
     family.add_message(&part, 0)?;
     let shared = fields(json!({
         "family": id,
@@ -61,13 +69,14 @@ pub fn records(raw: &[u8], id: &str, source: &str, replies: &Replies, zones: &Zo
         "thread": replies.thread_of(&message).as_deref().unwrap_or(id),
         "source": source,
     }));
+    let unread_dates = family.unread_dates;
     let mut family: Vec<Record> = family.members.into_iter().chain(family.uuencoded).collect();
     for (place, member) in family.iter_mut().enumerate() {
         let id = if place == 0 { id.to_owned() } else { format!("{id}.{place:04}") };
         member.extend(fields(json!({"id": id, "is_attachment": place > 0})));
         member.extend(shared.clone());
     }
-    Ok(family)
+    Ok((family, unread_dates))
 }
 
 pub fn is_mail(message: &Message) -> bool {
@@ -79,6 +88,7 @@ struct Family<'a> {
     /// Files that were found within texts. They are numbered last, so that the other members have the ids
     /// that older versions gave them.
     uuencoded: Vec<Record>,
+    unread_dates: Vec<String>,
     zones: &'a Zones,
 }
 
@@ -112,7 +122,13 @@ impl Family<'_> {
             Position { parent: "", is_first: true, is_in_alternative: false, depth },
             &mut body,
         )?;
-        self.members[place] = message_record(&part.headers(), &body, self.zones)?;
+        let message = part.headers();
+        self.members[place] = message_record(&message, &body, self.zones)?;
+        if let Some(written) = message.header_raw("Date")
+            && let Sent::Unreadable = mail_date::parse(written, self.zones)?
+        {
+            self.unread_dates.push(written.trim().chars().take(MAX_QUOTED_CHARACTERS).collect());
+        }
         Ok(())
     }
 
@@ -427,7 +443,8 @@ fn is_placeholder(group: &str) -> bool {
 /// `None` for a date that can't be read. It is still in the text, as it was written.
 fn sent(message: &Message, zones: &Zones) -> Result<Option<String>> {
     let Some(written) = message.header_raw("Date") else { return Ok(None) };
-    Ok(mail_date::parse(written, zones)?.map(|date| date.to_string()))
+    let Sent::At(date) = mail_date::parse(written, zones)? else { return Ok(None) };
+    Ok(Some(date.to_string()))
 }
 
 fn fields(object: Value) -> Record {

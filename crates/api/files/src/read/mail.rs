@@ -56,6 +56,7 @@ pub struct Messages {
     source: String,
     /// The members of its family that have yet to be returned.
     family: VecDeque<Record>,
+    unread_dates: Arc<[String]>,
     constants: String,
     replies: Arc<Replies>,
     zones: Zones,
@@ -84,6 +85,7 @@ impl Messages {
             is_joined: false,
             source: String::new(),
             family: VecDeque::new(),
+            unread_dates: Arc::default(),
             constants: serde_json::to_string(&options.fields.constants)?,
             zones: Zones::new(sent, options.fields.read_as.get(sent))?,
             content_lengths: options.content_lengths,
@@ -220,7 +222,10 @@ impl Messages {
 
     fn read_family(&mut self, (identity, bytes): Identified) -> Result<Vec<Record>> {
         let identity = self.identity.insert(Arc::new(identity.counted(&mut self.copies)));
-        family::records(&bytes, identity.id().as_str(), &self.source, &self.replies, &self.zones)
+        let (records, unread_dates) =
+            family::records(&bytes, identity.id().as_str(), &self.source, &self.replies, &self.zones)?;
+        self.unread_dates = unread_dates.into();
+        Ok(records)
     }
 }
 
@@ -277,6 +282,7 @@ impl Records for Messages {
         let is_first = identity.place.is_some_and(|place| place.number == 1 && place.piece == 1);
         Some(MailOrigin {
             identity,
+            unread_dates: self.unread_dates.clone(),
             former_file: self.former_id.clone().filter(|_| is_first),
             former_source: self.former_id.as_ref().map(|_| self.file_name().to_owned()),
             former_hosts: self.former_id.iter().chain(&self.joined_ids).cloned().collect(),

@@ -44,25 +44,33 @@ impl Zones {
     }
 }
 
+/// What a Date header says.
+pub enum Sent {
+    At(Date),
+    /// The user has said that mail with its zone gets no date.
+    Waived,
+    Unreadable,
+}
+
 /// A time without a zone is taken for UTC. It fails if all that is missing is the meaning of a zone's abbreviation.
-pub fn parse(written: &str, zones: &Zones) -> Result<Option<Date>> {
+pub fn parse(written: &str, zones: &Zones) -> Result<Sent> {
     // Some programs write RFC 3339 where RFC 5322 belongs.
     if let Ok(date) = Date::parse(written.trim()) {
-        return Ok(Some(date));
+        return Ok(Sent::At(date));
     }
-    let Some((time, zone)) = time_and_zone(written) else { return Ok(None) };
-    let at = |offset: &str| Date::parse(&format!("{time}{offset}")).ok();
+    let Some((time, zone)) = time_and_zone(written) else { return Ok(Sent::Unreadable) };
+    let at = |offset: &str| Date::parse(&format!("{time}{offset}")).map_or(Sent::Unreadable, Sent::At);
     let name = zone.trim_matches('"');
     if let Some(meant) = zones.offsets.get(name).cloned().or_else(|| offset(&zone).map(Some)) {
-        return Ok(meant.as_deref().and_then(at));
+        return Ok(meant.as_deref().map_or(Sent::Waived, at));
     }
     ensure!(
-        !is_abbreviation(name) || at("Z").is_none(),
+        !is_abbreviation(name) || matches!(at("Z"), Sent::Unreadable),
         "the zone {name} of its date has no single meaning; give its offset, as in --read-as '{0}:{name}=+05:30', \
          or leave such mail without a date by --read-as '{0}:{name}='",
         zones.attribute
     );
-    Ok(None)
+    Ok(Sent::Unreadable)
 }
 
 fn is_abbreviation(zone: &str) -> bool {
@@ -71,7 +79,8 @@ fn is_abbreviation(zone: &str) -> bool {
 
 /// The time as `2001-12-07T23:14:00`, and the words that are left for its zone.
 fn time_and_zone(written: &str) -> Option<(String, String)> {
-    let written = written.to_ascii_uppercase().replace(',', " ");
+    // Some programs put a plus before any offset, even a negative one.
+    let written = written.to_ascii_uppercase().replace(',', " ").replace("+-", "-");
     let (date, comment) = written.split_once('(').unwrap_or((&written, ""));
     let (comment, after_comment) = comment.rsplit_once(')').unwrap_or((comment, ""));
     let mut words: Vec<&str> = date.split_whitespace().chain(after_comment.split_whitespace()).collect();
@@ -120,7 +129,7 @@ fn number(word: &str) -> Option<u32> {
     word.parse().ok().filter(|_| word.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
-/// As `2001-12-07`. Short years are read as RFC 5322 says.
+/// As `2001-12-07`. Short years are read as RFC 5322 says, also if they are padded, as in `0102`.
 fn day(words: &[&str]) -> Option<String> {
     let &[first, second, year] = words else { return None };
     let (month, day, year) = match (month(first), month(second)) {
@@ -131,7 +140,7 @@ fn day(words: &[&str]) -> Option<String> {
     };
     let year = match (number(year)?, year.len()) {
         (year @ 0..50, 2) => year + 2000,
-        (year, 2 | 3) => year + 1900,
+        (year, 2 | 3) | (year @ 100..200, 4) => year + 1900,
         (year @ 1900..=3000, 4) => year,
         _ => return None,
     };

@@ -217,6 +217,8 @@ impl std::error::Error for BadRecord {}
 pub struct MailOrigin {
     /// That of its family's message.
     pub identity: Arc<Identity>,
+    /// The Date headers in its family that can't be read.
+    pub unread_dates: Arc<[String]>,
     /// The id of its whole file as one message, if it is of the first message there.
     pub former_file: Option<DocId>,
     /// The `source` that its file had if that was once taken for one message.

@@ -30,6 +30,8 @@ pub struct Totals {
     /// How many records, written or not, have a field that lost to a patch.
     lost_to_patches: u64,
     pub without_text: u64,
+    /// How many messages have a Date header that can't be read.
+    undated: u64,
     /// A snapshot that holds all that was written or found.
     pub snapshot: Option<Snapshot>,
     rejects: Option<Rejects>,
@@ -66,6 +68,12 @@ impl Totals {
         self.overruled += u64::from(!is_written);
         self.lost_to_patches += 1;
         self.name(record)
+    }
+
+    /// Such a message is not set aside, since a search by words must still find it.
+    pub fn add_undated(&mut self, message: &BadRecord) -> Result<()> {
+        self.undated += 1;
+        Rejects::ON_STANDARD_ERROR.add(message)
     }
 
     fn name(&self, record: &BadRecord) -> Result<()> {
@@ -134,6 +142,10 @@ impl Totals {
             0 => String::new(),
             1 => " 1 record has no text.".to_owned(),
             count => format!(" {count} records have no text."),
+        };
+        let blank = match self.undated {
+            0 => blank,
+            count => format!("{blank} Ranges of dates will miss {}, named above.", counted(count, "message")),
         };
         let remarks = match self.lost_to_patches {
             0 => blank,
