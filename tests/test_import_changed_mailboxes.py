@@ -169,11 +169,60 @@ def test_a_message_that_now_gets_a_date_is_not_doubled(cluster, mail):  # noqa: 
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_renamed_mailbox_brings_no_purged_mail_back(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
     cluster.run("import", cases.name, save("Old.mbox", mailbox(b"clawback")), LAY, "--rejects=rejects.jsonl")
     assert not texts(cases, text="clawback")
+
+
+@pytest.mark.parametrize("kept", [range(60), range(45, 60)], ids=["whole", "compacted"])
+def test_a_renamed_mailbox_adds_all_but_its_purged_mail(cluster, reviewed, kept):
+    words = [b"%d" % it for it in range(57)] + [b"advice", b"clawback", b"last"]
+    cases = reviewed(save("Inbox.mbox", mailbox(b" ".join(words))))
+    save("Old.mbox", mailbox(b" ".join(words[it] for it in kept)))
+    for flags in [[], ["--new-mail", "--replace"]]:
+        assert "2 skipped as deleted or purged" in cluster.run("import", cases.name, "Old.mbox", LAY, *flags)
+        assert not texts(cases, text="clawback")
+        assert len(documents(cluster, cases.name)) == 2 * (59 + len(kept) - 1)
+    cluster.run("import", cases.name, "Old.mbox", LAY, "--bring-back=purged")
+    assert len(texts(cases, text="clawback")) == 2
+
+
+@pytest.mark.parametrize("file", ["ken/cur/%s:2,S", "ken/Inbox/%s.eml"])
+def test_a_renamed_folder_brings_no_purged_mail_back(cluster, reviewed, file):
+    for word in ["advice", "clawback"]:
+        save(file % word, message(word.encode()))
+    cases = reviewed("ken")
+    os.rename("ken", "ken (copy)")
+    cluster.run("import", cases.name, "ken (copy)", LAY)
+    assert not texts(cases, text="clawback")
+
+
+def test_a_renamed_mailbox_brings_no_purged_attachment_back(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback lunch golf")))
+    cluster.run("purge", cases.name, max(texts(cases, text="lunch")), "--yes")
+    cases.write(delete=list(texts(cases, text="golf")))
+    for _ in range(2):
+        cluster.run("import", cases.name, save("Old.mbox", mailbox(b"lunch golf")), LAY)
+        assert [id.count(".") for id in texts(cases, text="lunch")] == [0, 0]
+        assert len(texts(cases, text="golf")) == 2
+
+
+def test_a_copy_of_purged_mail_is_named_if_no_custodian_is_set(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, save("lay.mbox", mailbox(b"advice clawback")), "--create")
+    cluster.run("purge", mail.name, *texts(mail, text="clawback"), "--yes")
+    words = ["import", mail.name, save("skilling.mbox", mailbox(b"golf clawback")), "--create"]
+    assert "skilling.mbox#2: it was purged as" in cluster.refuse(*words)
+    cluster.run(*words, "--set=custodian=skilling")
+    assert len(texts(mail)) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_mailbox_that_was_purged_whole_stays_out_under_another_name(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, save("Inbox.mbox", mailbox(b"clawback")), "--create", LAY)
+    cluster.run("purge", mail.name, *texts(mail), "--yes")
+    cluster.run("import", mail.name, save("Old.mbox", mailbox(b"clawback")), LAY, "--rejects=rejects.jsonl")
+    assert not texts(mail)
 
 
 def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed):

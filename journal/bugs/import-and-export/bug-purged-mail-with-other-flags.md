@@ -8,7 +8,7 @@
 
 **Fix.** An unknown message is a bad record if its mailbox or maildir has numbered ids and the collection has had a purge. Likewise if a document with its Message-ID was deleted. `--new-mail` lets such messages in, while those that are recognized as removed still stay out.
 
-**What no import can know.** If every message of a mailbox was purged and has changed, or the file has a new name, the collection holds nothing that ties it to the input. It is then in the same state as before any new mailbox, and the mail counts as another copy.
+**What no import can know.** If every message of a mailbox was purged and has changed, the collection holds nothing that ties it to the input. It is then in the same state as before any new mailbox, and the mail counts as another copy.
 
 **Test.** `test_a_message_is_known_whatever_its_flags_were` and the four tests after it. `test_a_mailbox_that_was_purged_whole_stays_out_whatever_its_flags_were` is expected to fail: a refusal there would also fail `test_another_mailbox_is_new_after_a_purge`.
 

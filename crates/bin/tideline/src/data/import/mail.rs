@@ -4,6 +4,7 @@
 //! content may therefore be in the collection, or have been removed from it, under another id:
 //!
 //! - It is known by another name of its file, or by a numbered id. [`Recognizer`] finds those.
+//! - It was purged from a file that has since been renamed, or from another mailbox. [`PurgedCopies`] finds those.
 //! - A mailbox was one document if an earlier release, or its having a single message, made it look like one.
 //! - An earlier release joined two messages, or missed an attachment and so gave the later ones other numbers.
 //!
@@ -19,6 +20,7 @@ use tideline_api::{
 use tideline_files::{Fields, MailOrigin};
 use tideline_model::{DocId, Snapshot, Value};
 
+use super::purged::PurgedCopies;
 use super::recognition::{Known, Recognizer, name_and_number, names_custodian};
 use super::records::{BATCH_BYTES, Held, Record, family_of};
 use super::standing::{RECORDS_A_LOOKUP, Standing, outline, standings};
@@ -61,6 +63,7 @@ pub struct MailCheck<'a> {
     remote: &'a Remote,
     fields: &'a Fields,
     recognizer: Recognizer<'a>,
+    purged_copies: PurgedCopies<'a>,
     bring_back: Vec<Removal>,
     /// The records that have yet to be looked up, and their size.
     waiting: (Vec<Record>, usize),
@@ -85,6 +88,7 @@ impl<'a> MailCheck<'a> {
             remote,
             fields,
             recognizer: Recognizer::new(remote, fields),
+            purged_copies: PurgedCopies::new(remote, fields),
             bring_back,
             waiting: Default::default(),
             last_mailbox: None,
@@ -175,6 +179,10 @@ impl<'a> MailCheck<'a> {
                 None => self.judge_family(family, &standings).await?,
             });
         }
+        let is_checked = !self.bring_back.contains(&Removal::Purged);
+        let is_new = |it: &Record| is_checked && standings[&it.document.id] == Standing::New;
+        let purged =
+            self.purged_copies.among(&Vec::from_iter(records.chunk_by(is_same_family)), is_new).await?;
         let mut findings = Findings { verdicts: Vec::new(), held_ids };
         let mut message_id = None;
         for ((id, record), verdict) in own_ids.into_iter().zip(records).zip(verdicts) {
@@ -182,6 +190,7 @@ impl<'a> MailCheck<'a> {
                 message_id = record.document.attributes.get(self.fields.attribute_of("message_id")).cloned();
             }
             let is_stranger = record.document.id == id && standings[&record.family()] == Standing::New;
+            let verdict = verdict.or_else(|| purged.get(&record.document.id).map(|id| self.judge_purged(id)));
             match (verdict, &mut self.strangers) {
                 (Some(verdict), _) => findings.verdicts.push((id, record, verdict)),
                 (None, Some(strangers)) if is_stranger => {
@@ -193,6 +202,17 @@ impl<'a> MailCheck<'a> {
             }
         }
         Ok(findings)
+    }
+
+    /// Without a custodian it may be another's copy, which is not left out unnamed.
+    fn judge_purged(&self, id: &DocId) -> Verdict {
+        match self.recognizer.has_custodian() {
+            true => Verdict::WasRemoved,
+            false => Verdict::Doubtful(format!(
+                "it was purged as {id}, from a file of another name. If you want this copy, import it with its own \
+                 --set custodian=NAME"
+            )),
+        }
     }
 
     /// `lay/Inbox` and `skilling/Inbox` can give the same id, and only the user knows whether that is the same copy.

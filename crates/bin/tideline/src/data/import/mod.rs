@@ -8,6 +8,7 @@ mod history;
 mod input;
 mod mail;
 mod progress;
+mod purged;
 mod recognition;
 mod records;
 mod rejects;

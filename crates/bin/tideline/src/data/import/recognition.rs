@@ -122,7 +122,7 @@ impl<'a> Recognizer<'a> {
         Ok(known)
     }
 
-    fn has_custodian(&self) -> bool {
+    pub fn has_custodian(&self) -> bool {
         self.fields.constants.keys().any(|it| names_custodian(it))
     }
 
@@ -222,31 +222,21 @@ impl<'a> Recognizer<'a> {
     }
 
     async fn numbered_documents(&self, message: &Record) -> Result<Vec<HitBody>> {
-        let (schema, attributes) = (&self.remote.schema, &message.document.attributes);
+        let schema = &self.remote.schema;
         let source = self.fields.attribute_of("source");
-        let constants = attributes.iter().filter(|it| self.fields.constants.contains_key(it.0));
-        let constants =
-            Vec::from_iter(constants.filter(|it| !matches!(it.1, Value::Keywords(_) | Value::Text(_))));
-        if !constants
-            .iter()
-            .map(|it| it.0.as_str())
-            .chain([source])
-            .all(|it| schema.attributes.contains_key(it))
-        {
+        let Some((mut all, scope)) = same_constants(self.remote, self.fields, message)
+            .filter(|_| schema.attributes.contains_key(source))
+        else {
             return Ok(Vec::new());
-        }
+        };
         let in_file =
             |name| json!({"range": {source: {"gte": format!("{name}#0"), "lt": format!("{name}#:")}}});
         let names = &self.mailbox.file.names[..];
         let names = if self.known_files.contains(&names[0]) { &names[..1] } else { names };
-        let mut all = vec![json!({"or": Vec::from_iter(names.iter().map(in_file))})];
-        all.extend(
-            constants.into_iter().map(|(name, it)| json!({"eq": {name: Attribute::from(it.clone())}})),
-        );
+        all.push(json!({"or": Vec::from_iter(names.iter().map(in_file))}));
         let wanted =
             self.compared_attributes().chain([source]).filter(|it| schema.attributes.contains_key(*it));
         let wanted = BTreeSet::from_iter(wanted.map(str::to_owned)).into_iter().collect();
-        let scope = schema.cluster_by.as_ref().and_then(|name| attributes.get(name)).cloned().map(Into::into);
         let mut hits = documents_passing(self.remote, json!({"and": all}), scope, wanted).await?;
         hits.retain(|hit| Identity::is_numbered(&hit.id));
         Ok(hits)
@@ -289,6 +279,23 @@ impl<'a> Recognizer<'a> {
     }
 }
 
+/// The conditions and the scope that find the documents with this record's values of `--set`. It is `None` if the
+/// collection lacks one of those attributes.
+pub fn same_constants(
+    remote: &Remote,
+    fields: &Fields,
+    record: &Record,
+) -> Option<(Vec<serde_json::Value>, Option<Attribute>)> {
+    let (schema, attributes) = (&remote.schema, &record.document.attributes);
+    let constants = attributes.iter().filter(|it| fields.constants.contains_key(it.0));
+    let constants = constants.filter(|it| !matches!(it.1, Value::Keywords(_) | Value::Text(_)));
+    let conditions = constants.map(|(name, it)| {
+        schema.attributes.contains_key(name).then(|| json!({"eq": {name: Attribute::from(it.clone())}}))
+    });
+    let scope = schema.cluster_by.as_ref().and_then(|name| attributes.get(name)).cloned().map(Into::into);
+    Some((conditions.collect::<Option<_>>()?, scope))
+}
+
 pub fn names_custodian(attribute: &str) -> bool {
     attribute.to_lowercase().contains("custodian")
 }
@@ -301,7 +308,7 @@ fn comparable(value: Value) -> Option<BTreeSet<String>> {
     }
 }
 
-fn identity_of(message: &Record) -> &Identity {
+pub fn identity_of(message: &Record) -> &Identity {
     &message.mail_origin.as_ref().expect("only mail is recognized").identity
 }
 

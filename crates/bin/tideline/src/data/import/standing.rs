@@ -56,6 +56,17 @@ pub async fn documents_passing(
     scope: Option<Attribute>,
     attributes: Vec<String>,
 ) -> Result<Vec<HitBody>> {
+    pages_passing(remote, filter, scope, attributes, usize::MAX).await
+}
+
+/// Likewise, but only the first `pages` of each scope.
+pub async fn pages_passing(
+    remote: &Remote,
+    filter: serde_json::Value,
+    scope: Option<Attribute>,
+    attributes: Vec<String>,
+    pages: usize,
+) -> Result<Vec<HitBody>> {
     let (filter, attributes) = (Some(serde_json::from_value(filter)?), Some(attributes));
     let mut request = SearchRequest { k: Some(HITS_A_PAGE), filter, attributes, ..Default::default() };
     let of_key = match (&scope, &remote.schema.cluster_by) {
@@ -65,7 +76,7 @@ pub async fn documents_passing(
     let mut hits = Vec::new();
     for scope in of_key.map_or(vec![scope], |scopes| scopes.into_iter().map(Some).collect()) {
         request.scope = scope;
-        loop {
+        for _ in 0..pages {
             let page = remote.search(&request).await?.hits;
             let last = page.last().filter(|_| page.len() == HITS_A_PAGE as usize);
             request.after =
