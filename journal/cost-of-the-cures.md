@@ -54,3 +54,21 @@ The two commits ran in turn on 32 cores, with `tideline-lab bench --class-ms 0` 
 | its median, in ms | 16.0; 16.2; 15.7 | 17.6; 17.6; 17.0 |
 
 Nodes with a memory limit of up to 256 MiB [pay more](bugs/memory-and-time/bug-e-deep-searches-in-a-row.md), which these runs don't show.
+
+## Since version 0.7
+
+Cheap audited searches from 64 clients run 7% slower. A mailbox's import takes 1.4 times as long, and its repetition twice as long. A purge took half a second more in two runs of three.
+A single client's searches and small writes differ by less than the runs' spread.
+
+The two commits ran in turn on 32 cores, with `benchmarks/safeguards.py PROGRAM` and then the small writes as above. These are the costs of all cures together: none was timed alone.
+The wait for the audit log's sync depends on the disk, and we measured only one.
+
+| | `c8e6a4d2` | `6326346a` |
+|---|---|---|
+| searches a second, 1 client | 512; 600; 607 | 592; 537; 532 |
+| searches a second, 64 clients | 14,590; 14,158; 14,515 | 13,546; 12,829; 14,016 |
+| seconds to import 20,000 messages | 2.35; 3.05; 2.13 | 3.12; 3.38; 3.41 |
+| seconds to import them again | 2.62; 2.95; 2.60 | 5.21; 6.36; 5.09 |
+| seconds to purge a document | 1.04; 1.05; 1.06 | 1.54; 1.57; 1.04 |
+| ms of CPU for a small write | 2.36; 2.51; 2.08 | 2.37; 2.68; 2.43 |
+| its median, in ms | 19.5; 20.4; 18.3 | 19.8; 21.4; 19.9 |

@@ -6,6 +6,7 @@ import re
 import select
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import threading
@@ -55,6 +56,15 @@ def eventually(what, probe):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)
     return value
+
+
+@contextmanager
+def reserved_port():
+    """A port for a server that binds it later. The kernel gives it to nobody who asks for any port."""
+    with socket.socket() as holder:
+        holder.bind(("127.0.0.1", 0))
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        yield holder.getsockname()[1]
 
 
 def memory_mib(pid, field):

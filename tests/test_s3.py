@@ -1,7 +1,6 @@
 """Archives on an S3 store that is busy, slow or strict, or whose answers get lost."""
 
 import os
-import socket
 import subprocess
 import sys
 import threading
@@ -16,7 +15,7 @@ from xml.etree import ElementTree
 import httpx
 import pytest
 
-from support import PROGRAM, TIMEOUT_S, eventually
+from support import PROGRAM, TIMEOUT_S, eventually, reserved_port
 from test_archives import Case
 
 
@@ -27,16 +26,13 @@ def case(cluster):
 
 @pytest.fixture(scope="module")
 def store():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    url = f"http://127.0.0.1:{port}"
-
     def answers():
         with suppress(httpx.TransportError):
             return httpx.get(url, trust_env=False, timeout=TIMEOUT_S).is_success
 
-    command = [sys.executable, "-m", "moto.server", "-H", "127.0.0.1", "-p", str(port)]
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
+    command = [sys.executable, "-m", "moto.server", "-H", "127.0.0.1", "-p"]
+    with reserved_port() as port, subprocess.Popen([*command, str(port)]) as server:
+        url = f"http://127.0.0.1:{port}"
         try:
             eventually("the store", answers)
             yield url

@@ -12,19 +12,12 @@ from contextlib import ExitStack, suppress
 import httpx
 import pytest
 
-from support import PROGRAM, TIMEOUT_S, eventually
+from support import PROGRAM, TIMEOUT_S, eventually, reserved_port
 
 CASES = "/v1/collections/cases"
 #: A frame of this size takes longer than a node that is silent is ever waited for.
 LARGE_BYTES = 2_400_000
 BYTES_A_SECOND = 600_000
-
-
-def free_ports(count):
-    with ExitStack() as held:
-        return [
-            held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)
-        ]
 
 
 def in_background(work, *arguments):
@@ -53,8 +46,9 @@ def proxy(listener, port, is_slow):
 @pytest.fixture
 def nodes(tmp_path):
     """A client of each of two nodes, of which only one has the large document."""
-    is_slow, ports = threading.Event(), free_ports(4)
+    is_slow = threading.Event()
     with ExitStack() as cleanup:
+        ports = [cleanup.enter_context(reserved_port()) for _ in range(4)]
         listeners = [cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
         hosts = ["127.0.0.1:7700", "127.0.0.1:7710"]
         subprocess.check_output(

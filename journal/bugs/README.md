@@ -659,3 +659,4 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Just above the highest rate, searches are late instead of refused (open)](memory-and-time/bug-late-instead-of-refused.md)
 - [The tests of the memory limit were changed after they had failed (no bug)](memory-and-time/bug-memory-tests-were-loosened.md)
 - [A search failed if its node was paused across a split's switch](memory-and-time/bug-search-paused-across-a-split.md)
+- [Tests gave up a port before their server had bound it](memory-and-time/bug-tests-gave-up-their-ports.md)

@@ -1,12 +1,12 @@
 //! Checks backups and restores: under load, after an interruption, and on S3.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use tideline_client::SearchOptions;
 use tideline_corpus::Adversary;
 use tideline_model::{ErrorCode, Ranking, Search, Write};
+use tokio::net::TcpSocket;
 use tokio::process::Command;
 
 use super::{
@@ -161,7 +161,11 @@ async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_a
 #[tokio::test]
 async fn an_archive_can_live_on_s3() {
     let moto = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../target/venv/bin/moto_server");
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
+    // While this is bound, the kernel gives the port to nobody who asks for any port.
+    let holder = TcpSocket::new_v4().unwrap();
+    holder.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    holder.set_reuseaddr(true).unwrap();
+    let port = holder.local_addr().unwrap().port().to_string();
     let mut command = Command::new(moto);
     command
         .args(["-H", "127.0.0.1", "-p", &port])
