@@ -1,5 +1,6 @@
 """The cells of an export come back as they were, and those that are typed into it are tidied."""
 
+import csv
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from support import ROOT
 from test_console import visit  # noqa: F401
 from test_export_safety import collection_of
 from test_import_mixed_columns import exported
-from test_import_ordinary_files import Importer, jsonl
+from test_import_ordinary_files import Importer, jsonl, save
 from test_load_files import dat, documents
 
 
@@ -91,3 +92,95 @@ def test_a_tag_may_be_added_beside_one_with_a_comma(into):
     into.cluster.run("export", into.name, "--all-attributes", "-o", "P.dat")
     found = into.read("P.dat", Path("P.dat").read_bytes().replace(b"Hot", b"Hot; New"), "--replace")
     assert found["A"]["tags"] == ["Roe, Bob", "Hot", "New"]
+
+
+def save_anew(file, *dropped):
+    """Saves P.csv as a spreadsheet does, with quotes only where they are needed."""
+    with open("P.csv", encoding="utf-8-sig", newline="") as export:
+        table = list(csv.reader(export))
+    with open(file, "w", newline="") as saved:
+        csv.writer(saved).writerows(
+            [it for name, it in zip(table[0], row, strict=True) if name not in dropped] for row in table
+        )
+    return file
+
+
+def with_column(file, place, *cells):
+    table = [line.split("\x14") for line in Path("P.dat").read_text().splitlines()]
+    for row, cell in zip(table, cells, strict=True):
+        row.insert(place, f"þ{cell}þ")
+    return save(file, "".join("\x14".join(row) + "\r\n" for row in table))
+
+
+@pytest.mark.parametrize("dropped", [[], ["score"], ["rank", "score"]])
+def test_a_csv_that_a_spreadsheet_has_saved_changes_no_document(into, dropped):
+    cluster, cases = into.cluster, collection_of(into.cluster, KINDS, UNTIDY | {"text": "  Hi "})
+    cases.write([{"id": "-Xy1", "text": "Hi\n-----Original", "from": "+17135550100", "to": ["None"]}])
+    before = documents(cluster, cases.name)
+    cluster.run("export", cases.name, "-o", "P.csv")
+    file = save_anew("new.csv" if dropped else "P.csv", *dropped)
+    flags = ["--ignore=rank"] * (dropped == ["score"])
+    cluster.run("import", cases.name, file, "--replace", "--create", *flags)
+    assert documents(cluster, cases.name) == into.read(file, None, "--cells=exported", *flags) == before
+
+
+def test_ranks_and_scores_become_no_attributes_unasked(into):
+    into.cluster.run("export", collection_of(into.cluster, {}, {"text": "x"}).name, "-o", "P.csv")
+    assert "--cells edited" in into.refuse(save_anew("new.csv"))
+    assert into.read("new.csv", None, "--cells=edited") == {"a": {"text": "x"}}
+    own = Importer(into.cluster)
+    assert (
+        own.read("new.csv", None, "--kind=rank=integer")["a"]["rank"] == own.read("new.csv")["a"]["rank"] == 1
+    )
+
+
+@pytest.mark.parametrize("flags", [[], ["--no-text"]])
+@pytest.mark.parametrize("place", [1, 99])
+def test_a_column_of_marks_may_be_added_anywhere(cluster, place, flags):
+    cases = collection_of(cluster, KINDS | {"privileged": "boolean"}, UNTIDY)
+    cluster.run("export", cases.name, "-o", "P.dat", *flags)
+    cluster.run(
+        "import",
+        cases.name,
+        with_column("new.dat", place, "Privileged", "Y"),
+        "--replace",
+        "--create",
+        *flags,
+    )
+    assert documents(cluster, cases.name) == {"a": UNTIDY | {"privileged": True}}
+
+
+@pytest.mark.parametrize("column", ["text", "Extracted Text"])
+def test_paths_that_are_added_to_an_export_are_not_stored_as_texts(cluster, column):
+    cases = collection_of(cluster, KINDS, {"text": "rig the b1ds"})
+    cluster.run("export", cases.name, "rig", "--no-text", "-o", "P.dat")
+    save("TEXT/a.txt", "rig the bids")
+    cluster.run("import", cases.name, with_column("P.dat", 99, column, "TEXT\\a.txt"), "--replace")
+    assert documents(cluster, cases.name) == {"a": {"text": "rig the bids"}}
+
+
+def test_ids_of_an_export_that_a_spreadsheet_has_rounded_are_refused(into):
+    assert "dropped digits" in into.refuse(
+        "P.csv", '"rank","id","score","text"\n1,1.23456789012346E+018,0,"x"\n'
+    )
+
+
+@pytest.mark.parametrize("file", ["P.csv", "P.dat", "P.parquet"])
+def test_addresses_keep_their_names_until_they_change(into, file):
+    before = into.read("in.csv", 'id,text,to\nA,x,"Roe, Bob <br17@firm.com>"\n')
+    into.cluster.run("export", into.name, "--attributes=to", "-o", file)
+    assert before["A"]["to_as_written"] and into.read(file, None, "--replace") == before
+    assert into.read("in.csv", "id,text,to\nA,x,cy@x.com\n", "--replace") == {
+        "A": {"text": "x", "to": ["cy@x.com"]}
+    }
+
+
+def test_the_consoles_load_file_is_known_by_its_documents_or_its_receipts(visit, into):  # noqa: F811
+    cases = collection_of(into.cluster, KINDS, UNTIDY)
+    page = visit(into.cluster, cases)
+    with page.expect_download(lambda it: it.suggested_filename.endswith(".jsonl")) as receipts:
+        content = Path(downloaded(page, "#export-dat", ".dat")).read_bytes()
+    into.cluster.run("import", cases.name, save("P.dat", content), "--replace")
+    assert documents(into.cluster, cases.name) == {"a": UNTIDY}
+    receipts.value.save_as("P.receipts.jsonl")
+    assert "--cells exported" in into.refuse("P.dat")

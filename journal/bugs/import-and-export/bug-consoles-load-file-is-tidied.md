@@ -1,13 +1,15 @@
 # The console's load file was tidied on import
 
-**How it showed.** `Bob <Bob@firm.com>` came back as a bare address, and the text `see notes/a.txt` was taken for a path. A load file of `--no-text` was tidied too.
+**How it showed.** `Bob <Bob@firm.com>` came back as a bare address. An edited load file of `--no-text` was tidied whole too.
 
 **Found by** a model that read the fix of [exports that import as other documents](bug-export-imports-as-other-documents.md).
 
 **Cause.** Such a file has no ranks and no paths, so its bytes are those of anyone's load file.
 
-**Fix, in part.** A signed list with the file's digest shows that it is an export, and so does `--cells exported`.
+**Fix.** [Its documents decide](bug-edits-hide-an-export.md) about each cell. In a collection that lacks them, an untidy cell is refused until `--cells` decides, if the file has its receipts or signed list beside it.
 
-**Tried.** The console saves no such list, so its receipts were taken for the sign. But they don't show that the file is unedited. A column `Privileged` that a vendor had added then became a second attribute, and paths were stored as texts. That was worse, and was undone. Without the flag, the test of the console is expected to fail.
+**What no import can know.** Alone, and in a new collection, the file is byte for byte a table that anyone may write, and whose addresses must be tidied.
 
-**Test.** `test_the_consoles_load_file_is_not_tidied` and `test_a_load_file_without_texts_comes_back_as_it_was`.
+**Tried.** The receipts were taken for a sign that the file is unedited. A column `Privileged` that a vendor had added then became a second attribute, so that was undone. A mark within the file, such as a heading without quotes, was not tried: the file goes to the other side's review tool.
+
+**Test.** `test_the_consoles_load_file_is_known_by_its_documents_or_its_receipts`. For the file alone, `test_the_consoles_load_file_is_not_tidied` is expected to fail without `--cells exported`.

@@ -1,10 +1,11 @@
 //! Knows the files that `export` and `salvage` write. Their values are those of a collection, and must come back as they were.
 
 use anyhow::{Result, bail};
+use tideline_model::Schema;
 use tideline_model::score::to_unit_length;
 
-use super::Fields;
 use super::cells::Ambiguous;
+use super::{Fields, Options};
 use crate::write::{unescape_formula, without_first_guard};
 
 /// How many multiples of a vector are tried.
@@ -16,6 +17,8 @@ pub enum Provenance {
     #[default]
     Unknown,
     UneditedExport,
+    /// It has an export's receipts or signed list, but those don't show that it is unedited.
+    BesideReceipts,
     /// If it is an export, it has been edited.
     Edited,
 }
@@ -35,7 +38,7 @@ impl Guards {
         match provenance {
             _ if !sample.starts_with(br#""rank","#) => Self::Everywhere,
             Provenance::UneditedExport => Self::AtTheStart,
-            Provenance::Unknown if begins_table(sample) => Self::Either,
+            Provenance::Unknown | Provenance::BesideReceipts if begins_table(sample) => Self::Either,
             _ => Self::Everywhere,
         }
     }
@@ -57,6 +60,39 @@ pub fn is_export(sample: &[u8], provenance: Provenance) -> bool {
     begins_table(sample) || provenance == Provenance::UneditedExport
 }
 
+/// Whether a table with these columns may be an export that has been edited or saved anew.
+pub fn may_be_export(columns: &[String]) -> bool {
+    columns.iter().find(|column| *column != "rank").is_some_and(|column| column == "id")
+}
+
+/// Whether a CSV file that doesn't begin as an export is known to be one that a spreadsheet has saved.
+pub fn is_saved_anew(
+    columns: &[String],
+    provenance: Provenance,
+    options: &Options,
+    schema: &Schema,
+) -> Result<bool> {
+    if !is_ranked_table(columns) || provenance == Provenance::Edited {
+        return Ok(provenance == Provenance::Edited && may_be_export(columns));
+    }
+    let names = || [&columns[0], &columns[2]].into_iter();
+    if names().any(|name| options.kinds.contains_key(name) || options.fields.renamed.contains_key(name)) {
+        return Ok(false);
+    }
+    let is_export = provenance == Provenance::BesideReceipts
+        || columns.iter().any(|column| column == "score_bits" || column.starts_with("attributes."))
+        || names().all(|name| options.fields.ignored.contains(name));
+    if !is_export
+        && !names().any(|name| schema.attributes.contains_key(name) || options.fields.ignored.contains(name))
+    {
+        bail!(
+            "its rank and score may be those of an export that was saved anew; give --cells edited if so, \
+             or --kind rank=integer to import both as attributes"
+        );
+    }
+    Ok(is_export)
+}
+
 pub fn is_ranked_table(columns: &[String]) -> bool {
     columns.get(..3).is_some_and(|first| first == ["rank", "id", "score"])
 }
@@ -75,8 +111,9 @@ fn begins_table(sample: &[u8]) -> bool {
             && path.is_some_and(|path| path == "0000\\00000000.txtþ\r"))
 }
 
-/// Sends each column to the attribute that it came from, unless the user has `asked` for another.
-pub fn restore_names(fields: &mut Fields, asked: &Fields, columns: &[String]) {
+/// Sends each column to the attribute that it came from, unless the user has `asked` for another. One that somebody
+/// has added keeps the attribute that it has been matched with.
+pub fn restore_names(fields: &mut Fields, asked: &Fields, columns: &[String], schema: &Schema) {
     for (place, column) in columns.iter().enumerate() {
         if fields.renamed.get(column).is_some_and(|new| asked.renamed.values().any(|it| it == new)) {
             continue;
@@ -84,9 +121,11 @@ pub fn restore_names(fields: &mut Fields, asked: &Fields, columns: &[String]) {
         if is_ranked_table(columns) && matches!((place, column.as_str()), (0 | 2, _) | (3, "score_bits")) {
             fields.ignored.push(column.clone());
         }
-        fields
-            .renamed
-            .insert(column.clone(), column.strip_prefix("attributes.").unwrap_or(column).to_owned());
+        let name = column.strip_prefix("attributes.").unwrap_or(column);
+        let is_matched = fields.renamed.get(column).is_some_and(|it| schema.attributes.contains_key(it));
+        if schema.attributes.contains_key(name) || !is_matched {
+            fields.renamed.insert(column.clone(), name.to_owned());
+        }
     }
 }
 

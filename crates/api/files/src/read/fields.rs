@@ -57,6 +57,24 @@ pub struct UntidyCell {
     pub typed: Result<Option<Attribute>>,
 }
 
+/// What a row means if it is an untouched one of an export, as far as that differs from its tidied document.
+pub struct AsExported {
+    pub id: DocId,
+    pub text: Option<String>,
+    pub attributes: Vec<(String, Attribute)>,
+}
+
+/// What only a record's document in the collection can settle.
+#[derive(Default)]
+pub struct Doubts {
+    /// Those of an export that may have been edited. The record has them as they stand.
+    pub untidy_cells: Vec<UntidyCell>,
+    /// For a table that may or may not be an export.
+    pub as_exported: Option<AsExported>,
+    /// The attributes for which such a file has addresses, but no names.
+    pub bare_addresses: Vec<String>,
+}
+
 pub(super) struct Given {
     pub name: String,
     pub raw: Raw,
@@ -303,6 +321,29 @@ impl Untyped {
             (!is_same).then(|| UntidyCell { name: name.clone(), exported, typed })
         };
         self.attributes.iter().filter_map(untidy).collect()
+    }
+
+    /// `None` if these exported cells mean just what the `tidied` document has.
+    pub fn beside(self, tidied: &Document, schema: &Schema, has_inline_text: bool) -> Option<AsExported> {
+        use AttributeKind::*;
+        let differing = |Given { name, raw, .. }: Given| {
+            let (Raw::Exported(_), &kind @ (Keyword | Keywords | Text)) =
+                (&raw, schema.attributes.get(&name)?)
+            else {
+                return None;
+            };
+            let value = raw.typed(&name, kind, &Spelling::default(), Beside::default()).ok()??;
+            (tidied.attributes.get(&name).cloned().map(Attribute::from).as_ref() != Some(&value))
+                .then_some((name, value))
+        };
+        let attributes = Vec::from_iter(self.attributes.into_iter().filter_map(differing));
+        let id = DocId::from(self.id.as_str());
+        let text = Some(self.text).filter(|text| has_inline_text && *text != tidied.text);
+        (id != tidied.id || text.is_some() || !attributes.is_empty()).then_some(AsExported {
+            id,
+            text,
+            attributes,
+        })
     }
 
     /// A float holds only some of a number's digits. So one that isn't plainly whole is taken as it is `written`.

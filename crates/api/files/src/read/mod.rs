@@ -42,7 +42,7 @@ pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
 pub use exports::Provenance;
 pub use family::MAIL_SURROUNDINGS;
-pub use fields::{Fields, UntidyCell};
+pub use fields::{AsExported, Doubts, Fields, UntidyCell};
 pub use identity::{Identity, MailFile, Place};
 pub use mailbox::ContentLengths;
 pub use profile::{ProposedSchema, profile};
@@ -57,7 +57,7 @@ use self::cells::Ambiguous;
 use self::family::BODY_DIGEST;
 use self::fields::Untyped;
 pub use self::parquet::parquet_being_decoded;
-use self::text_files::TextFiles;
+use self::text_files::{TextFiles, looks_like_path};
 use crate::Format;
 use crate::load_file::TEXT_PATH;
 
@@ -104,6 +104,11 @@ trait Records: Send {
     /// Whether its strings are known to be as a collection should have them, and are not cells to be tidied.
     fn is_exact(&self) -> bool {
         false
+    }
+
+    /// The last record as it reads if its table is an export, unless it is known whether that is one.
+    fn as_exported(&self) -> Option<Record> {
+        None
     }
 
     /// The last record's numbers, as they are written.
@@ -245,7 +250,9 @@ pub struct Reader {
     finds_text: bool,
     /// The field that the last record's text came from.
     text_field: String,
-    untidy_cells: Vec<UntidyCell>,
+    doubts: Doubts,
+    /// The attributes of addresses whose names the source has no column for.
+    of_addresses: Vec<String>,
 }
 
 impl Reader {
@@ -257,7 +264,7 @@ impl Reader {
         let vectors = source.vectors.as_ref().map(|vectors| {
             npy::Vectors::open(vectors, open()?.0.count()?).with_context(|| vectors.display().to_string())
         });
-        Ok(Self {
+        let mut reader = Self {
             source: source.clone(),
             format,
             records,
@@ -270,8 +277,18 @@ impl Reader {
             has_text: false,
             finds_text: !format.is_table() && options.fields.text == "text",
             text_field: String::new(),
-            untidy_cells: Vec::new(),
-        })
+            doubts: Doubts::default(),
+            of_addresses: Vec::new(),
+        };
+        let columns = reader.columns();
+        let keeps_names = |name: &&String| {
+            let beside = format!("{name}{AS_WRITTEN}");
+            reader.spelling_of(name).has_addresses
+                && reader.schema.attributes.contains_key(&beside)
+                && !columns.iter().chain(&reader.fields.ignored).any(|it| *it == beside)
+        };
+        reader.of_addresses = columns.iter().filter(keeps_names).cloned().collect();
+        Ok(reader)
     }
 
     fn open_without_vectors(source: &Source, options: &Options, schema: Schema) -> Result<Self> {
@@ -303,9 +320,7 @@ impl Reader {
         columns.retain(|name| ![id, text, vector].contains(&name) && !ignored.contains(name));
         let attributes = columns.into_iter().map(|name| renamed.get(&name).cloned().unwrap_or(name));
         let mut attributes: Vec<String> = attributes.chain(constants.keys().cloned()).collect();
-        let of_addresses = attributes.iter().filter(|name| self.spelling_of(name).has_addresses);
-        let with_names: Vec<String> = of_addresses.map(|name| format!("{name}{AS_WRITTEN}")).collect();
-        attributes.extend(with_names.into_iter().filter(|name| !ignored.contains(name)));
+        attributes.extend(self.of_addresses.iter().map(|name| format!("{name}{AS_WRITTEN}")));
         attributes.retain(|name| self.schema.attributes.contains_key(name));
         attributes
     }
@@ -315,9 +330,9 @@ impl Reader {
         self.has_text
     }
 
-    /// Those of the last document, unless its file is known to be unedited. The document has them as they stand.
-    pub fn take_untidy_cells(&mut self) -> Vec<UntidyCell> {
-        std::mem::take(&mut self.untidy_cells)
+    /// Those about the last document.
+    pub fn take_doubts(&mut self) -> Doubts {
+        std::mem::take(&mut self.doubts)
     }
 
     /// `None` unless the last document is mail.
@@ -385,14 +400,16 @@ impl Reader {
     }
 
     fn admit(&mut self, mut untyped: Untyped) -> Result<Document> {
-        if !untyped.is_exact || (self.format.is_table() && self.text_field == TEXT_PATH) {
+        if !untyped.is_exact
+            || (self.format.is_table() && (self.text_field == TEXT_PATH || self.source.has_mostly_paths))
+        {
             let column = &self.text_field;
             let text = self.text_files.text(std::mem::take(&mut untyped.text), column, &untyped.id);
             untyped.text = text.with_context(|| column.to_owned())?;
         }
         untyped.keep_digits(&self.schema, || self.records.written_numbers());
         if self.source.provenance != Provenance::UneditedExport {
-            self.untidy_cells = untyped.untidy_cells(&self.schema, |name| self.spelling_of(name));
+            self.doubts.untidy_cells = untyped.untidy_cells(&self.schema, |name| self.spelling_of(name));
         }
         let may_be_stored = untyped.is_exact && self.schema.metric == Metric::Cosine;
         let mut document = self.fields.document(untyped, &self.schema, |name| self.spelling_of(name))?;
@@ -408,7 +425,24 @@ impl Reader {
         }
         // A copy, since admission scales the vector, and the node will do that again.
         self.schema.validate_document(document.clone())?;
+        self.note_doubts(&document);
         Ok(document)
+    }
+
+    fn note_doubts(&mut self, document: &Document) {
+        let exported = self.records.as_exported();
+        if exported.is_some() || self.records.is_exact() {
+            let has = |name: &str| document.attributes.contains_key(name);
+            let is_bare = |name: &&String| has(name) && !has(&format!("{name}{AS_WRITTEN}"));
+            self.doubts.bare_addresses = self.of_addresses.iter().filter(is_bare).cloned().collect();
+        }
+        self.doubts.as_exported = exported.and_then(|mut record| {
+            record.remove(&self.fields.vector);
+            let mut untyped = self.fields.split_record(record, true).ok()?;
+            untyped.note_exported_cells();
+            let has_inline_text = self.text_field == "text" && !looks_like_path(&untyped.text);
+            untyped.beside(document, &self.schema, has_inline_text)
+        });
     }
 
     /// Says where the last record was.
@@ -440,7 +474,7 @@ fn open_records(
         Format::Parquet => {
             let (rows, mut fields) = parquet::Rows::open(path, fields)?;
             if rows.is_exact() {
-                exports::restore_names(&mut fields, &options.fields, &rows.columns());
+                exports::restore_names(&mut fields, &options.fields, &rows.columns(), schema);
             }
             (Box::new(rows), fields)
         }

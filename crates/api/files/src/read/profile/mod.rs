@@ -17,7 +17,7 @@ use super::fields::{Raw, Untyped};
 use super::mail::Messages;
 use super::text_files::looks_like_path;
 use super::threads::Replies;
-use super::{Options, Reader, Source, family};
+use super::{Options, Provenance, Reader, Source, family};
 use crate::Format;
 
 /// What the sources need that a collection lacks.
@@ -122,6 +122,9 @@ fn read(
             proposal.dimensions = Some(vector.len() as u32);
             return read(source, options, known, false, proposal);
         }
+        // Somebody may have added a column of paths to an export.
+        let may_be_edited = reader.format.is_table() && source.provenance != Provenance::UneditedExport;
+        evidence.paths += u64::from((!record.is_exact || may_be_edited) && looks_like_path(&record.text));
         evidence.observe(record, !reader.format.is_table());
     }
     Ok((evidence, reader.records.separator() == Some(',')))
@@ -130,7 +133,6 @@ fn read(
 impl FileEvidence {
     fn observe(&mut self, record: Untyped, has_types: bool) {
         self.texts += u64::from(!record.text.trim().is_empty());
-        self.paths += u64::from(!record.is_exact && looks_like_path(&record.text));
         for given in record.attributes {
             self.observe_cell(given.name, &given.raw, has_types);
         }

@@ -14,12 +14,14 @@ use serde_json::Value;
 use tideline_model::Schema;
 
 use self::rows::Splitter;
+use super::cells::lists::Backslashes;
 use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
-use super::cells::{boolean_word, trimmed};
+use super::cells::{Spelling, boolean_word, trimmed};
 use super::exports::{Guards, Provenance};
 use super::{Fields, Options, Record, Records, Source, exports, text};
-use crate::load_file::TEXT_PATH;
+use crate::load_file::{LIST_SEPARATOR, TEXT_PATH};
+use crate::write::unescape_formula;
 
 /// The header is looked for within this many bytes.
 const SAMPLE_BYTES: u64 = 1 << 20;
@@ -43,6 +45,10 @@ pub struct Rows {
     is_header_named: bool,
     /// Whether its cells are written as `export` writes them.
     is_export: bool,
+    is_unedited: bool,
+    may_be_export: bool,
+    /// The cells of the last row as they stand, if it is not known whether the table is an export.
+    last_cells: Vec<String>,
     /// Those of a file that began as a CSV export. Its cells keep them in a spreadsheet.
     guards: Option<Guards>,
     text_column: String,
@@ -71,25 +77,38 @@ impl Rows {
             false => trimmed(cell).to_owned(),
         };
         let columns: Vec<String> = header.iter().zip(1..).map(name).collect();
+        let is_csv = !splitter.dialect.is_load_file();
+        let is_export =
+            is_export || (is_csv && exports::is_saved_anew(&columns, source.provenance, options, schema)?);
         let mut fields = columns::resolve(&options.fields, &columns, schema)?;
         let is_text_named = options.fields.text != "text";
         // A load file that was exported without texts shows only by the exact names of its attributes.
-        let is_attribute = is_export || schema.attributes.contains_key(&fields.text);
+        let may_have_new_texts = source.provenance != Provenance::UneditedExport
+            && !options.has_no_text
+            && !schema.attributes.is_empty()
+            && fields.text != normalized(&fields.text);
+        let is_attribute = (is_export && !may_have_new_texts) || schema.attributes.contains_key(&fields.text);
         if is_attribute && !is_text_named && fields.text != TEXT_PATH {
             fields.text.clone_from(&options.fields.text);
         }
         let is_ranked = exports::is_ranked_table(&columns);
         if is_export {
-            exports::restore_names(&mut fields, &options.fields, &columns);
+            exports::restore_names(&mut fields, &options.fields, &columns, schema);
         }
         ensure!(
             options.has_no_text || columns::has_text_column(&fields, &columns),
             "it has no column of texts, only {}; name one in --text-field, or give --no-text",
             columns.join(", ")
         );
+        let Spelling { list_separator, backslashes, .. } = options.spelling;
+        let is_spelling_named = list_separator.is_some_and(|it| it != LIST_SEPARATOR)
+            || backslashes == Some(Backslashes::Escapes);
         let rows = Self {
             is_export,
-            guards: (is_ranked && !splitter.dialect.is_load_file()).then_some(guards),
+            is_unedited: source.provenance == Provenance::UneditedExport,
+            may_be_export: !is_export && !is_spelling_named && exports::may_be_export(&columns),
+            last_cells: Vec::new(),
+            guards: (is_csv && (is_ranked || is_export)).then_some(guards),
             splitter,
             header,
             width: None,
@@ -142,6 +161,15 @@ impl Rows {
 
     fn record(&mut self, mut cells: Vec<String>) -> Result<Record> {
         self.check_width(&cells)?;
+        if self.may_be_export {
+            self.last_cells.clone_from(&cells);
+        }
+        let exact = if self.is_export { &mut cells } else { &mut self.last_cells };
+        for (place, whole) in self.splitter.padded.drain(..) {
+            if let Some(cell) = exact.get_mut(place) {
+                *cell = whole;
+            }
+        }
         if let Some(guards) = self.guards {
             cells = cells.iter().map(|cell| guards.take_off(cell)).collect::<Result<_>>()?;
         }
@@ -156,6 +184,10 @@ impl Rows {
             .filter(|(_, cell)| !cell.is_empty() && (self.is_export || !is_blank(cell)));
         let mut record: Record = filled.map(|(column, cell)| (column.clone(), Value::String(cell))).collect();
         self.last_id = record.get(&self.id_column).and_then(Value::as_str).map(|id| trimmed(id).to_owned());
+        if let Some(id) = self.last_id.as_ref().filter(|_| !self.is_unedited) {
+            let is_rounded = id.contains("E+") && numbers::readings(id).contains(&Some(Number::Rounded));
+            ensure!(!is_rounded, "a spreadsheet has dropped digits of its id {id:?}");
+        }
         if self.is_export {
             return Ok(record);
         }
@@ -179,8 +211,6 @@ impl Rows {
                 !is_sum,
                 "{id:?} seems to begin a row of sums; delete it, or set it aside with --rejects"
             );
-            let is_rounded = id.contains("E+") && numbers::readings(id).contains(&Some(Number::Rounded));
-            ensure!(!is_rounded, "a spreadsheet has dropped digits of its id {id:?}");
         }
         Ok(record)
     }
@@ -234,6 +264,17 @@ impl Records for Rows {
 
     fn is_exact(&self) -> bool {
         self.is_export
+    }
+
+    fn as_exported(&self) -> Option<Record> {
+        let is_guarded = !self.splitter.dialect.is_load_file();
+        let value = |cell: &str| if is_guarded { unescape_formula(cell).into() } else { cell.into() };
+        // An export ends with its texts, so any later column was added.
+        let width =
+            self.columns.iter().position(|it| *it == self.text_column).map_or(usize::MAX, |last| last + 1);
+        let filled =
+            self.columns.iter().zip(&self.last_cells).take(width).filter(|(_, cell)| !cell.is_empty());
+        self.may_be_export.then(|| filled.map(|(column, cell)| (column.clone(), value(cell))).collect())
     }
 
     fn separator(&self) -> Option<char> {

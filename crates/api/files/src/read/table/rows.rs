@@ -41,6 +41,8 @@ pub struct Splitter<R> {
     row: Vec<u8>,
     /// How many cells the header has, once that is known.
     pub width: usize,
+    /// The cells of the last row that have no quotes and have lost outer blanks: their places, and how they stand.
+    pub padded: Vec<(usize, String)>,
     /// The line in which the last row began.
     pub first_line: u64,
     pub last_line: u64,
@@ -61,6 +63,7 @@ impl<R: BufRead> Splitter<R> {
             quote,
             row: Vec::new(),
             width: 0,
+            padded: Vec::new(),
             first_line: 0,
             last_line: lines_before,
         }
@@ -70,6 +73,7 @@ impl<R: BufRead> Splitter<R> {
     /// next row begins.
     pub fn next_row(&mut self) -> Result<Option<Result<Vec<String>>>> {
         self.row.clear();
+        self.padded.clear();
         self.first_line = self.last_line + 1;
         if !self.read_line()? {
             return Ok(None);
@@ -85,6 +89,11 @@ impl<R: BufRead> Splitter<R> {
                 }
                 Err(fault) => return Ok(Some(Err(fault))),
             };
+            if self.row[start..end].trim_ascii() == cell.as_bytes() && end - start > cell.len() {
+                let whole =
+                    str::from_utf8(&self.row[start..end]).unwrap_or_default().trim_end_matches(['\r', '\n']);
+                self.padded.extend((whole != cell).then(|| (cells.len(), whole.to_owned())));
+            }
             cells.push(cell);
             if !self.row[end..].starts_with(self.separator.needle()) {
                 break;

@@ -1,88 +1,202 @@
 //! Tells the cells that somebody has typed into an export from those that `export` wrote.
 //!
 //! A collection may hold a keyword such as `Bob <bob@firm.com>`, which must come back as it is. The same cell, typed
-//! in later, must be reduced to its address. The record's document shows which it is.
+//! in later, must be reduced to its address. The record's document shows which it is, even if the file has lost all
+//! other signs of an export.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, anyhow, bail};
 use serde_json::json;
-use tideline_api::Attribute;
-use tideline_files::{BadRecord, UntidyCell};
-use tideline_model::DocId;
+use tideline_api::{Attribute, DocumentBody, LoadRequest};
+use tideline_files::{AS_WRITTEN, Doubts, Provenance, UntidyCell};
+use tideline_model::{DocId, Document};
 
-use super::records::Record;
-use super::standing::{RECORDS_A_LOOKUP, documents_passing};
+use super::records::{BATCH_BYTES, Record};
+use super::standing::{RECORDS_A_LOOKUP, documents_passing, outline};
 use crate::data::Remote;
 
+type Attributes = BTreeMap<String, Attribute>;
+
+#[derive(Default)]
 pub struct Edits {
-    /// Whether the user has said that the cells of new documents are typed ones.
-    are_expected: bool,
-    waiting: Vec<Waiting>,
-    /// What the typed cells mean, by the numbers of their records.
-    typed: HashMap<u64, Vec<(String, Option<Attribute>)>>,
+    /// The records with doubts, without their texts and vectors.
+    waiting: Vec<(Record, Provenance)>,
+    waiting_bytes: usize,
+    /// By the numbers of their records.
+    corrections: HashMap<u64, Correction>,
 }
 
-struct Waiting {
-    id: DocId,
-    number: u64,
-    place: BadRecord,
-    cells: Vec<UntidyCell>,
+#[derive(Default, PartialEq)]
+struct Correction {
+    has_exported_id: bool,
+    has_exported_text: bool,
+    attributes: Vec<(String, Option<Attribute>)>,
 }
 
 impl Edits {
-    pub fn new(are_expected: bool) -> Self {
-        Self { are_expected, waiting: Vec::new(), typed: HashMap::new() }
-    }
-
-    pub async fn add(&mut self, record: &mut Record, remote: Option<&Remote>) -> Result<()> {
-        let cells = std::mem::take(&mut record.untidy_cells);
-        if !cells.is_empty() {
-            let (id, place) = (record.document.id.clone(), record.place.clone());
-            self.waiting.push(Waiting { id, number: record.number, place, cells });
+    pub async fn add(
+        &mut self,
+        provenance: Provenance,
+        record: &mut Record,
+        remote: Option<&Remote>,
+    ) -> Result<()> {
+        let doubts = std::mem::take(&mut record.doubts);
+        if doubts.untidy_cells.is_empty() && doubts.as_exported.is_none() && doubts.bare_addresses.is_empty()
+        {
+            return Ok(());
         }
-        if self.waiting.len() >= RECORDS_A_LOOKUP { self.judge_waiting(remote).await } else { Ok(()) }
+        let bytes = record.document.total_bytes();
+        if self.waiting.len() >= RECORDS_A_LOOKUP || self.waiting_bytes + bytes > BATCH_BYTES {
+            self.judge_waiting(remote).await?;
+        }
+        let Document { id, attributes, .. } = &record.document;
+        let document = Document { id: id.clone(), attributes: attributes.clone(), ..Document::default() };
+        let (place, columns) = (record.place.clone(), record.columns.clone());
+        self.waiting
+            .push((Record { document, place, columns, doubts, mail_origin: None, ..*record }, provenance));
+        self.waiting_bytes += bytes;
+        Ok(())
     }
 
     pub async fn judge_waiting(&mut self, remote: Option<&Remote>) -> Result<()> {
-        let mut held = HashMap::new();
+        let (mut held, mut same_texts) = Default::default();
         if let Some(remote) = remote.filter(|_| !self.waiting.is_empty()) {
-            let filter = json!({"in": {"_id": Vec::from_iter(self.waiting.iter().map(|it| &it.id))}});
-            let is_wanted =
-                |name: &&String| self.waiting.iter().flat_map(|it| &it.cells).any(|it| it.name == **name);
-            let wanted = remote.schema.attributes.keys().filter(is_wanted).cloned().collect();
-            let hits = documents_passing(remote, filter, None, wanted).await?;
-            held.extend(hits.into_iter().map(|hit| (hit.id, hit.attributes.unwrap_or_default())));
+            held = self.documents(remote).await?;
+            same_texts = self.same_texts(remote, &held).await?;
         }
-        for Waiting { id, number, place, cells } in self.waiting.drain(..) {
-            for UntidyCell { name, exported, typed } in cells {
-                let located = || {
-                    format!("{}, {}: {name}: {:.200}", place.file, place.place, json!(exported).to_string())
-                };
-                match held.get(&id) {
-                    Some(held) if held.get(&name) == Some(&exported) => {}
-                    None if !self.are_expected => bail!(
-                        "{}: it may be as it was exported, or have been typed in since; give --cells exported to \
-                         take such cells as they stand, or --cells edited to tidy them",
-                        located()
-                    ),
-                    _ => {
-                        let value = typed.map_err(|fault| anyhow!("{}: {fault:#}", located()))?;
-                        self.typed.entry(number).or_default().push((name, value));
-                    }
-                }
+        self.waiting_bytes = 0;
+        for (record, provenance) in self.waiting.drain(..) {
+            let (number, id) = (record.number, held_id(&record, &held));
+            if id.is_none() {
+                check_new(&record, provenance)?;
             }
+            let correction = Correction {
+                has_exported_id: id.is_some_and(|id| *id != record.document.id),
+                has_exported_text: id.is_some_and(|id| same_texts.contains(id)),
+                attributes: corrected_attributes(record, id.map_or(&Attributes::new(), |id| &held[id]))?,
+            };
+            self.corrections.extend((correction != Correction::default()).then_some((number, correction)));
         }
         Ok(())
     }
 
+    /// The documents that the waiting records may stand for, with the attributes that are in doubt.
+    async fn documents(&self, remote: &Remote) -> Result<HashMap<DocId, Attributes>> {
+        let (mut ids, mut names) = (Vec::new(), BTreeSet::new());
+        for (Record { document, doubts, .. }, _) in &self.waiting {
+            ids.extend(
+                doubts
+                    .as_exported
+                    .iter()
+                    .map(|it| &it.id)
+                    .filter(|&id| *id != document.id)
+                    .chain([&document.id]),
+            );
+            names.extend(doubts.untidy_cells.iter().map(|it| &it.name).chain(&doubts.bare_addresses));
+            names.extend(doubts.as_exported.iter().flat_map(|it| &it.attributes).map(|it| &it.0));
+        }
+        let wanted =
+            BTreeSet::from_iter(names.into_iter().flat_map(|it| [it.clone(), format!("{it}{AS_WRITTEN}")]));
+        let wanted = wanted.into_iter().filter(|name| remote.schema.attributes.contains_key(name)).collect();
+        let hits = documents_passing(remote, json!({"in": {"_id": ids}}), None, wanted).await?;
+        Ok(hits.into_iter().map(|hit| (hit.id, hit.attributes.unwrap_or_default())).collect())
+    }
+
+    /// The documents whose text is their record's cell as it stands.
+    async fn same_texts(
+        &self,
+        remote: &Remote,
+        held: &HashMap<DocId, Attributes>,
+    ) -> Result<BTreeSet<DocId>> {
+        let bodies = BTreeMap::from_iter(self.waiting.iter().filter_map(|(record, _)| {
+            let (id, text) = (held_id(record, held)?, record.doubts.as_exported.as_ref()?.text.clone()?);
+            Some((id.clone(), DocumentBody { id: id.clone(), text: Some(text), ..outline(remote, record) }))
+        }));
+        if bodies.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let request =
+            LoadRequest { documents: bodies.into_values().collect(), dry_run: true, ..Default::default() };
+        let answer = remote.load(&request).await?;
+        let others = answer.different.into_iter().filter(|it| !it.fields.iter().any(|field| field == "text"));
+        Ok(others.map(|it| it.id).chain(answer.unchanged).collect())
+    }
+
     /// For the second reading.
     pub fn tidy(&mut self, record: &mut Record) {
-        for (name, value) in self.typed.remove(&record.number).unwrap_or_default() {
+        let Some(correction) = self.corrections.remove(&record.number) else { return };
+        if let Some(exported) = record.doubts.as_exported.take() {
+            if correction.has_exported_id {
+                record.document.id = exported.id;
+            }
+            if let Some(text) = exported.text.filter(|_| correction.has_exported_text) {
+                record.document.text = text;
+            }
+        }
+        for (name, value) in correction.attributes {
             match value {
                 Some(value) => record.document.attributes.insert(name, value.into()),
                 None => record.document.attributes.remove(&name),
             };
         }
     }
+}
+
+/// If both readings of an id have a document, the table is taken for no export.
+fn held_id<'a>(record: &Record, held: &'a HashMap<DocId, Attributes>) -> Option<&'a DocId> {
+    let exported = record.doubts.as_exported.iter().map(|it| &it.id);
+    [&record.document.id].into_iter().chain(exported).find_map(|id| Some(held.get_key_value(id)?.0))
+}
+
+/// Refuses a cell of an export that has two readings, and no document to decide between them.
+fn check_new(Record { doubts, place, .. }: &Record, provenance: Provenance) -> Result<()> {
+    let untidy = doubts.untidy_cells.first().filter(|_| provenance != Provenance::Edited);
+    let exported = doubts.as_exported.as_ref().filter(|_| provenance == Provenance::BesideReceipts);
+    let (name, cell) = match (untidy, exported) {
+        (Some(cell), _) => (cell.name.as_str(), json!(cell.exported)),
+        (_, Some(exported)) => match (exported.attributes.first(), &exported.text) {
+            (Some((name, cell)), _) => (name.as_str(), json!(cell)),
+            (_, Some(text)) => ("text", json!(text)),
+            _ => ("id", json!(exported.id)),
+        },
+        _ => return Ok(()),
+    };
+    bail!(
+        "{}, {}: {name}: {:.200}: it may be as it was exported, or have been typed in since; give --cells exported to \
+         take such cells as they stand, or --cells edited to tidy them",
+        place.file,
+        place.place,
+        cell.to_string()
+    )
+}
+
+/// A cell that is as its document has it stays so. Addresses that stay keep their names too.
+fn corrected_attributes(record: Record, held: &Attributes) -> Result<Vec<(String, Option<Attribute>)>> {
+    let Record { document, place, doubts: Doubts { untidy_cells, as_exported, mut bare_addresses }, .. } =
+        record;
+    let mut corrected = Vec::new();
+    for UntidyCell { name, exported, typed } in untidy_cells {
+        if held.get(&name) != Some(&exported) {
+            let cell = json!(exported).to_string();
+            let value = typed.map_err(|fault| {
+                anyhow!("{}, {}: {name}: {cell:.200}: {fault:#}", place.file, place.place)
+            })?;
+            corrected.push((name, value));
+        }
+    }
+    bare_addresses.retain(|name| {
+        document.attributes.get(name).cloned().map(Attribute::from).as_ref() == held.get(name)
+    });
+    let mut kept = bare_addresses;
+    for (name, cell) in as_exported.into_iter().flat_map(|it| it.attributes) {
+        if held.get(&name) == Some(&cell) {
+            kept.push(name.clone());
+            corrected.push((name, Some(cell)));
+        }
+    }
+    let names = kept.into_iter().map(|name| format!("{name}{AS_WRITTEN}"));
+    let names = names.filter(|name| held.contains_key(name) || document.attributes.contains_key(name));
+    corrected.extend(names.map(|name| (name.clone(), held.get(&name).cloned())));
+    Ok(corrected)
 }

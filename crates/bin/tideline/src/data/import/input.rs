@@ -91,7 +91,7 @@ pub struct Input {
     /// Whether a table is just as it was `exported`, or has been `edited` [default: what its signed list and the
     /// collection's documents show]
     #[arg(long, value_name = "STATE", value_parser = choice::<Cells>, help_heading = SETTLING)]
-    pub cells: Option<Cells>,
+    cells: Option<Cells>,
     /// Whether the text's column has `paths` of text files, or the texts `inline`
     #[arg(long, value_name = "FORM", value_parser = choice::<Texts>, help_heading = SETTLING)]
     texts: Option<Texts>,
@@ -125,7 +125,7 @@ type Quote = Option<char>;
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Cells {
+enum Cells {
     Exported,
     Edited,
 }
@@ -200,16 +200,17 @@ impl Input {
     }
 }
 
-/// The signed list of an export has its file's digest.
+/// The signed list of an export has its file's digest. The console saves only receipts.
 fn provenance(table: &Path) -> Provenance {
     let Ok(list) = File::open(table.with_added_extension(SIGNED_LIST)) else {
-        return Provenance::Unknown;
+        let has_receipts = table.with_extension("receipts.jsonl").exists();
+        return if has_receipts { Provenance::BesideReceipts } else { Provenance::Unknown };
     };
     let last_page = BufReader::new(list).lines().map_while(Result::ok).last().unwrap_or_default();
     let last_page: serde_json::Value = serde_json::from_str(&last_page).unwrap_or_default();
     match sha256_of_file(table) {
         Ok(digest) if last_page["file"] == digest.to_string() => Provenance::UneditedExport,
-        _ => Provenance::Unknown,
+        _ => Provenance::BesideReceipts,
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use indicatif::ProgressBar;
 use tideline_api::{DocumentBody, Vector};
-use tideline_files::{BadRecord, MailOrigin, Options, Reader, Source, UntidyCell};
+use tideline_files::{BadRecord, Doubts, MailOrigin, Options, Reader, Source};
 use tideline_model::{DocId, Document, Schema, Value};
 
 use crate::table::progress_bar;
@@ -29,7 +29,7 @@ pub struct Record {
     /// A record without a field for the text says nothing about its document's text.
     pub has_text_field: bool,
     pub mail_origin: Option<MailOrigin>,
-    pub untidy_cells: Vec<UntidyCell>,
+    pub doubts: Doubts,
 }
 
 /// How a collection has or had a message.
@@ -137,7 +137,7 @@ impl<'a> Records<'a> {
                 columns: columns.clone(),
                 has_text_field: reader.has_text(),
                 mail_origin: reader.mail_origin(),
-                untidy_cells: reader.take_untidy_cells(),
+                doubts: reader.take_doubts(),
                 document,
             })));
         }

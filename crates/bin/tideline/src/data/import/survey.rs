@@ -11,7 +11,6 @@ use tideline_model::{Digest, DocId};
 
 use super::Arguments;
 use super::edits::Edits;
-use super::input::Cells;
 use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Verdict};
 use super::records::{Held, Record, Records};
 use super::threads::Threads;
@@ -53,7 +52,7 @@ impl Survey {
             last: HashMap::new(),
             held_ids: HashMap::new(),
             threads: Threads::new(&records.options.fields),
-            edits: Edits::new(arguments.input.cells == Some(Cells::Edited)),
+            edits: Edits::default(),
         };
         while let Some(record) = records.next()? {
             totals.records += 1;
@@ -65,7 +64,7 @@ impl Survey {
                 }
             };
             survey.add(&record, sources, totals)?;
-            survey.edits.add(&mut record, remote).await?;
+            survey.edits.add(sources[record.source].provenance, &mut record, remote).await?;
             if let Some((mail, remote)) = mail.as_mut().zip(remote).filter(|_| record.mail_origin.is_some()) {
                 survey.threads.observe(&record, remote);
                 survey.hold_back(mail.add(record).await?, totals)?;
