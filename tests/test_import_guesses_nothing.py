@@ -57,9 +57,8 @@ def western_volume(text):
     [
         "Müller rigs".encode("utf-16-le"),
         "Müller rigs für José".encode()[:-1],
-        "Müller für".encode() + b"\xff.",
     ],
-    ids=["utf16", "cut", "stray byte"],
+    ids=["utf16", "cut"],
 )
 def test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text(into, content):
     said = into.refuse(western_volume(content), None, "--encoding=windows-1252")
@@ -73,6 +72,20 @@ def test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text(into, conte
 def test_texts_have_the_encoding_of_their_load_file_unless_they_get_their_own(into, text, encoding):
     flags = ["--encoding=windows-1252", *[f"--text-encoding={encoding}"] * bool(encoding)]
     assert into.read(western_volume(text.encode(encoding or "cp1252")), None, *flags)["A"]["text"] == text
+
+
+@pytest.mark.parametrize("text", ["„Gruß“ Hans", "“CAFÉ” deal", "“IRMÃ”", "«\xa0ÉTÉ\xa0» NESTLÉ® CAFÉ™ Fuß…"])
+def test_a_text_is_read_in_the_named_encoding_although_some_of_it_passes_for_utf8(into, text):
+    assert (
+        into.read(western_volume(text.encode("cp1252")), None, "--encoding=windows-1252")["A"]["text"] == text
+    )
+
+
+def test_a_stray_byte_is_refused_in_a_text_that_is_said_to_be_utf8(into):
+    volume = western_volume("Müller für".encode() + b"\xff.")
+    assert "A.txt: it is not UTF-8" in into.refuse(
+        volume, None, "--encoding=windows-1252", "--text-encoding=utf-8"
+    )
 
 
 def test_the_first_record_need_not_have_a_text(into):

@@ -1,0 +1,13 @@
+# A valid text was refused although its encoding was named
+
+**How it showed.** With `--encoding windows-1252`, a load file's text `„Gruß“ Hans` was a bad record.
+
+**Found by** a model that tested the fix of [a load file's encoding](bug-load-files-encoding-garbles-its-texts.md).
+
+**Cause.** That fix counted the sequences that pass for UTF-8, to tell a damaged text. The bytes of `ß“` are one.
+
+**Fix.** The count is gone. A text that is not strict UTF-8, whole or cut off, is read in the named encoding.
+
+**Test.** `test_a_text_is_read_in_the_named_encoding_although_some_of_it_passes_for_utf8`.
+
+**Cost.** UTF-8 with a stray byte within it is read in the named encoding too, as in 0.7.0. `--text-encoding utf-8` refuses it.
