@@ -357,6 +357,12 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A spreadsheet's term with a comma ran as a phrase](import-and-export/bug-term-with-a-comma-runs-as-a-phrase.md)
 - [The export of a reviewer's rerun search has a family that was marked since (open)](import-and-export/bug-rerun-of-a-filtered-receipt-exports-a-family.md)
 - [A chat's message of three numbers is not embedded (open)](import-and-export/bug-three-numbers-pass-for-a-time.md)
+- [`AsyncClient` failed in a fork](import-and-export/bug-async-client-in-another-loop.md)
+- [The Python client kept a dead connection of HTTP/2](import-and-export/bug-http2-keeps-a-dead-connection.md)
+- [JavaScript that paged by a huge integer ended short](import-and-export/bug-javascript-rounds-a-pages-end.md)
+- [Mail with a malformed date silently got none](import-and-export/bug-malformed-date-is-dropped-silently.md)
+- [A renamed mailbox brought purged mail back](import-and-export/bug-renamed-mailbox-brings-purged-mail-back.md)
+- [An upload stopped when the main thread ended](import-and-export/bug-upload-after-the-main-thread.md)
 
 ## Archives, receipts and purges
 

@@ -5,7 +5,6 @@ import io
 import ssl
 from collections.abc import Coroutine, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cached_property
 from typing import Any, TypeVar
 
 import aiohttp
@@ -41,10 +40,20 @@ async def _send_once(
 class AsyncIo:
     def __init__(self, trust: ssl.SSLContext) -> None:
         self._trust = trust
+        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
 
-    @cached_property
+    @property
     def _session(self) -> aiohttp.ClientSession:
-        """It is made at its first use, so that a client can be made before its event loop runs."""
+        """Connections belong to one event loop, and a fork or another `asyncio.run` has its own."""
+        loop = asyncio.get_running_loop()
+        if loop not in self._sessions:
+            for other in list(self._sessions):
+                if other.is_closed():
+                    self._sessions.pop(other, None)
+            self._sessions[loop] = self._new_session()
+        return self._sessions[loop]
+
+    def _new_session(self) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(ssl=self._trust)
         jar = aiohttp.DummyCookieJar()
         return aiohttp.ClientSession(connector=connector, cookie_jar=jar, middlewares=[_send_once])

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from collections import Counter
 from collections.abc import Coroutine
 from contextlib import aclosing
 from functools import partial
@@ -27,6 +28,7 @@ class Http2Client:
         # Without TLS there is no handshake to choose in, so httpx uses HTTP/2 only if it has no choice.
         self._new_client = partial(httpx.AsyncClient, http1=False, http2=True, **options)
         self._http = self._new_client()
+        self._sharers: Counter[httpx.AsyncClient] = Counter()
         self._free: list[httpx.AsyncClient] = []
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="tideline-http2", daemon=True)
@@ -39,7 +41,23 @@ class Http2Client:
             raise RuntimeError("the client has been closed")
         request = self._http.build_request(method, url, headers=headers, content=content, timeout=timeout)
         is_large = len(content or b"") > LARGEST_SHARING_BODY
-        return self._run(self._send_alone(request) if is_large else _send(self._http, request))
+        return self._run(self._send_alone(request) if is_large else self._send_shared(request))
+
+    async def _send_shared(self, request: httpx.Request) -> httpx.Response:
+        """After a timeout the connection may be dead, so it is left to the requests that are on it."""
+        client = self._http
+        self._sharers[client] += 1
+        try:
+            return await _send(client, request)
+        except httpx.TimeoutException:
+            if client is self._http:
+                self._http = self._new_client()
+            raise
+        finally:
+            self._sharers[client] -= 1
+            if client is not self._http and not self._sharers[client]:
+                del self._sharers[client]
+                await client.aclose()
 
     async def _send_alone(self, request: httpx.Request) -> httpx.Response:
         """On a shared connection, another request may read this one's window update and not wake it."""

@@ -9,7 +9,7 @@ import ssl
 import threading
 import time
 from collections.abc import Awaitable, Coroutine, Mapping
-from concurrent.futures import CancelledError, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future
 from contextvars import ContextVar
 from http.cookiejar import CookieJar
 from typing import Any, Protocol, TypeVar, cast
@@ -100,14 +100,20 @@ class BlockingIo:
 class _ThreadTask(Task[T]):
     def __init__(self, work: Coroutine[Any, Any, T]) -> None:
         self._cancelled = threading.Event()
-        thread = ThreadPoolExecutor(1, "tideline", _cancelled.set, (self._cancelled,))
+        self._future: Future[T] = Future()
         try:
-            self._future = thread.submit(finish, work)
+            # An executor would refuse work once the main thread has ended.
+            threading.Thread(target=self._run, args=(work,), name="tideline_task").start()
         except BaseException:
             self.cancel()
             raise
-        finally:
-            thread.shutdown(wait=False)
+
+    def _run(self, work: Coroutine[Any, Any, T]) -> None:
+        _cancelled.set(self._cancelled)
+        try:
+            self._future.set_result(finish(work))
+        except BaseException as failure:
+            self._future.set_exception(failure)
 
     def __await__(self) -> Any:
         yield from ()
