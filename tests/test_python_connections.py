@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
-from support import TIMEOUT_S
+from support import ROOT, TIMEOUT_S
 
 
 @contextmanager
@@ -47,8 +47,8 @@ def firewall(url):
 
 
 def output_of(cluster, script):
-    command = [sys.executable, "-c", script]
-    return subprocess.check_output(command, env=os.environ | cluster.env, text=True, timeout=TIMEOUT_S)
+    env = os.environ | cluster.env | {"PYTHONPATH": str(ROOT / "python")}
+    return subprocess.check_output([sys.executable, "-c", script], env=env, text=True, timeout=TIMEOUT_S)
 
 
 @pytest.mark.parametrize("http2", [False, True])
