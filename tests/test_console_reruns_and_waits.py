@@ -11,6 +11,7 @@ from support import eventually
 from test_console import ids, tag_all, visit  # noqa: F401
 from test_console_acts_on_what_was_shown import families
 from test_export_safety import collection_of
+from test_sign_on import UNMARKED, mark
 
 
 @pytest.fixture
@@ -118,3 +119,21 @@ def test_a_tag_all_that_has_sent_its_patch_stays_open_for_the_outcome(visit, clu
     expect(page.locator("#tag-dialog .error")).to_be_visible()
     page.click("#tag-dialog .cancel")
     expect(page.locator("#tag-dialog")).to_be_hidden()
+
+
+def test_the_rerun_of_a_reviewers_search_exports_no_withheld_family(visit, cluster):  # noqa: F811
+    cases = families(cluster, 3)
+    page = visit(cluster, cases, cluster.new_key(cases.name, role="read", filter=UNMARKED))
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&q=advice&withhold_families=privileged")
+    expect(page.locator("#count")).to_contain_text("3 doc")
+    receipt = downloaded(page, "#save-receipt", ".receipt.json")
+    page = visit(cluster, cases)
+    rerun(page, receipt)
+    assert exported(page) == ["M00", "M01", "M02"]
+    mark(cases, "M01.1")
+    page, files = visit(cluster, cases), []
+    page.on("download", lambda it: files.append(it.suggested_filename))
+    rerun(page, receipt)
+    begin_export(page)
+    eventually("the export's end", lambda: "Nothing was exported" in page.text_content("body") or files)
+    assert files == [] and "the family of M01" in page.text_content("body")

@@ -53,11 +53,22 @@ export function withholdingsOf(query, { family }) {
   return [...documents, ...families];
 }
 
-// The families that a receipt's filter withholds, in the same form.
-export function familiesWithheldBy(filter = {}) {
-  if (filter.and) return filter.and.flatMap(familiesWithheldBy);
-  if (filter.not?.or) return filter.not.or.flatMap((not) => familiesWithheldBy({ not }));
-  return filter.not?.related ? [{ filter, familiesOf: "in a way that this search withholds" }] : [];
+// The families that a receipt's filter withholds, in the same form. A key's own filter is the last part of the whole, and
+// of each `related`. It is taken out, since it would hide the very relative whose mark withholds a family.
+export function familiesWithheldBy(filter = {}, forced = toJson(filter.and?.at(-1))) {
+  if (filter.and) return filter.and.flatMap((part) => familiesWithheldBy(part, forced));
+  if (filter.not?.or) return filter.not.or.flatMap((not) => familiesWithheldBy({ not }, forced));
+  if (!filter.not?.related) return [];
+  return [{ filter: unconfined(filter, forced), familiesOf: "in a way that this search withholds" }];
+}
+
+function unconfined(filter, forced) {
+  const [[kind, inner]] = Object.entries(filter);
+  if (kind === "and" || kind === "or") return { [kind]: inner.map((part) => unconfined(part, forced)) };
+  if (kind === "not") return { not: unconfined(inner, forced) };
+  if (kind !== "related") return filter;
+  const isConfined = inner.to.and?.length === 2 && toJson(inner.to.and[1]) === forced;
+  return { related: { ...inner, to: unconfined(isConfined ? inner.to.and[0] : inner.to, forced) } };
 }
 
 // The first and last day of a year, a month or a day.
