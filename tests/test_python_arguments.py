@@ -129,3 +129,11 @@ def test_search_all_names_the_search_at_fault(empty):
 def test_numpys_missing_values_are_left_out(empty):
     empty.upload([{"id": "a", "date": np.datetime64("NaT", "s"), "custodian": np.float32("nan")}])
     assert empty.document("a").attributes == {}
+
+
+def test_a_column_of_a_frame_is_a_list(empty):
+    frame = pd.DataFrame({"id": ["a", "b"], "text": ["price", "gas"]})
+    empty.upload(frame)
+    assert empty.terms(frame["text"]).terms == empty.terms(["price", "gas"]).terms
+    empty.write(delete=frame["id"])
+    assert empty.search().hits == []

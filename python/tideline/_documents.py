@@ -72,7 +72,7 @@ def records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, 
 
 def columns(documents: Any) -> list[Any]:
     """The columns of a DataFrame or an Arrow table. Mappings have none, since each names its own fields."""
-    if hasattr(documents, "iloc"):
+    if hasattr(documents, "iloc") and documents.ndim == 2:
         _check_names(documents.columns)
         return [*documents.columns, *documents.index.names]
     if hasattr(documents, "to_batches"):
