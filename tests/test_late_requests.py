@@ -9,7 +9,8 @@ from urllib.parse import urlsplit
 import pytest
 
 import tideline
-from support import TIMEOUT_S, Cluster
+from support import TIMEOUT_S, Cluster, Proxy
+from tideline._io import BlockingIo
 
 KNOWN_ISSUE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -29,6 +30,7 @@ class Detour:
 
     def __init__(self):
         self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener.settimeout(TIMEOUT_S)
         self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
 
     def bytes_of(self, request, client):
@@ -36,6 +38,14 @@ class Detour:
             request(client)
         with self.listener.accept()[0] as connection, connection.makefile("rb") as stream:
             return stream.read()
+
+    def bytes_of_command(self, cluster, *words):
+        """The first request must have no body."""
+        with cluster.spawn(*words, "--url", self.url) as child, self.listener.accept()[0] as connection:
+            with connection.makefile("rb") as stream:
+                head = b"".join(iter(stream.readline, b"\r\n"))
+            child.kill()
+            return head + b"\r\n"
 
 
 def given_up(cluster, requests, *, is_dated):
@@ -122,3 +132,48 @@ def test_a_client_that_has_missed_the_changes_of_others_needs_no_retry(tmp_path)
             request(client)
         assert clients[0].collection("held").describe()["holds"] == []
         assert clients[0].collection("written").document("a").text == "late"
+
+
+def test_a_clients_first_request_undoes_nothing(own_cluster):
+    given_up(own_cluster, [], is_dated=True)
+    detour = Detour()
+    with detour.listener:
+        requests = [
+            detour.bytes_of(request, own_cluster.client(detour.url, timeout_s=0.2, retry_for_s=0))
+            for request in REQUESTS.values()
+        ]
+        requests.append(detour.bytes_of_command(own_cluster, "hold", "--release", "held", "trial"))
+    take_back(own_cluster)
+    assert_no_effect(own_cluster, (deliver(connect(own_cluster), request) for request in requests))
+
+
+def test_a_clients_first_request_succeeds_although_the_answers_lose_their_headers(own_cluster, monkeypatch):
+    given_up(own_cluster, [], is_dated=True)
+    take_back(own_cluster)
+    exchange = BlockingIo.request
+
+    async def without_headers(*request):
+        status, _, body = await exchange(*request)
+        return status, {}, body
+
+    monkeypatch.setattr(BlockingIo, "request", without_headers)
+    for request in REQUESTS.values():
+        request(own_cluster.client(own_cluster.urls[1], retry_for_s=0))
+    assert own_cluster.client().collection("held").describe()["holds"] == []
+    assert own_cluster.client().collection("written").document("a").text == "late"
+
+
+def test_a_write_whose_answer_is_lost_is_not_applied_again_to_a_namesake(own_cluster):
+    others = own_cluster.client()
+    cases = others.create_collection("cases", shards=1)
+
+    def replace_and_hang_up(*_):
+        others.drop_collection("cases")
+        others.create_collection("cases", shards=1).write([{"id": "a", "text": "new"}])
+
+    with Proxy(own_cluster, replace_and_hang_up) as proxy:
+        client = own_cluster.client([proxy.url, own_cluster.urls[1]])
+        client._inner._transport._nodes.current = 0
+        with pytest.raises(tideline.OutcomeUnknown, match="dropped"):
+            client.collection("cases").write([{"id": "a", "text": "old"}])
+    assert cases.document("a").text == "new"

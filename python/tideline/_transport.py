@@ -18,14 +18,13 @@ from urllib.parse import quote
 import numpy as np
 
 from ._io import BlockingIo, Io, finish
-from .errors import BY_CODE, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
+from .errors import BY_CODE, Conflict, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
 
 DEFAULT_URL = "http://127.0.0.1:7700"
 #: It stands for a vector within `encoded`. It never leaves this process, so no text has it.
 PLACEHOLDER = uuid.uuid4().hex
 GROUP_HEADER = "Tideline-Group"
 POSITION_HEADER = "Tideline-Position"
-LATE_HEADER = "Tideline-Late"
 #: A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
 RESENDS_IF_LATE = 3
 FIRST_PAUSE_S = 0.05
@@ -45,8 +44,16 @@ class Nodes:
     urls: list[str]
     current: int
     has_connected: bool = False
-    #: The last position of the log that a node has given.
+    #: The last position of the log that a node has given. Until then it is one from before any change.
+    position: str | None = "0"
+
+
+@dataclass
+class Dating:
+    """The position with which a request was last sent. It stays once a try may have taken effect."""
+
     position: str | None = None
+    is_in_doubt: bool = False
 
 
 class Transport:
@@ -125,13 +132,14 @@ class Transport:
         content = None if body is None else encoded(body)
         timeout_s = self._timeout_s + (body or {}).get("timeout_ms", 0) / 1000
         deadline = time.monotonic() + self._retry_for_s
-        pause_s = FIRST_PAUSE_S
+        pause_s, dating = FIRST_PAUSE_S, Dating()
         while True:
             node = self._nodes.current
             try:
-                return await self._send(method, self._nodes.urls[node] + path, content, timeout_s)
+                return await self._send(method, self._nodes.urls[node] + path, content, timeout_s, dating)
             except Error as failure:
                 failures.append(failure)
+                dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES)
                 if failure.retryable:
                     self._nodes.current = (node + 1) % len(self._nodes.urls)
                 if not failure.retryable or isinstance(failure, final):
@@ -147,22 +155,28 @@ class Transport:
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
     async def _exchange(
-        self, method: str, url: str, content: bytes | None, timeout_s: float
+        self, method: str, url: str, content: bytes | None, timeout_s: float, dating: Dating
     ) -> tuple[int, bytes, str | None]:
         """Says which position this client has seen, so that a node can tell if the request is late."""
         for _ in range(1 + RESENDS_IF_LATE):
-            dated = self._headers | given(**{POSITION_HEADER: self._nodes.position})
+            if not dating.is_in_doubt:
+                dating.position = self._nodes.position
+            dated = self._headers | given(**{POSITION_HEADER: dating.position})
             status, headers, reply = await self.io.request(method, url, dated, content, timeout_s)
-            # Behind a gateway that drops the header, an old position would be refused for good.
-            if POSITION_HEADER in headers or status == 429:
-                self._nodes.position = headers.get(POSITION_HEADER)
-            if LATE_HEADER not in headers:
+            newer = _position_if_late(reply) if status == 429 else None
+            self._nodes.position = newer or headers.get(POSITION_HEADER) or self._nodes.position
+            if newer is None:
                 break
+            # A new collection of the same name doesn't know the first try's idempotency key.
+            if dating.is_in_doubt:
+                raise Conflict("the collection may have been dropped since the first try")
         return status, reply, headers.get("tideline-fingerprint")
 
-    async def _send(self, method: str, url: str, content: bytes | None, timeout_s: float) -> Any:
+    async def _send(
+        self, method: str, url: str, content: bytes | None, timeout_s: float, dating: Dating
+    ) -> Any:
         try:
-            status, reply, fingerprint = await self._exchange(method, url, content, timeout_s)
+            status, reply, fingerprint = await self._exchange(method, url, content, timeout_s, dating)
         except NoAnswer:
             self._nodes.has_connected = True
             raise
@@ -179,6 +193,13 @@ class Transport:
             )
         except (ValueError, LookupError, TypeError) as fault:
             raise NoAnswer(f"status {status} from {url}, but not from a node") from fault
+
+
+def _position_if_late(refusal: bytes) -> str | None:
+    try:
+        return str(int(json.loads(refusal)["error"]["position"]))
+    except (ValueError, LookupError, TypeError):
+        return None
 
 
 def _headers(key: str | None, user: str | None) -> dict[str, str]:

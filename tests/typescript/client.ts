@@ -3,8 +3,17 @@
 import createClient from "openapi-fetch";
 import type { paths } from "./tideline.js";
 
+// Says which position of the log this client has seen, so that a change which the network holds up undoes no later one.
+let position = "0";
+async function datedFetch(request: Request, resends = 3): Promise<Response> {
+  request.headers.set("tideline-position", position);
+  const response = await fetch(request.clone());
+  position = response.headers.get("tideline-position") ?? position;
+  return response.headers.has("tideline-late") && resends > 0 ? datedFetch(request, resends - 1) : response;
+}
+
 export async function run(baseUrl: string, key: string): Promise<unknown> {
-  const client = createClient<paths>({ baseUrl, headers: { authorization: `Bearer ${key}` } });
+  const client = createClient<paths>({ baseUrl, headers: { authorization: `Bearer ${key}` }, fetch: (request) => datedFetch(request) });
   const params = { path: { name: "typescript" } };
   await client.PUT("/v1/collections/{name}", { params, body: { dimensions: 2, attributes: { thread: "keyword", hot: "boolean" } } });
   const passages = [{ start: 0, end: 5, vector: [1, 0] }];

@@ -26,12 +26,17 @@ pub struct ErrorDetail {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub ids: Vec<DocId>,
+    /// For a request that was refused as late, the `Tideline-Position` with which to send it again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<u64>,
 }
 
 impl From<Error> for ErrorBody {
     fn from(Error { code, message, shards, ids, outgrows_node: _ }: Error) -> Self {
         let shards = shards.into_iter().map(|shard| ShardId(shard.index())).collect();
-        Self { error: ErrorDetail { code, message, retryable: code.is_retryable(), shards, ids } }
+        Self {
+            error: ErrorDetail { code, message, retryable: code.is_retryable(), shards, ids, position: None },
+        }
     }
 }
 

@@ -17,13 +17,12 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tideline_api::{EmbedRequest, EmbedResponse};
 
-use reqwest::{Certificate, Method, StatusCode, Url};
+use reqwest::{Certificate, Method, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    AddAttributes, CollectionList, DocumentBody, Done, ErrorBody, ExplainRequest, ExplainResponse,
-    GROUP_HEADER, GoOnWithout, KeyList, NewKey, PauseRepairs, RaiseReplicas, ReplicasBody, SearchRequest,
-    SearchResponse, TermsRequest, TermsResponse, USER_HEADER, UniqueMap, UsageBody, WriteRequest,
-    WriteResponse,
+    AddAttributes, CollectionList, DocumentBody, Done, ExplainRequest, ExplainResponse, GROUP_HEADER,
+    GoOnWithout, KeyList, NewKey, PauseRepairs, RaiseReplicas, ReplicasBody, SearchRequest, SearchResponse,
+    TermsRequest, TermsResponse, USER_HEADER, UniqueMap, UsageBody, WriteRequest, WriteResponse,
 };
 pub use tideline_api::{
     BatchRequest, BatchResponse, ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings,
@@ -400,11 +399,7 @@ fn parse_node(url: &str) -> Result<Url> {
 }
 
 async fn send(request: Request) -> Result<reqwest::Response> {
-    let response = request.send().await?;
-    match response.status() {
-        StatusCode::OK => Ok(response),
-        _ => Err(Failure::Refused(response.json::<ErrorBody>().await?.into())),
-    }
+    request.send().await
 }
 
 async fn read<T: DeserializeOwned>(request: Request) -> Result<T> {

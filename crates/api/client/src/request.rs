@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use reqwest::{Body, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
-use tideline_api::{LATE_HEADER, POSITION_HEADER};
+use tideline_api::{ErrorBody, POSITION_HEADER};
+
+use crate::{Failure, Result};
 
 /// A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
 const RESENDS_IF_LATE: usize = 3;
 
 pub(crate) struct Request {
     pub builder: RequestBuilder,
-    /// The last position that a node has given to this client or its clones, or 0.
+    /// The last position that a node has given to this client or its clones. At first it is 0, which is before any change.
     pub position: Arc<AtomicU64>,
 }
 
@@ -38,29 +40,24 @@ impl Request {
         Self { builder: self.builder.timeout(timeout), ..self }
     }
 
-    pub async fn send(self) -> reqwest::Result<Response> {
-        for _ in 0..RESENDS_IF_LATE {
-            let Some(copy) = self.builder.try_clone() else { break };
-            let response = send_once(copy, &self.position).await?;
-            if !response.headers().contains_key(LATE_HEADER) {
+    /// Fails unless the status is 200.
+    pub async fn send(self) -> Result<Response> {
+        let Self { mut builder, position } = self;
+        let mut resends = 0..RESENDS_IF_LATE;
+        loop {
+            let copy = resends.next().and_then(|_| builder.try_clone());
+            let response = builder.header(POSITION_HEADER, position.load(Relaxed)).send().await?;
+            let given = response.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+            given.inspect(|&given| position.store(given, Relaxed));
+            if response.status() == StatusCode::OK {
                 return Ok(response);
             }
+            let refusal: ErrorBody = response.json().await?;
+            let Some((newer, copy)) = refusal.error.position.zip(copy) else {
+                return Err(Failure::Refused(refusal.into()));
+            };
+            position.store(newer, Relaxed);
+            builder = copy;
         }
-        send_once(self.builder, &self.position).await
     }
-}
-
-async fn send_once(request: RequestBuilder, position: &AtomicU64) -> reqwest::Result<Response> {
-    let request = match position.load(Relaxed) {
-        0 => request,
-        seen => request.header(POSITION_HEADER, seen),
-    };
-    let response = request.send().await?;
-    match response.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()) {
-        Some(given) => position.store(given, Relaxed),
-        // Behind a gateway that drops the header, an old position would be refused for good.
-        None if response.status() == StatusCode::TOO_MANY_REQUESTS => position.store(0, Relaxed),
-        None => {}
-    }
-    Ok(response)
 }

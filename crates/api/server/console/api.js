@@ -21,17 +21,26 @@ function exactly(integer) {
   return JSON.rawJSON(String(integer));
 }
 
+// The last position of the log that the node has given. By it, the node refuses a change that arrives too late.
+let position = "0";
+const RESENDS_IF_LATE = 3;
+
 // Throws an error with the API's `code` unless the node answers with a result.
-async function exchange(method, path, body, signal) {
-  const headers = { "content-type": "application/json", ...(await credentials()) };
+async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE) {
+  const headers = { "content-type": "application/json", "tideline-position": position, ...(await credentials()) };
   const response = await fetch(path, { method, headers, body: toJson(body), signal }).catch(() => {
     throw new Error("The node that served this page doesn't answer. Any other node has the same console.");
   });
   const text = await response.text();
+  position = response.headers.get("tideline-position") ?? position;
   if (response.ok) return { text, fingerprint: response.headers.get("tideline-fingerprint") };
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   if (response.status === 401 && !headers.authorization) throw new Error("This cluster needs an API key, or a sign-in.");
-  const { message, code } = fromJson(text).error;
+  const { message, code, position: newer } = fromJson(text).error;
+  if (newer && resends > 0) {
+    position = String(newer);
+    return exchange(method, path, body, signal, resends - 1);
+  }
   throw Object.assign(new Error(message), { code });
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A request can wait in the network or in a paused node, while its client gives up and takes it back through another
 //! node. So a change is refused if what it acts on has been made, dropped or set anew since it may have been sent.
-//! A client dates its request by repeating the last position that a node gave it. For one that doesn't, the node knows
-//! only of its own [stalls](crate::stalls).
+//! A client dates its request by repeating the last position that a node gave it, or 0. For one that doesn't, the node
+//! knows only of its own [stalls](crate::stalls).
 
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +14,7 @@ use axum::extract::{MatchedPath, RawPathParams, Request};
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use tideline_api::{LATE_HEADER, POSITION_HEADER};
+use tideline_api::{ErrorBody, LATE_HEADER, POSITION_HEADER};
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_node::ChangeGuard;
 use tideline_state::ClusterState;
@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::permissions::is_search;
 use crate::App;
+use crate::reply::json;
 
 const COLLECTION: &str = "/v1/collections/{name}";
 
@@ -73,7 +74,14 @@ async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Ne
     });
     let checked = change.clone();
     let mut response = ChangeGuard::new(move |state| checked.check(state)).scope(next.run(request)).await;
-    if change.is_refused.load(Ordering::Acquire) && response.status() == StatusCode::TOO_MANY_REQUESTS {
+    if change.is_refused.load(Ordering::Acquire)
+        && response.status() == StatusCode::TOO_MANY_REQUESTS
+        && let Some(error) = response.extensions().get::<Error>()
+    {
+        // A gateway may drop the answer's headers, so the body has the position too.
+        let mut body = ErrorBody::from(error.clone());
+        body.error.position = Some(change.app.node.log.cluster_state().position().0);
+        *response.body_mut() = json(&body).into_body();
         response.headers_mut().insert(LATE_HEADER, HeaderValue::from_static("true"));
     }
     response
