@@ -3,8 +3,7 @@
 import pytest
 from blake3 import blake3
 
-from support import Cluster
-from test_sign_on import FIRST_LEVEL, UNMARKED, firm, make_mail, mark, send  # noqa: F401
+from test_sign_on import FIRST_LEVEL, UNMARKED, firm, make_mail, mark  # noqa: F401
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -44,10 +43,3 @@ def test_scores_tell_nothing_of_a_hidden_documents_words(cluster, empty):
     empty.write([{"id": "a", "text": "settle fight"}, {"id": "b", "text": "settle", "privileged": True}])
     seen = cluster.client(key=key).collection(empty.name)
     assert seen.search(text="settle").hits[0].score == seen.search(text="fight").hits[0].score
-
-
-def test_a_removed_node_can_read_no_later_write(tmp_path):
-    with Cluster(tmp_path / "cluster", 4) as cluster:
-        send(cluster, cluster.key, f"DELETE /v1/cluster/nodes/{cluster.nodes[3]['name']}").raise_for_status()
-        cluster.client(cluster.urls[:3]).create_collection("mail").write([{"id": "a", "text": "advice"}])
-        assert "advice" not in send(cluster, cluster.key, "GET /v1/collections/mail/documents/a", node=3).text

@@ -49,3 +49,25 @@ def test_a_search_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, m
     assert seconds < 2 and "audit log" in refusal.text and "hits" not in refusal.text
     assert patient_seconds >= 3 and len(answer.json()["hits"]) == 1
     eventually("the line of the refusal", lambda: statuses()[-2:] == [refusal.status_code, 200])
+
+
+def test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, monkeypatch):
+    outsider = own_cluster.new_key("outsider", role="read", collections=["other"])
+    own_cluster.stop(2, signal.SIGTERM)
+    use_slow_disks(monkeypatch)
+    own_cluster.start(2)
+    own_cluster.wait_until_ready()
+
+    def send(key, route, timeout_ms):
+        began, body = time.monotonic(), {"misspelt": 1, "timeout_ms": timeout_ms}
+        headers = {"Authorization": f"Bearer {key}"}
+        response = own_cluster.http.post(f"{own_cluster.urls[2]}/v1/{route}", json=body, headers=headers)
+        return time.monotonic() - began, response
+
+    routes = [f"collections/mail/{it}" for it in ("search", "searches", "terms")] + ["rerun"]
+    requests = [(own_cluster.key, route) for route in routes] + [(outsider, routes[0])]
+    assert [send(*it, 60_000)[1].status_code for it in requests] == [400] * 4 + [403]
+    Path("slow").touch()
+    refusals = [send(*it, 500) for it in requests]
+    Path("slow").unlink()
+    assert [(seconds < 2, "audit log" in it.text) for seconds, it in refusals] == [(True, True)] * 5

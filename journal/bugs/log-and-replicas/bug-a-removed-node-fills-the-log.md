@@ -6,7 +6,7 @@
 
 **Cause.** The node tried to register again and again, and each refusal took an entry.
 
-**Fix.** A node that sees that it has been removed sends no registration. It still passes requests on, and its answers are current, since it reads the log for each. It signs until the next rotation. A removal takes no credentials away.
+**Fix.** A node that sees that it has been removed sends no registration. [The others turn it away](../access/bug-removed-node-reads-documents.md) too.
 
 **Test.** `a_removed_node_that_starts_again_does_not_fill_the_log`.
 

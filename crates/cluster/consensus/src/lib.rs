@@ -37,6 +37,7 @@ mod marking;
 pub mod message;
 mod operator;
 pub mod recovery;
+mod removed;
 mod room;
 mod routes;
 mod spare;
@@ -250,7 +251,7 @@ impl Log {
 
     /// Answers a call to `Service::Log`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
-        let request = decode(&request)?;
+        let request = decode(&request).filter(|request| self.admits(from, request))?;
         self.voter.get().inspect(|voter| voter.note_caller(from, &request));
         let reply = async {
             match request {

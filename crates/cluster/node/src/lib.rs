@@ -138,6 +138,17 @@ impl Node {
         self.log.is_ready() && self.replication.is_ready()
     }
 
+    /// Fails once this node has been removed, since the others then turn it away.
+    pub fn require_member(&self) -> Result<()> {
+        match self.log.cluster_state().has_removed(self.log.router().network().me()) {
+            true => Err(Error::new(
+                ErrorCode::NoQuorum,
+                "this node has been removed from its cluster: ask another",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// Creates a collection. It also succeeds if the collection exists already with these settings.
     pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
         spec.schema.check()?;
@@ -315,6 +326,7 @@ impl Node {
     }
 
     async fn propose(&self, command: Command) -> Result<Outcome> {
+        self.require_member()?;
         ChangeGuard::check(&self.log.cluster_state())?;
         self.log.commit(command).await
     }
@@ -325,6 +337,8 @@ impl Handler for Node {
     async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
         match service {
             Service::Log => self.log.handle(from, request).await,
+            // It holds no replica, so nothing depends on its calls to these.
+            _ if self.log.is_removed_peer(from) => None,
             Service::Replication | Service::Copy => self.replication.handle(from, request).await,
             Service::Search => self.searcher.handle(&request),
         }
@@ -335,7 +349,9 @@ impl Handler for Node {
     }
 
     fn frame(&self, from: NodeId, frame: Bytes) {
-        self.searcher.frame(from, frame);
+        if !self.log.is_removed_peer(from) {
+            self.searcher.frame(from, frame);
+        }
     }
 
     fn link_lost(&self, peer: NodeId) {

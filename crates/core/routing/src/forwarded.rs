@@ -46,6 +46,11 @@ impl ForwardedCall {
         call
     }
 
+    /// What the destination will be asked.
+    pub fn content(&self) -> (Service, &[u8]) {
+        (self.service, &self.request)
+    }
+
     pub(crate) fn is_intact(&self) -> bool {
         self.checksum == self.compute_checksum()
     }

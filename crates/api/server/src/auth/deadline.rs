@@ -41,6 +41,19 @@ impl KeyWait {
         RequestContext::current().set_timeout(time_left);
         Deadline(Instant::now() + time_left)
     }
+
+    /// Wraps the function that parses a body, so that a request which it refuses has its deadline too.
+    pub fn timing_refusals<T, Parse: FnOnce(&[u8]) -> Result<T>>(
+        self,
+        parse: Parse,
+    ) -> impl FnOnce(&[u8]) -> Result<T> + use<T, Parse> {
+        let context = RequestContext::current();
+        move |json| parse(json).inspect_err(|_| self.note_timeout(json, &context))
+    }
+
+    fn note_timeout(self, json: &[u8], context: &RequestContext) {
+        timeout_in(json).inspect(|timeout| context.set_timeout(timeout.saturating_sub(self.0)));
+    }
 }
 
 impl Deadline {
@@ -63,6 +76,17 @@ pub(super) fn time_left_for_search() -> Duration {
     RequestContext::current().time_left().unwrap_or(Options::default().timeout)
 }
 
+/// Reads the body of a search that is refused before its handler, for the sake of its deadline.
+pub(super) async fn time_refused_search(app: &App, request: &mut Request) {
+    let waited = request.extensions().get::<KeyWait>().copied().unwrap_or_default();
+    let context = RequestContext::current();
+    let note = move |json: &[u8]| {
+        waited.note_timeout(json, &context);
+        Ok(())
+    };
+    _ = app.other_bodies.allowing(MAX_LOOKED_AT_BYTES).read(take(request.body_mut()), note).await;
+}
+
 /// Reads the log for a search whose key is unknown, and leaves the request's body as it was.
 pub(super) async fn read_log_for_search(app: &App, request: &mut Request) -> Result<Arc<ClusterState>> {
     let began = Instant::now();
@@ -72,7 +96,7 @@ pub(super) async fn read_log_for_search(app: &App, request: &mut Request) -> Res
         sleep(LOOK_AFTER).await;
         match LOOKS.try_acquire() {
             Ok(_place) if seen.take_whole(&mut rest).await => {
-                sleep_until(began + seen.timeout().unwrap_or(Options::default().timeout)).await;
+                sleep_until(began + timeout_in(&seen.bytes).unwrap_or(Options::default().timeout)).await;
                 // It is not `incomplete`, since that says that the search was let in, and so is in the audit log.
                 Error::new(ErrorCode::NoQuorum, "this node can't check the API key by the search's deadline")
             }
@@ -125,15 +149,15 @@ impl Seen {
         }
         true
     }
+}
 
-    fn timeout(&self) -> Option<Duration> {
-        #[derive(Deserialize)]
-        struct Timed {
-            timeout_ms: u32,
-        }
-        let Timed { timeout_ms } = serde_json::from_slice(&self.bytes).ok()?;
-        tideline_api::check_timeout(Some(timeout_ms)).ok()?
+fn timeout_in(json: &[u8]) -> Option<Duration> {
+    #[derive(Deserialize)]
+    struct Timed {
+        timeout_ms: u32,
     }
+    let Timed { timeout_ms } = serde_json::from_slice(json).ok()?;
+    tideline_api::check_timeout(Some(timeout_ms)).ok()?
 }
 
 fn too_late() -> Error {

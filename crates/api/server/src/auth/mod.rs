@@ -39,7 +39,7 @@ pub use clock::now;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
 use late::run_unless_late;
-use permissions::{Permission, is_repair, is_search, required_permission};
+use permissions::{Permission, is_repair, is_search, outlasts_removal, required_permission};
 
 use crate::App;
 use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};
@@ -108,6 +108,7 @@ pub async fn authorize(
     // A search reads its body at once. Any other may first wait for the log, the disk and its turn.
     let room = if is_search { Ok(()) } else { make_room_to_wait(&mut request).await };
     let flaw = user.clone().and_then(|_| check_length(&request)).and(room).err();
+    let flaw = flaw.or_else(|| app.node.require_member().err().filter(|_| !outlasts_removal(route.as_str())));
     let user = user.unwrap_or_default();
     let context = RequestContext::new(caller.account(user.as_deref()));
     request.extensions().get().inspect(|&&ThreadWait(time)| context.add(Phase::Admission, time));
@@ -196,7 +197,12 @@ impl AuthenticatedRequest<'_> {
                 let response = run_unless_late(self.app, request, next).await;
                 self.leave(&allowed, response)
             }
-            Err(error) => refuse(request, error).await,
+            Err(error) => {
+                if self.is_search {
+                    Box::pin(deadline::time_refused_search(self.app, &mut request)).await;
+                }
+                refuse(request, error).await
+            }
         };
         if self.is_search
             // Grants that show different documents are refused with 400.

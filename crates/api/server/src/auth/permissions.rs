@@ -82,3 +82,8 @@ pub fn needs_no_quorum(route: &str) -> bool {
             "/v1/cluster/found" | "/v1/cluster/go-on-without" | "/v1/cluster/force-recovery" | "/v1/whoami"
         )
 }
+
+/// Whether a node still serves the route once it has been removed. Its own removal may have to be repeated.
+pub fn outlasts_removal(route: &str) -> bool {
+    needs_no_quorum(route) || route == "/v1/cluster/nodes/{node}"
+}

@@ -54,9 +54,13 @@ pub async fn search_all(
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
     let body = app.shed_search(body).await?;
-    let read = |json: &[u8]| Ok((parse::<BatchRequest>(json)?, json.len()));
-    let ((batch, request_bytes), _share) = app.other_bodies.read(body, read).await?;
-    let mut deadline = waited.deadline(batch.check()?);
+    let read = |json: &[u8]| {
+        let batch = parse::<BatchRequest>(json)?;
+        Ok((batch.check()?, batch, json.len()))
+    };
+    let ((timeout, batch, request_bytes), _share) =
+        app.other_bodies.read(body, waited.timing_refusals(read)).await?;
+    let mut deadline = waited.deadline(timeout);
     let BatchRequest { mut searches, snapshot, request_id, .. } = batch;
     let caller = caller.for_searches(searches.iter().map(|search| &search.scope))?;
     let sentences = sentences_of(&mut searches)?;

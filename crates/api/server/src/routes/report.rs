@@ -80,7 +80,8 @@ async fn report(
         })
     };
     let body = app.shed_search(body).await?;
-    let ((caller, timeout, _copies, parsed), _share) = app.other_bodies.read(body, read).await?;
+    let ((caller, timeout, _copies, parsed), _share) =
+        app.other_bodies.read(body, waited.timing_refusals(read)).await?;
     let mut deadline = waited.deadline(timeout);
     let (report, request) = match parsed {
         Parsed::Ready(ready) => *ready,

@@ -99,7 +99,7 @@ pub async fn rerun(
         Ok((signer, asked, request))
     };
     let ((signer, asked, RerunRequest { receipt, timeout_ms }), _share) =
-        app.other_bodies.allowing_if_room(MAX_RERUN_BYTES).read(body, read).await?;
+        app.other_bodies.allowing_if_room(MAX_RERUN_BYTES).read(body, waited.timing_refusals(read)).await?;
     let deadline = waited.deadline(check_timeout(timeout_ms)?);
     let cluster_state = deadline.cover(app.node.log.read_index()).await?;
     caller.is_valid_in(&cluster_state)?;

@@ -117,7 +117,8 @@ pub async fn search(
         };
         Ok((caller, read, json.len() + copies.json_bytes, copies))
     };
-    let ((caller, read, request_bytes, _copies), _share) = app.other_bodies.read(body, read).await?;
+    let ((caller, read, request_bytes, _copies), _share) =
+        app.other_bodies.read(body, waited.timing_refusals(read)).await?;
     let (deadline, SearchParts { mut form, is_watched, search, asked }) = match read {
         Parsed::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
         Parsed::WithSentences(mut request) => {

@@ -8,11 +8,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::json;
-use tideline_consensus::message::LogRequest;
+use tideline_consensus::message::{LeaderRequest, LogRequest};
 use tideline_consensus::recovery::RecoveryRequest;
 use tideline_launcher::NodeFile;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Snapshot};
 use tideline_protocol::{AttemptId, Frame, Order};
+use tideline_routing::Router;
+use tideline_runtime::Env;
+use tideline_state::Command;
 use tideline_transport::tls::{Authority, Credentials};
 use tideline_transport::{Handler, Network, Service, TlsNetwork, decode, encode};
 use tokio::sync::mpsc;
@@ -96,4 +99,54 @@ async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
     secure.ok(&secure.root, SEARCH, json!({})).await;
     let mut replies = replies.lock().await;
     assert!(std::iter::from_fn(|| replies.try_recv().ok()).all(|number| number != 666));
+}
+
+#[tokio::test]
+async fn the_certificate_of_a_removed_node_is_good_only_for_following_the_log() {
+    let mut secure = SecureCluster::start(4).await;
+    for name in ["cases", "other"] {
+        secure.ok(&secure.root, &format!("DELETE /v1/collections/{name}"), json!({})).await;
+    }
+    secure.cluster.kill(3);
+    let load = |name: &str| NodeFile::load(&secure.folder.path().join(name)).unwrap();
+    let [n1, n4] = ["n1/node.toml", "n4/node.toml"].map(load);
+    let (sender, replies) = mpsc::unbounded_channel();
+    let (to, replies) = (n1.node.id, std::sync::Mutex::new(replies));
+    let network = TlsNetwork::bind(n4.node.id, &n4.peer_listen, n4.credentials().unwrap()).await.unwrap();
+    network.serve(Arc::new(Listener(sender)), u64::MAX).unwrap();
+    network.introduce(to, &n1.node.peer_address);
+    let router = Router::new(Env::real(secure.folder.path()).unwrap(), network.clone(), usize::MAX);
+    let commit = LogRequest::Lead {
+        request: LeaderRequest::Commit(vec![Command::Tick(0).into()]),
+        position: Snapshot(0),
+    };
+    let calls = [
+        (Service::Log, encode(&LogRequest::Pull(Snapshot(0)))),
+        (Service::Log, encode(&commit)),
+        (Service::Replication, encode(&json!({"Part": vec![0u8; 32]}))),
+        (Service::Copy, encode(&json!({"Part": vec![0u8; 32]}))),
+        (Service::Search, encode(&json!({"Cancel": {"request_id": "r"}}))),
+    ];
+    // For each call, whether it is answered directly, and whether it is as a relayed one.
+    let answered = async |number| {
+        network.send(to, encode(&Frame::Order(AttemptId { number, ..AttemptId::default() }, Order::Probe)));
+        let mut answered = Vec::new();
+        for (service, request) in calls.clone() {
+            let direct = network.call(to, service, request.clone(), TIMEOUT).await;
+            answered
+                .push([direct.is_ok(), router.call_via(to, to, service, request, TIMEOUT).await.is_some()]);
+        }
+        answered
+    };
+    let is_heard =
+        || async { (answered(1).await == [[true; 2]; 5]).then(|| replies.lock().unwrap().try_recv().ok())? };
+    eventually("answers to a member", is_heard).await;
+
+    secure.ok(&secure.root, "DELETE /v1/cluster/nodes/n4", json!({})).await;
+    let only_the_pull = [true, false, false, false, false].map(|it| [it; 2]);
+    // The second frame is sent once n1 surely knows of the removal.
+    for number in [1, 666] {
+        eventually("refusals", || async { (answered(number).await == only_the_pull).then_some(()) }).await;
+    }
+    assert!(std::iter::from_fn(|| replies.lock().unwrap().try_recv().ok()).all(|number| number != 666));
 }

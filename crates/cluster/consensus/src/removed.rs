@@ -1,0 +1,53 @@
+//! What the log still does for a node that has been removed, whose certificate stays valid.
+//!
+//! A removed node may be needed to hand over its vote. So it is turned away only while a leader is known to be working
+//! without it. Whenever the log stands still, that knowledge lapses, and so this can't be what keeps it from going on.
+
+use tideline_model::NodeId;
+use tideline_transport::{Service, decode};
+
+use crate::Log;
+use crate::liveness::CUT_OFF_AFTER;
+use crate::message::{LeaderRequest, LogRequest};
+use crate::recovery::RecoveryRequest;
+use crate::types::members;
+
+impl Log {
+    /// Whether `peer` is another node than this one, and has been removed.
+    pub fn is_removed_peer(&self, peer: NodeId) -> bool {
+        peer != self.context.me && self.cluster_state().has_removed(peer)
+    }
+
+    pub(crate) fn admits(&self, from: NodeId, request: &LogRequest) -> bool {
+        !self.is_removed_peer(from) || self.may_need(from) || is_harmless(request)
+    }
+
+    fn may_need(&self, node: NodeId) -> bool {
+        let announcement = self.context.liveness.recent_announcement(CUT_OFF_AFTER);
+        announcement.is_none_or(|it| it.edition.0.node == node || members(&it.membership).contains(&node))
+    }
+}
+
+/// A relay hides who has called, so it judges what it is asked to pass on.
+fn is_harmless(request: &LogRequest) -> bool {
+    let LogRequest::Forward(call) = request else { return only_follows(request) };
+    let (service, request) = call.content();
+    service == Service::Log && decode(request).is_some_and(|request| only_follows(&request))
+}
+
+/// By following the log, a node learns that it has been removed, that it has lost its vote, and what it must erase.
+/// Its marks may also be the only proof that the log has gone back.
+fn only_follows(request: &LogRequest) -> bool {
+    matches!(
+        request,
+        LogRequest::Follow(_)
+            | LogRequest::Pull(_)
+            | LogRequest::PullThrough { .. }
+            | LogRequest::CatchUp(_)
+            | LogRequest::Lead { request: LeaderRequest::Read, .. }
+            | LogRequest::Relay { request: LeaderRequest::Read, .. }
+            | LogRequest::Recover(RecoveryRequest::Survey)
+            | LogRequest::HadApiKeys
+            | LogRequest::Alarm(..)
+    )
+}

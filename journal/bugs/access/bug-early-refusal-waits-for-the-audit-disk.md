@@ -1,0 +1,11 @@
+# A search that was refused early waited past its deadline for the audit log
+
+**How it showed.** With syncs of 3 s, a search with a deadline of 0.5 s took as long as they did, if it had a misspelt field or its key was for another collection.
+
+**Found by** a model that tested [the fix for other searches](bug-audit-sync-overruns-a-deadline.md).
+
+**Cause.** The deadline is in the body, and was known only once all of that had been accepted.
+
+**Fix.** `timeout_ms` is read by itself from a body that is refused. If the key is what is refused, the body is read for it, up to 64 KiB.
+
+**Test.** `test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk`.

@@ -1,0 +1,19 @@
+# A removed node could still read and write documents
+
+**How it showed.** A node that was left running after its removal served a document that had been written later. Its certificate also let any program fetch parts, run searches and commit commands, such as a new key.
+
+**Found by** a model that listed the known bugs from the documents, and confirmed on a cluster of four nodes.
+
+**Cause.** A node asked only whether the cluster's authority had signed its peer's certificate.
+
+**Fix.** A node that knows of the removal drops that peer's search frames, and its calls about documents. The log turns it away too, also as a relay, but only while a leader is known to be working without its vote.
+That knowledge lapses after three seconds without a leader, so the rule can't hold up an election, a recovery or a force. It needs no new message, and works node by node during an upgrade.
+The removed node refuses its own clients with `no_quorum`, on which they fail over.
+
+It may still follow the log, by which it learns of its removal and of what it must erase.
+
+**Tests.** `test_a_removed_node_can_read_no_later_write`, and `the_certificate_of_a_removed_node_is_good_only_for_following_the_log`.
+
+**Cost.** A client whose only address is a removed node stops working. Requests that run on a node during its removal can time out.
+
+**What is left.** The log shows settings, and digests of keys and writes. While there is no leader, a program that forges Raft's messages with the certificate is still heard. To refuse it then, a node would have to trust a list of members that a force or an old disk may have undone.
