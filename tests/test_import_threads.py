@@ -4,8 +4,9 @@ import re
 
 import pytest
 
+from support import Proxy
 from test_import_again import new_key
-from test_import_ordinary_files import Importer
+from test_import_ordinary_files import Importer, save
 
 
 @pytest.fixture
@@ -78,6 +79,59 @@ def test_replies_without_headers_share_a_thread_across_imports(into):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_first_message_that_came_alone_is_in_the_thread_of_its_subject(into):
     assert len({it["thread"] for it in without_reply_headers(into, "a ab")}) == 1
+
+
+def save_mail(file, **subjects):
+    envelope = "From a@x.com Fri Dec  7 10:00:00 2001\nFrom: a@x.com\n"
+    return save(
+        file,
+        "".join(f"{envelope}Message-ID: <{id}@x>\nSubject: {it}\n\n{id}\n\n" for id, it in subjects.items()),
+    )
+
+
+def threads_after(into, *imports):
+    for number, subjects in enumerate(imports):
+        found = into.read(save_mail(f"{number}.mbox", **subjects)).values()
+    members = lambda thread: "".join(sorted(it["message_id"][0] for it in found if it["thread"] == thread))  # noqa: E731
+    return sorted(map(members, {it["thread"] for it in found}))
+
+
+@pytest.mark.parametrize("topic", ["Deal", 'Ken’s "plan" w/5 (50%*?) AND', "価格の件", "long " * 100])
+def test_a_subject_joins_messages_that_come_one_by_one(cluster, topic):
+    first, reply, forward = {"a": topic}, {"b": f"RE: {topic}"}, {"c": f"Fwd: {topic}"}
+    assert threads_after(Importer(cluster), first, reply, {"d": f"{topic} 2"}, forward) == ["abc", "d"]
+    assert threads_after(Importer(cluster), reply, first, forward) == ["abc"]
+
+
+def test_replies_stay_together_if_their_subject_leads_to_no_single_thread(cluster):
+    replies = [{"c": "RE: Lunch"}, {"d": "RE: Lunch"}]
+    assert threads_after(Importer(cluster), {"a": "Lunch", "b": "Lunch"}, *replies) == ["a", "b", "cd"]
+    assert threads_after(Importer(cluster), {"a": "Hi"}, {"b": "RE: ???"}, {"c": "RE: ???"}) == ["a", "bc"]
+
+
+def test_a_copy_gets_its_originals_thread_beside_a_reply_without_headers(into):
+    lay, kean = {"a": "Deal", "c": "RE: Deal\nReferences: <a@x>"}, {"a": "Deal", "b": "RE: Deal"}
+    assert threads_after(into, lay, kean) == ["aabc"]
+
+
+def test_replacing_one_mailbox_of_two_splits_no_subjects_thread(into):
+    files = [save_mail("Inbox.mbox", a="Deal"), save_mail("Sent.mbox", b="RE: Deal")]
+    before = into.read(files[0], None, files[1])
+    assert [into.read(file, None, "--replace") for file in files] == [before, before]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_imports_that_run_at_the_same_time_give_copies_one_thread(into):
+    read_each(into, "z")
+    rivals = [["import", into.name, save("lay.mbox", mailbox("abc")), "--set=custodian=lay"]]
+
+    def overtake(_, request, answer):
+        if rivals and "thread" in request.get("attributes", []):
+            into.cluster.run(*rivals.pop())
+        return answer
+
+    with Proxy(into.cluster, overtake) as proxy:
+        found = read_each(into, "c", "--url", proxy.url)
+    assert len({it["thread"] for it in found if it.get("message_id") == "c@x"}) == 1

@@ -6,10 +6,10 @@
 
 **Cause.** A thread was named after the earliest message that one import could see.
 
-**Fix.** `import/threads.rs` looks up the copies, parents and replies that the collection has, and the import's threads take their names. `--replace` disregards the documents that it writes, so it can join a thread that is in pieces. Two imports that run at the same time can't see each other's mail; repeating one with `--replace` gives it the other's names.
+**Fix.** `import/threads.rs` looks up the copies, parents and replies that the collection has, and the import's threads take their names. `--replace` disregards the documents that it writes, so it can join a thread that is in pieces.
 
-**Tried.** Threads that rest on a subject were renamed too. Later replies without headers then didn't find them, so that was undone. A first message that came alone stays apart from such a thread, until it is imported again with `--replace`.
+**What is left.** Two imports that run at the same time can't see each other's mail, and give the copies different names. No rule of naming can prevent that: a thread's first message and its fourth share no header, and yet each alone would have to get the name of the whole thread. A cure would have to lock other imports out, or change documents afterwards, and [an import only inserts](../../import-only-inserts.md). Repeating one with `--replace` gives it the other's names.
 
-**Test.** `tests/test_import_threads.py`. `test_a_first_message_that_came_alone_is_in_the_thread_of_its_subject` is expected to fail.
+**Test.** `tests/test_import_threads.py`. `test_imports_that_run_at_the_same_time_give_copies_one_thread` is expected to fail.
 
 **Cost.** One search for each 1,000 messages that go into an existing collection, and their Message-IDs in memory.

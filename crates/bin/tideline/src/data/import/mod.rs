@@ -18,6 +18,7 @@ mod send;
 mod standing;
 mod survey;
 mod threads;
+mod topics;
 mod totals;
 
 use std::io::Write as _;
