@@ -23,8 +23,8 @@ def test_a_scope_beyond_the_limit_on_chains_has_a_root_in_its_receipts(tmp_path)
         assert "scope_root" in case.ok("POST", "/search", {"scope": "139999"})["receipt"]
 
 
-def test_a_package_has_no_three_words_that_were_a_deleted_and_purged_document(cluster):
-    cluster.refuse(*searched_and_purged(cluster, "Shred the list", "Shred the list", is_deleted=True)[1])
+def test_a_package_has_no_purged_text_that_reads_as_keywords_of_a_shown_document(cluster):
+    cluster.refuse(*searched_and_purged(cluster, "list price", "list price", is_deleted=True)[1])
 
 
 def test_a_store_without_conditional_writes_takes_no_late_upload(cluster, bucket, monkeypatch):  # noqa: F811

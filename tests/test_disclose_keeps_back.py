@@ -206,6 +206,17 @@ def test_words_that_were_no_purged_documents_text_do_not_stop_a_package(cluster,
     cluster.run(*searched_and_purged(cluster, ADVICE, words)[1])
 
 
+@pytest.mark.parametrize("text", ["Shred the list", "price: 99", "hunter2"])
+def test_a_package_has_no_three_words_that_were_a_deleted_and_purged_document(cluster, text):
+    command = searched_and_purged(cluster, text, text, is_deleted=True)[1]
+    assert "may be text of a purged document" in cluster.refuse(*command)
+
+
+@pytest.mark.parametrize("words", ["price", "Price!", "Price List", "list price"])
+def test_words_that_a_package_shows_anyway_pass_beside_a_deleted_and_purged_document(cluster, words):
+    cluster.run(*searched_and_purged(cluster, ADVICE, words, is_deleted=True)[1])
+
+
 @pytest.mark.parametrize("search", [{"text": ADVICE}, {"vector": OPINION["vector"]}])
 def test_a_search_that_is_repeated_after_the_purge_hands_over_nothing_unasked(cluster, search):
     firm = Firm(cluster).fill()

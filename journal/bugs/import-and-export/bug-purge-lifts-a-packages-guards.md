@@ -12,9 +12,13 @@ So do a vector and words that no remaining document has, unless the receipt show
 - Its statistics, less those of the remaining documents, say which of its words the purged ones had, and how long they were.
 - Rank fusion without a filter or `collapse` would not rerun if the document nearest to its vector were gone. Under `cosine` and without passages, a document is nearest to its own vector.
 
-**Test.** `test_the_attachments_of_a_purged_message_are_withheld`, `test_accept_alone_hands_over_no_vector_of_a_purged_document`, `test_a_package_has_no_text_of_a_purged_document_unasked`
-and `test_words_that_were_no_purged_documents_text_do_not_stop_a_package`.
+**Test.** `test_the_attachments_of_a_purged_message_are_withheld`, `test_accept_alone_hands_over_no_vector_of_a_purged_document`, `test_a_package_has_no_text_of_a_purged_document_unasked`,
+`test_a_package_has_no_three_words_that_were_a_deleted_and_purged_document` and `test_words_that_were_no_purged_documents_text_do_not_stop_a_package`.
 
 **Cost.** One more reading of the history of a scope with families, and one after a purge. After an unrelated purge, a search by words and meaning that has a filter needs `--accept-contents`.
-A receipt shows nothing of a version that its snapshot lacks, so after one purge a matter's later searches by meaning, or for four words or more, need it for good.
-Leaving those out was tried first, and leaked a search that was repeated after the purge. A text of up to three words in such a version still passes, since nothing tells it from keywords.
+A receipt shows nothing of a version that its snapshot lacks, so after one purge a matter's later searches by meaning, for four words or more, or for words that no one shown document has, need it for good.
+Leaving those out was tried first, and leaked a search that was repeated after the purge. Letting any three words pass came next, and leaked a text as short as that.
+
+**What is left.** A purged text of up to three words passes if a shown document has all of them, so the package adds only their order, case and punctuation
+(`test_a_package_has_no_purged_text_that_reads_as_keywords_of_a_shown_document`). Refusing those too was written and run. It refused the plain search for two words in
+`test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore`, as it would any after one purge. To tell the two apart, a purge would have to keep a digest of the bare text, from which three words are easily guessed.

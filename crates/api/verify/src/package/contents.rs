@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tideline_api::{Receipt, SearchRequest};
-use tideline_model::{DocId, Document, Facet, Filter, Subject, Value};
+use tideline_model::{DocId, Document, Facet, Filter, Subject, TokenRule, Value};
 
 /// How far the components of two vectors of length 1 may be apart, if one was computed from the other.
 const ROUNDING: f64 = 1e-5;
 /// Words of this length that a document has too were copied from it, and not thought up.
 pub(super) const QUOTATION_BYTES: usize = 60;
+/// More words than these make a sentence, whose order says more than the words do.
+const MOST_KEYWORDS: usize = 3;
 
 /// What the receipts might give away, and which documents have it.
 pub(super) struct Contents {
@@ -17,6 +19,9 @@ pub(super) struct Contents {
     vectors: Vec<(usize, Vec<f64>)>,
     /// Likewise the words that each search ranks by.
     texts: Vec<(usize, String)>,
+    rule: TokenRule,
+    /// The distinct words of those searches that have only a few.
+    keywords: Vec<(usize, BTreeSet<String>)>,
     /// The attributes whose most frequent values some search lists.
     facets: BTreeSet<String>,
     seen: Mutex<Seen>,
@@ -29,6 +34,8 @@ struct Seen {
     has_passages: bool,
     vectors: Owners,
     texts: Owners,
+    /// The places of the receipts whose keywords are all in one shown version.
+    shown_keywords: BTreeSet<usize>,
     /// For each of the `facets`, the values that shown documents have.
     shown_values: BTreeMap<String, BTreeSet<Value>>,
 }
@@ -61,7 +68,7 @@ impl Owners {
 }
 
 impl Contents {
-    pub fn of(receipts: &[Receipt]) -> Self {
+    pub fn of(receipts: &[Receipt], rule: TokenRule) -> Self {
         let (mut vectors, mut texts, mut facets) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (place, receipt) in receipts.iter().enumerate() {
             let filter = match (receipt.search(), receipt.report().map(|it| it.1.subject)) {
@@ -84,7 +91,9 @@ impl Contents {
             }
         }
         texts.retain(|(_, text)| !text.is_empty());
-        Self { vectors, texts, facets, seen: Mutex::default() }
+        let words = texts.iter().map(|(place, text)| (*place, BTreeSet::from_iter(rule.tokens(text))));
+        let keywords = words.filter(|it| it.1.len() <= MOST_KEYWORDS).collect();
+        Self { vectors, texts, rule, keywords, facets, seen: Mutex::default() }
     }
 
     /// A search for documents like this one has its vector, or one of its passages', or their mean, or else its text.
@@ -96,6 +105,9 @@ impl Contents {
             if is_quoted || version.text.trim() == asked || is_shown && version.text.contains(asked) {
                 self.seen.lock().texts.note(index, version, is_shown);
             }
+        }
+        if is_shown {
+            self.note_keywords(version);
         }
         if self.vectors.is_empty() {
             return;
@@ -110,6 +122,15 @@ impl Contents {
                 self.seen.lock().vectors.note(index, version, is_shown);
             }
         }
+    }
+
+    fn note_keywords(&self, shown: &Document) {
+        if self.seen.lock().shown_keywords.len() == self.keywords.len() {
+            return;
+        }
+        let tokens = BTreeSet::from_iter(self.rule.tokens(&shown.text));
+        let found = self.keywords.iter().filter(|it| it.1.is_subset(&tokens));
+        self.seen.lock().shown_keywords.extend(found.map(|it| it.0));
     }
 
     pub fn note_purged(&self, id: &DocId, versions: u64) {
@@ -155,6 +176,11 @@ impl Contents {
     /// Its search words, if no remaining document has them.
     pub fn ownerless_words(&self, place: usize) -> Option<String> {
         self.seen.lock().texts.ownerless(&self.texts, place).cloned()
+    }
+
+    /// Whether it has only a few search words, and one shown document has them all.
+    pub fn has_shown_keywords(&self, place: usize) -> bool {
+        self.seen.lock().shown_keywords.contains(&place)
     }
 
     /// The documents that are not shown, and whose text it has.

@@ -83,7 +83,7 @@ impl Packer {
         let grouping = receipts.iter().filter_map(|receipt| receipt.search().ok()?.collapse).collect();
         let found = Mutex::new(Found::new(keys.since, snapshots.len()));
         let screen = Screen::new(policy, States { snapshots, rule: schema.token_rule }, histories)?;
-        let contents = Contents::of(&receipts);
+        let contents = Contents::of(&receipts, schema.token_rule);
         Ok(Self { keys, schema, scope, screen, contents, receipts, seal, through, grouping, hidings, found })
     }
 

@@ -11,9 +11,6 @@ use super::history::Histories;
 use super::manifest::Entry;
 use crate::passes::{Corpus, Selection};
 
-/// Fewer words than these pass for keywords, unless the statistics show a purged document that may have been just those.
-const WORDS_OF_A_SENTENCE: usize = 4;
-
 /// What one receipt may have of a purged document.
 #[derive(Clone, Default)]
 pub(super) struct PurgedParts {
@@ -61,7 +58,8 @@ pub(super) fn purged_parts(
             (None, _) => true,
             // A quotation may begin and end within a word.
             (Some(stated), true) => !has_all || terms_not_in_purged(stated, &remaining) <= 2,
-            (Some(_), false) if !has_all && remaining.holding.len() >= WORDS_OF_A_SENTENCE => true,
+            (Some(_), false) if is_common_word(&remaining) => false,
+            (Some(_), false) if !has_all => !contents.has_shown_keywords(*place),
             (Some(stated), false) => may_be_whole_text(search, stated, &remaining, counts[index].missing),
         });
     }
@@ -83,6 +81,11 @@ fn terms_not_in_purged(stated: &StatedStatistics, remaining: &Statistics) -> usi
     stated.holding.iter().zip(&remaining.holding).filter(|&(all, remaining)| *all == Some(*remaining)).count()
 }
 
+/// Whether the search has only one word, which remaining documents have too.
+fn is_common_word(remaining: &Statistics) -> bool {
+    remaining.holding.len() <= 1 && !remaining.holding.contains(&0)
+}
+
 fn may_be_whole_text(
     search: &Search,
     stated: &StatedStatistics,
@@ -91,12 +94,7 @@ fn may_be_whole_text(
 ) -> bool {
     let terms = search.query.text().into_iter().flat_map(|text| &text.terms);
     let tokens: u64 = terms.map(|term| u64::from(term.repeats)).sum();
-    let has_length = match purged {
-        0 => false,
-        // A length of 0 is one that the receipt withholds.
-        1 => stated.tokens == 0 || stated.tokens == remaining.tokens + tokens,
-        _ => true,
-    };
-    let is_common_word = remaining.holding.len() <= 1 && !remaining.holding.contains(&0);
-    has_length && !is_common_word && terms_not_in_purged(stated, remaining) == 0
+    // A length of 0 is one that the receipt withholds.
+    let has_length = purged > 1 || stated.tokens == 0 || stated.tokens == remaining.tokens + tokens;
+    has_length && terms_not_in_purged(stated, remaining) == 0
 }
