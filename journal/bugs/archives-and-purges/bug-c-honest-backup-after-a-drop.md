@@ -6,10 +6,11 @@ The advice was a new backup, which a dropped collection can't have, or a list fr
 
 **Cause.** The [fix for a stolen key](bug-c14-stolen-key.md) made no difference between what the list refutes and what it knows nothing of.
 
-**Fix.** A snapshot that is lost, or that the list doesn't reach, now leaves the matter `undecided`. `verify` says so only after every other check has
-passed, and names two ways out: the last list from before the drop, or a restore of a backup that the operator trusts. It still exits with an error, since
-a thief's backup looks the same, and the cluster keeps nothing of a dropped collection by which to tell.
+**Fix.** At first, a snapshot that the list doesn't reach only left the matter `undecided`. That still failed, since a thief's backup looks the same, and the cluster kept nothing of a dropped collection.
+From cluster version 6 on, a drop leaves the collection's seals, last write, settings and masking key in the cluster state (`state/src/seals.rs`). The list has a history for each such drop,
+after those of the live collections, and `verify` accepts a backup that any history of its name confirms. The last write is left out if it came from an archive, since the drop may be that of a forgery.
 
-**Test.** `an_honest_backup_of_writes_that_are_gone_is_undecided_and_not_called_false`.
+**Test.** `an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does_not`.
 
-**Cost.** Such a backup is read to its end before it is refused. A script that verifies it with a new list fails, where 0.3.0 passed.
+**Cost.** Up to a few megabytes of cluster state, and the names of a dropped collection's attributes stay in it. A backup is still `undecided` if its drop came under an earlier version,
+if it is not among its collection's last 4,096, or once later drops have left about 60,000 seals. The list from before the drop decides those.

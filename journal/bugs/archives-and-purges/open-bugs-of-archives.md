@@ -12,9 +12,6 @@ have the same evidence. The verdict is `VERIFIED ONLY IF`, which names its condi
 
 ## No fix has been tried
 
-**An honest backup of a dropped collection is `undecided`** with a list from after a rotation and the drop. That verdict is true too. To decide it, the log would have to keep the seals,
-settings and scope keys of dropped collections for good, and every list would tell of them. The list from before the drop decides it.
-
 **A scope beyond 131,072 chains gets no root,** so its receipts can't go into a package. The chains are in the cluster state, which must stay bounded. To refuse the write would
 stop collections that have many scopes and disclose none. A cure would keep the chains on the shards.
 Computing the root from the scope's history needs no new format, but would read all of that for each search after a write.

@@ -73,6 +73,12 @@ impl KnownHistory {
         self.collection == name_digest(collection)
     }
 
+    /// The same past, with the mask that this history's digests have.
+    pub(crate) fn anchored<'a>(&self, past: ArchivedPast<'a>) -> ArchivedPast<'a> {
+        let listed = self.writes.iter().map(|&(number, _)| (number, past.chains[&number]));
+        ArchivedPast { mask: past.mask.anchored(listed), ..past }
+    }
+
     /// Fails unless the seal has the collection's settings and ends at one of its writes. The end counts
     /// even for an earlier receipt, since an invented purge could take a hit away.
     pub(crate) fn confirm_seal(&self, ArchivedPast { seal, mask, .. }: ArchivedPast) -> Result<(), Doubt> {

@@ -139,17 +139,18 @@ impl SignerList {
         Ok(self.signer("receipt", signer, collection, *snapshot, chain)?.1)
     }
 
-    /// The numbers of the collection's writes that the list has a digest for, in ascending order.
+    /// The numbers of the writes that the list has a digest for, in any collection of this name.
     pub fn listed_writes(&self, collection: &str) -> impl Iterator<Item = Snapshot> {
-        self.history_of(collection).into_iter().flat_map(|history| &history.writes).map(|(number, _)| *number)
+        self.histories_of(collection).flat_map(|history| &history.writes).map(|(number, _)| *number)
     }
 
-    fn history_of(&self, collection: &str) -> Option<&KnownHistory> {
-        self.histories.iter().flatten().find(|history| history.is_of(collection))
+    /// The histories of the collections that have had this name, newest first.
+    fn histories_of(&self, collection: &str) -> impl Iterator<Item = &KnownHistory> {
+        self.histories.iter().flatten().filter(move |history| history.is_of(collection))
     }
 
-    fn mask_for(&self, ArchivedPast { seal, mask, chains }: ArchivedPast) -> ChainMask {
-        mask.anchored(self.listed_writes(&seal.collection).map(|number| (number, chains[&number])))
+    fn mask_for(&self, past: ArchivedPast) -> ChainMask {
+        self.histories_of(&past.seal.collection).next().map_or(past.mask, |it| it.anchored(past).mask)
     }
 
     pub fn is_in_use(&self, key: &str) -> bool {
@@ -184,8 +185,8 @@ impl SignerList {
     /// Compares all that rests on a retired key alone with the cluster's past, since the key may have been
     /// stolen. It fails if the two contradict each other. The receipt must have the archive's hash chain.
     pub fn check_history(&self, receipt: &Receipt, past: ArchivedPast) -> Result<Confirmation> {
-        let past @ ArchivedPast { seal, .. } = ArchivedPast { mask: self.mask_for(past), ..past };
-        let inherited = self.check_inherited(receipt, past)?;
+        let seal = past.seal;
+        let inherited = self.check_inherited(receipt, ArchivedPast { mask: self.mask_for(past), ..past })?;
         let is_retired = |key: &str| self.signers.iter().any(|signer| signer.key == key && signer.retired);
         let doubts_seal = is_retired(&seal.signer);
         let is_sealed = receipt.snapshot <= seal.through && !is_among(receipt.snapshot, &seal.lost);
@@ -196,19 +197,19 @@ impl SignerList {
         if self.histories.is_none() {
             return Ok(Confirmation::ListTooOld);
         }
-        let history = self.history_of(&seal.collection).ok_or(Doubt::Unknown(GONE));
-        let checks = [
-            doubts_seal.then(|| ("archive", &seal.signer, history.and_then(|it| it.confirm_seal(past)))),
-            doubts_receipt.then(|| {
-                (
-                    "receipt",
-                    &receipt.signer,
-                    history.and_then(|it| it.confirm_snapshot(receipt.snapshot, past)),
-                )
-            }),
-        ];
+        let checks = |history: Option<&KnownHistory>| {
+            let history = history.ok_or(Doubt::Unknown(GONE));
+            let of_seal = || history.and_then(|it| it.confirm_seal(it.anchored(past)));
+            let of_receipt =
+                || history.and_then(|it| it.confirm_snapshot(receipt.snapshot, it.anchored(past)));
+            let of_seal = doubts_seal.then(|| ("archive", &seal.signer, of_seal()));
+            of_seal.into_iter().chain(doubts_receipt.then(|| ("receipt", &receipt.signer, of_receipt())))
+        };
+        if self.histories_of(&seal.collection).any(|it| checks(Some(it)).all(|check| check.2.is_ok())) {
+            return Ok(inherited);
+        }
         let mut confirmation = inherited;
-        for (what, key, outcome) in checks.into_iter().flatten() {
+        for (what, key, outcome) in checks(self.histories_of(&seal.collection).next()) {
             match outcome {
                 Ok(()) => {}
                 Err(Doubt::Contradicted(reason)) => return Err(untrusted(what, key, reason)),
@@ -230,7 +231,7 @@ impl SignerList {
             return Ok(Confirmation::Confirmed);
         }
         // A later archive of the same key may have been restored before, and then dropped.
-        if self.history_of(collection).is_some_and(|history| is_among(*snapshot, &history.lost)) {
+        if self.histories_of(collection).next().is_some_and(|history| is_among(*snapshot, &history.lost)) {
             return Ok(Confirmation::Undecided(GONE));
         }
         Err(untrusted("receipt", key, "it came with an archive, and signed for writes after that archive"))

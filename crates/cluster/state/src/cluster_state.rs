@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::ScopeKeys;
 use tideline_model::{
-    CollectionId, CollectionUid, Error, ErrorCode, Lineage, NodeId, Result, ShardId, Snapshot, Version,
+    CollectionId, CollectionUid, Error, ErrorCode, Lineage, NodeId, Result, Schema, ShardId, Snapshot,
+    Version,
 };
 use tideline_signature::PublicKey;
 
@@ -13,7 +15,10 @@ use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
 use crate::moment::LeaderEpochs;
 use crate::recent_ids::RecentIds;
-use crate::{Collection, Incarnation, NodeState, Safeguard, ShardRef, ShardState, SignerRecord};
+use crate::{
+    ChainLink, Collection, Incarnation, NodeState, Safeguard, ShardRef, ShardState, SignerRecord,
+    SnapshotRange,
+};
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
 /// that later commands don't change.
@@ -39,6 +44,9 @@ pub struct ClusterState {
     /// Those of them that some node has yet to report as deleted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) remains: Arc<BTreeMap<CollectionId, Remains>>,
+    /// The seals of collections that have been dropped from version 6 on, the last drop first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) dropped_seals: Arc<Vec<DroppedSeals>>,
     /// How far positions are ahead of Raft's log indices. A restore makes them skip past the numbers of the
     /// writes in its archive.
     pub(crate) skipped: u64,
@@ -57,7 +65,7 @@ pub struct ClusterState {
     pub(crate) confirmed: BTreeMap<Safeguard, Lineage>,
     /// The positions that each forced recovery has skipped, because the lost stretch may have used them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) given_up: Arc<BTreeMap<Lineage, crate::SnapshotRange>>,
+    pub(crate) given_up: Arc<BTreeMap<Lineage, SnapshotRange>>,
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,
@@ -67,6 +75,22 @@ pub struct ClusterState {
     pub(crate) recent_ids: Option<Arc<RecentIds>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) repair_pause: Option<RepairPause>,
+}
+
+/// All that the list of signers needs to confirm the backups of a dropped collection.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DroppedSeals {
+    pub id: CollectionId,
+    pub name: Arc<str>,
+    pub schema: Arc<Schema>,
+    pub keys: Option<Arc<ScopeKeys>>,
+    /// The sealed writes, oldest first.
+    pub sealed: Arc<Vec<ChainLink>>,
+    /// Its last write, unless that came from an archive. The drop may be that of a forgery, restored by mistake.
+    pub last: Option<ChainLink>,
+    /// The last snapshot before the drop.
+    pub through: Snapshot,
+    pub lost: Vec<SnapshotRange>,
 }
 
 /// Where a dropped collection may still be.

@@ -47,7 +47,7 @@ mod tickets;
 mod uid;
 mod version;
 
-pub use cluster_state::{ClusterState, RepairPause};
+pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};
 pub use command::{
     CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,

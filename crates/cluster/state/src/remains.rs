@@ -62,11 +62,12 @@ impl ClusterState {
         Ok(effective)
     }
 
-    /// Records who may have files of a collection that is being dropped.
+    /// Records who may have files of a collection that is being dropped, and which backups it has had.
     pub(crate) fn remember_remains(&mut self, at: Snapshot, collection: &Collection) {
         if self.version < Version::V6 {
             return;
         }
+        self.remember_seals(at, collection);
         let mut holders = BTreeSet::from_iter(collection.splits.former_holders.keys().copied());
         for (ShardRef { shard: id, .. }, shard) in collection.all_shards() {
             let nodes = shard.holders().map(|it| it.node).chain(shard.former_holders.keys().copied());

@@ -5,12 +5,29 @@
 
 use std::sync::Arc;
 
+use tideline_model::scope_chain::ChainMask;
 use tideline_model::{CollectionId, Snapshot};
 
-use crate::{ChainLink, ClusterState, Collection, Outcome};
+use crate::{ChainLink, ClusterState, Collection, DroppedSeals, Outcome};
 
 /// Enough for seven years of hourly backups. Beyond it the oldest are forgotten.
 const MAX_SEALS: usize = 1 << 16;
+
+/// So many of its newest seals outlast a collection.
+const MAX_SEALS_OF_A_DROP: usize = 1 << 12;
+/// The [`DroppedSeals::weight`] of all drops, which is a few megabytes. Beyond it the earliest are forgotten.
+const MAX_WEIGHT_OF_DROPS: usize = 1 << 16;
+
+impl DroppedSeals {
+    pub fn chain_mask(&self) -> ChainMask {
+        ChainMask::of_keys(self.keys.as_deref())
+    }
+
+    /// About its size, in seals.
+    fn weight(&self) -> usize {
+        8 + self.sealed.len() + self.lost.len() + 2 * self.schema.attributes.len()
+    }
+}
 
 impl Collection {
     /// Up to this write it may have been sealed without a record, by an earlier release or in another cluster.
@@ -25,6 +42,36 @@ impl Collection {
 }
 
 impl ClusterState {
+    /// The last drop comes first.
+    pub fn dropped_seals(&self) -> &[DroppedSeals] {
+        &self.dropped_seals
+    }
+
+    /// Keeps the seals of a collection that is being dropped, if it may have had any.
+    pub(crate) fn remember_seals(&mut self, at: Snapshot, collection: &Collection) {
+        if collection.sealed.is_empty() && collection.upgraded_after.is_none() {
+            return;
+        }
+        let sealed = &collection.sealed;
+        let is_own = collection.origin.as_ref().is_none_or(|origin| origin.chain != collection.chain);
+        let dropped = DroppedSeals {
+            id: collection.id,
+            name: collection.name.clone(),
+            schema: collection.schema.clone(),
+            keys: collection.scope_chains.as_ref().map(|chains| chains.keys.clone()),
+            sealed: sealed[sealed.len().saturating_sub(MAX_SEALS_OF_A_DROP)..].to_vec().into(),
+            last: is_own.then_some(ChainLink { number: collection.last_write, chain: collection.chain }),
+            through: Snapshot(at.0 - 1),
+            lost: self.lost_snapshots(collection),
+        };
+        let (all, mut weight) = (Arc::make_mut(&mut self.dropped_seals), 0);
+        all.insert(0, dropped);
+        all.retain(|it| {
+            weight += it.weight();
+            weight <= MAX_WEIGHT_OF_DROPS
+        });
+    }
+
     pub(crate) fn note_seal(&mut self, at: Snapshot, id: CollectionId, link: ChainLink) -> Outcome {
         let Err(place) = self.collection_by_id(id)?.sealed.binary_search_by_key(&link.number, |it| it.number)
         else {

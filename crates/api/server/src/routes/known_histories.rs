@@ -7,7 +7,7 @@ use tideline_api::KnownHistory;
 use tideline_model::scope_chain::ChainMask;
 use tideline_model::{AccessRole, CollectionId, Digest, Snapshot};
 use tideline_runtime::Charge;
-use tideline_state::{ClusterState, Collection};
+use tideline_state::{ClusterState, Collection, DroppedSeals};
 use tokio::time::{Instant, timeout_at};
 
 use crate::App;
@@ -57,7 +57,27 @@ pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &Cluster
         });
         known.masks.insert(collection.id, mask);
     }
+    // These come last, since older verifiers read only the first history of a name.
+    let dropped = cluster_state.dropped_seals().iter().filter(|it| {
+        cluster_state.rotated_at() > Some(Snapshot(it.id.0))
+            && caller.for_collection(&it.name).is_ok_and(|caller| may_read_all(&caller))
+    });
+    known.histories.extend(dropped.map(history_of_dropped));
     known
+}
+
+fn history_of_dropped(dropped: &DroppedSeals) -> KnownHistory {
+    let DroppedSeals { name, schema, keys, sealed, last, through, lost, .. } = dropped;
+    let chains = BTreeMap::from_iter(sealed.iter().chain(last).map(|link| (link.number, link.chain)));
+    let mask = dropped.chain_mask().anchored(chains.clone());
+    let history = KnownHistory::new((name, schema, keys.as_deref()), *through, chains, mask);
+    let gap = Some((Snapshot(0), last.map_or(*through, |link| link.number)));
+    KnownHistory { gap, lost: lost.clone(), ..history }
+}
+
+/// The numbers of writes tell when each was made, so they are for those who may read all writes.
+fn may_read_all(caller: &Caller) -> bool {
+    caller.grant().role >= AccessRole::Read && !caller.grant().is_confined()
 }
 
 /// The newest snapshot of the collection for which a key that is no longer in use may have signed.
@@ -74,8 +94,7 @@ async fn chains_for(
     collection: &Collection,
     [early, late, through]: [Snapshot; 3],
 ) -> Option<(BTreeMap<Snapshot, Digest>, Vec<Charge>)> {
-    // The numbers tell when each write was made, so they are for those who may read all writes.
-    if caller.grant().role < AccessRole::Read || caller.grant().is_confined() {
+    if !may_read_all(caller) {
         return None;
     }
     let sealed = collection.sealed.iter().filter(|link| link.number <= through);

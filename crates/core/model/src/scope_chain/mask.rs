@@ -4,7 +4,7 @@
 //! and a scoped receipt have the chain only as it is hashed with a key. The verifier must find that key in the archive,
 //! and old archives have no secret. So each value gets the best key that every archive with its write has.
 
-use super::ScopeChains;
+use super::{ScopeChains, ScopeKeys};
 use crate::{Digest, Snapshot};
 
 /// The keys with which one collection's digests are masked.
@@ -18,7 +18,11 @@ pub struct ChainMask {
 
 impl ChainMask {
     pub fn new(chains: Option<&ScopeChains>) -> Self {
-        Self { secret: chains.map(|it| (it.keys.since, it.keys.secret)), anchor: None }
+        Self::of_keys(chains.map(|it| &*it.keys))
+    }
+
+    pub fn of_keys(keys: Option<&ScopeKeys>) -> Self {
+        Self { secret: keys.map(|it| (it.since, it.secret)), anchor: None }
     }
 
     /// The mask for a list of signers that has these writes, each with the chain after it. They must ascend.

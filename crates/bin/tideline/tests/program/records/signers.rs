@@ -167,7 +167,9 @@ async fn later_writes_and_rotations_let_a_retired_key_invent_nothing() {
 
     firm.ok("DELETE /v1/collections/cases", json!({})).await;
     let refusal = verify(&forged, &invented, &signers(&firm).await).await.unwrap_err();
-    assert!(refusal.contains("no such collection"), "{refusal}");
+    // It is refuted if it ends at the number of a true backup.
+    let reasons = ["the cluster doesn't have", "no record of a backup"];
+    assert!(reasons.iter().any(|it| refusal.contains(it)), "{refusal}");
 }
 
 #[tokio::test]
@@ -191,41 +193,56 @@ async fn a_key_that_came_with_an_archive_invents_no_older_one() {
 }
 
 #[tokio::test]
-async fn an_honest_backup_of_writes_that_are_gone_is_undecided_and_not_called_false() {
-    let (folder, firm) = Serve::in_new_folder().await;
-    let [early, late] = ["early", "late"].map(|it| folder.path().join(it));
+async fn an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does_not() {
+    let ((folder, firm), (_folder, thief)) = (Serve::in_new_folder().await, Serve::in_new_folder().await);
+    let [early, late, invented] = ["early", "late", "invented"].map(|it| folder.path().join(it));
     fill(&firm, "cases", "breakfast").await;
+    fill(&firm, "others", "tea").await;
+    let first = firm.ok("POST /v1/collections/cases/search", json!({"text": "breakfast"})).await;
+    firm.ok("DELETE /v1/collections/others", json!({})).await;
     back_up(&firm, &early).await;
     let honest = fill(&firm, "cases", "lunch").await;
     back_up(&firm, &late).await;
-    let altered = Receipt { count: Some(7), ..receipt_of(&honest) }.signed(&signing_key(folder.path()));
+    fill(&firm, "cases", "dinner").await;
+    let stolen = signing_key(folder.path());
+    let altered = Receipt { count: Some(7), ..receipt_of(&honest) }.signed(&stolen);
+    let forged = receipt_of(&fill(&thief, "cases", "bribe").await).signed(&stolen);
+    back_up(&thief, &invented).await;
+    reseal(&invented, &stolen, |_| ());
+    verify(&json!(forged), &invented, &signers(&firm).await).await.unwrap();
     firm.client.rotate_signers().await.unwrap();
-    let before_the_drop = signers(&firm).await;
-    let assert_undecided = async || {
+    let assert_decided = async || {
         let list = signers(&firm).await;
-        let refusal = verify(&honest, &late, &list).await.unwrap_err();
-        assert!(refusal.contains("undecided") && !refusal.contains("not a trusted one"), "{refusal}");
+        for (answer, archive) in [(&first, &early), (&first, &late), (&honest, &late)] {
+            assert!(verify(answer, archive, &list).await.unwrap().starts_with("VERIFIED: "));
+        }
         assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
+        verify(&json!(forged), &invented, &list).await.unwrap_err();
     };
     let drop = async || firm.ok("DELETE /v1/collections/cases", json!({})).await;
     let restore = async |archive: &Path| {
         tideline(&format!("restore --archive {} --url {}", archive.display(), firm.url)).await.unwrap()
     };
 
+    assert_decided().await;
     drop().await;
-    assert_undecided().await;
+    assert_decided().await;
+
+    // A drop from before cluster version 6 has left no history.
+    let mut list = signers(&firm).await;
+    list["histories"] = json!([]);
+    let refusal = verify(&honest, &late, &list).await.unwrap_err();
+    assert!(refusal.contains("undecided") && !refusal.contains("not a trusted one"), "{refusal}");
+    assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
+
     firm.ok("PUT /v1/collections/cases", json!({"dimensions": 2})).await;
     firm.client.rotate_signers().await.unwrap();
-    assert_undecided().await;
-    drop().await;
-    restore(&early).await;
-    assert_undecided().await;
-
-    // These are the two ways out that the refusal names.
-    assert!(verify(&honest, &late, &before_the_drop).await.unwrap().starts_with("VERIFIED: "));
-    drop().await;
-    restore(&late).await;
-    assert!(verify(&honest, &late, &signers(&firm).await).await.unwrap().starts_with("VERIFIED: "));
+    assert_decided().await;
+    for archive in [&early, &late] {
+        drop().await;
+        restore(archive).await;
+        assert_decided().await;
+    }
 }
 
 #[tokio::test]
