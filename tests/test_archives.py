@@ -337,6 +337,27 @@ def test_a_backup_ends_although_the_last_write_before_each_seal_is_purged_after_
     assert done.returncode == 0, done.stderr
 
 
+def test_a_backup_ends_although_it_never_catches_up_within_the_time_that_a_purge_waits(cluster):
+    """Each seal has a document that the backup hasn't read, and waits for the answer to its purge."""
+    case, seals = Case(cluster, shards=1), []
+
+    def purge_and_write(path, _, answer):
+        if path.endswith("/seal"):
+            seals.append(case.send("POST", "/purge", {"ids": [str(len(seals))]}, node=-1))
+        if path.endswith(("/seal", "/plan")):
+            case.write(str(len(seals)), uuid.uuid4().hex)
+        return answer if len(seals) < 11 else "forbidden"
+
+    with Proxy(cluster, purge_and_write) as proxy:
+        done = case.backup_through(proxy)
+    assert done.returncode == 0, done.stderr
+    error = seals[-1].json()["error"]
+    assert error["retryable"] and "wait for a backup" in error["message"]
+    case.purge(refused := str(len(seals) - 1))
+    case.drop_and_restore()
+    assert case.found() == [refused]
+
+
 def test_a_slow_backup_ends_beside_a_client_that_purges_each_document_after_the_next(cluster):
     case, has_ended, turns = Case(cluster, shards=1), threading.Event(), threading.Condition()
     case.write("0")

@@ -24,12 +24,13 @@ use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{are_copies, kind_of, last_write_in};
 use crate::outdated;
-use crate::plan::{Progress, make_purges_wait, plan, repeat};
+use crate::plan::{Progress, plan, repeat};
+use crate::purge_pause::PurgePause;
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
 use crate::sequel::{has_history_of, inherited_recipients, require_sequel};
 use crate::store::{Archive, Claim, Overtaken};
-use crate::wire::Plan;
+use crate::wire::{Plan, PurgesWait};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal, or because the signing keys have changed since.
@@ -166,7 +167,8 @@ async fn try_backup(
         Backup { copier, claim, options, base, reading_key, draft, copied_since_keys, save_at, summary };
     let files_before = archive.files(collection).await?;
     backup.begin(old.as_ref(), &seal, &files_before).await?;
-    match backup.write_files(seal).await {
+    let pause = &PurgePause::new(copier);
+    match pause.keep_up_during(backup.write_files(seal, pause)).await {
         Ok(manifest) => backup.finish(manifest, old.as_ref()).await,
         Err(error) => {
             // If this fails too, the next backup copies more, or deletes the files.
@@ -217,7 +219,7 @@ impl Backup<'_> {
     }
 
     /// Writes every file that the new manifest needs, and returns that manifest, signed.
-    async fn write_files(&mut self, mut seal: Seal) -> Result<Manifest> {
+    async fn write_files(&mut self, mut seal: Seal, pause: &PurgePause<'_>) -> Result<Manifest> {
         let nodes = self.copier.nodes;
         // The keys come first, so that a drop which lets the writes be copied can't take them away.
         let (mut keys, mut keys_through) = (keys::fetch(nodes, &seal).await?, seal.last_write);
@@ -230,7 +232,7 @@ impl Backup<'_> {
             }
             is_overtaken |= round + 1 < SEALS_THAT_ERASE && self.has_purge_after(&seal).await;
             if round >= SEALS_BEFORE_PURGES_WAIT {
-                self.make_purges_wait(false).await;
+                pause.set(PurgesWait::No).await;
             }
             if !is_overtaken {
                 if seal.last_write != keys_through {
@@ -242,26 +244,21 @@ impl Backup<'_> {
                 }
             }
             if round + 1 >= SEALS_BEFORE_PURGES_WAIT {
-                self.catch_up_while_purges_wait().await?;
+                let is_first = round < SEALS_BEFORE_PURGES_WAIT;
+                let wait = if is_first { PurgesWait::Briefly } else { PurgesWait::UntilCaughtUp };
+                self.catch_up_while_purges_wait(pause, wait).await?;
             }
             seal = self.seal_after(&seal).await?;
         }
         bail!("purges or rotations of the signing keys kept overtaking the backup of {}", seal.collection)
     }
 
-    async fn make_purges_wait(&self, wait: bool) -> Option<Plan> {
-        let Copier { nodes, writer, plan: first, .. } = self.copier;
-        make_purges_wait(nodes, writer.collection, writer.archive, wait)
-            .await
-            .filter(|it| it.history == first.history)
-    }
-
     /// Copies the newest writes before they are sealed. Meanwhile the purges that were already under way end.
-    async fn catch_up_while_purges_wait(&mut self) -> Result<()> {
-        let Some(Plan { last_write, .. }) = self.make_purges_wait(true).await else { return Ok(()) };
+    async fn catch_up_while_purges_wait(&mut self, pause: &PurgePause<'_>, wait: PurgesWait) -> Result<()> {
+        let Some(Plan { last_write, .. }) = pause.set(wait).await else { return Ok(()) };
         self.draft.extend_to(last_write, self.copier.plan.shards);
         self.fill_gaps(last_write).await?;
-        self.make_purges_wait(true).await;
+        pause.set(wait).await;
         Ok(())
     }
 

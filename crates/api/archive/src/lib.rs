@@ -25,6 +25,7 @@ mod names;
 mod outdated;
 mod partition;
 mod plan;
+mod purge_pause;
 mod reader;
 mod reading_key;
 mod refill;

@@ -8,7 +8,7 @@ use tideline_client::{Client, Failover, Failure};
 use tideline_model::{Error, ErrorCode};
 
 use crate::store::Archive;
-use crate::wire::{Plan, PlanRequest};
+use crate::wire::{Plan, PlanRequest, PurgesWait};
 
 pub const ATTEMPTS: usize = 40;
 
@@ -100,7 +100,7 @@ pub async fn make_purges_wait(
     nodes: &Failover,
     collection: &str,
     archive: &Archive,
-    wait: bool,
+    wait: PurgesWait,
 ) -> Option<Plan> {
     let request = PlanRequest { purges_wait: Some(wait), ..PlanRequest::new(archive.address().ok()?) };
     serde_json::from_slice(&nodes.ask_each(|node| ask(node, collection, "plan", &request)).await.ok()?).ok()

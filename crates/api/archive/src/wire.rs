@@ -30,7 +30,16 @@ pub struct PlanRequest {
     pub dropped: Option<Dropped>,
     /// Has all nodes put off the collection's purges for some seconds, or go on with them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub purges_wait: Option<bool>,
+    pub purges_wait: Option<PurgesWait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PurgesWait {
+    No,
+    /// A purge that has waited its longest goes on.
+    Briefly,
+    /// It is refused instead, if the backup has asked again meanwhile.
+    UntilCaughtUp,
 }
 
 impl PlanRequest {

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_archive::AllowedArchives;
-use tideline_archive::wire::{CopiedRun, PageRequest, Plan, PlanRequest, RunRequest};
+use tideline_archive::wire::{CopiedRun, PageRequest, Plan, PlanRequest, PurgesWait, RunRequest};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Version};
 use tideline_node::Node;
 use tideline_scheduler::{Account, RequestContext};
@@ -69,7 +69,7 @@ enum Errand {
     /// The reply is a `Result<BatchReply>`.
     Refill(Bytes),
     /// The reply is a `Result<()>`.
-    MakePurgesWait(bool),
+    MakePurgesWait(PurgesWait),
 }
 
 impl Archiving {
@@ -105,8 +105,8 @@ impl Archiving {
 
     pub async fn plan(&self, name: &str, request: &PlanRequest) -> Result<Plan> {
         let PlanRequest { release, location, dropped, purges_wait } = request;
-        if let Some(must_wait) = *purges_wait {
-            self.make_purges_wait(name, must_wait).await;
+        if let Some(wait) = *purges_wait {
+            self.make_purges_wait(name, wait).await;
         }
         let cluster_state = self.node.log.read_index().await?;
         if let Some(dropped) = dropped
@@ -139,10 +139,10 @@ impl Archiving {
         })
     }
 
-    async fn make_purges_wait(&self, name: &str, must_wait: bool) {
+    async fn make_purges_wait(&self, name: &str, wait: PurgesWait) {
         let cluster_state = self.node.log.cluster_state();
         if cluster_state.version() >= Version::V6 {
-            let tell = |node| self.send::<()>(vec![node], name, Errand::MakePurgesWait(must_wait));
+            let tell = |node| self.send::<()>(vec![node], name, Errand::MakePurgesWait(wait));
             let alive =
                 cluster_state.nodes().map(|it| it.spec.id).filter(|&it| self.node.log.seems_alive(it));
             _ = tokio::time::timeout(TELL_WITHIN, futures::future::join_all(alive.map(tell))).await;
@@ -190,8 +190,8 @@ impl Archiving {
                 Errand::WriteRun(request) => encode(&self.write_run_here(&name, request).await),
                 Errand::StoreBatch(batch) => encode(&self.admit_and_store(&name, batch).await),
                 Errand::Refill(batch) => encode(&self.refill_here(&name, batch).await),
-                Errand::MakePurgesWait(must_wait) => {
-                    self.waiting_purges.set(&name, must_wait);
+                Errand::MakePurgesWait(wait) => {
+                    self.waiting_purges.set(&name, wait);
                     encode(&Ok::<(), Error>(()))
                 }
             }

@@ -34,7 +34,7 @@ pub async fn purge(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    app.archiving.waiting_purges.wait(&name).await;
+    app.archiving.waiting_purges.wait(&name).await?;
     let read = |body| app.write_bodies.read(body, parse::<PurgeRequest>);
     let ((request, share), permit) = app.admit_write(body, read).await?;
     caller.confirm(&app).await?;
