@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 use tideline_api::{Attribute, Removal};
 use tideline_files::{Fields, Identity, Place};
@@ -62,7 +62,9 @@ impl<'a> PurgedCopies<'a> {
         let homes = self.homes(families).await?;
         let copies = self.ids_in(&homes, families, &is_new);
         let messages = copies.iter().map(|(family, id)| (&family[0], id.clone()));
-        let known = standings(self.remote, messages.collect(), &[]).await?;
+        let known = standings(self.remote, messages.collect(), &[])
+            .await
+            .context("can't tell whether this mail was purged from a file of another name")?;
         let mut members = Vec::new();
         for (family, copy) in copies.iter().filter(|(_, id)| known[id] != Standing::New) {
             for member in *family {
