@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
@@ -48,8 +48,13 @@ struct Controller<'a> {
     erasures: Erasures,
 }
 
-/// `opening` gives the command that must come before any other, if there is one.
-pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn() -> Option<Command>) {
+/// `opening` gives the commands that must come before any other, once they are known.
+pub async fn run<'a>(
+    context: &Context,
+    raft: &Raft,
+    store: &Store,
+    opening: impl Fn() -> BoxFuture<'a, Option<Vec<Arc<Command>>>>,
+) {
     let mut controller = Controller {
         context,
         raft,
@@ -66,14 +71,15 @@ pub async fn run(context: &Context, raft: &Raft, store: &Store, opening: impl Fn
         if let Some(announcement) =
             context.liveness.recent_announcement(ROUND).filter(|_| store.failure().is_none())
             && context.refusal().is_none()
+            && let Some(opening) = opening().await
         {
-            controller.round(&announcement, opening()).await;
+            controller.round(&announcement, opening).await;
         }
     }
 }
 
 impl Controller<'_> {
-    async fn round(&mut self, announcement: &Announcement, opening: Option<Command>) {
+    async fn round(&mut self, announcement: &Announcement, opening: Vec<Arc<Command>>) {
         let cluster_state = self.context.tail.cluster_state();
         let absent = self.absent(&cluster_state, announcement);
         let mut chores =
@@ -82,8 +88,8 @@ impl Controller<'_> {
         chores.extend(cluster_state.unrecorded_safeguards().map(|it| Command::Confirm(it, lineage)));
         let moves = self.moves(&cluster_state, absent.clone()).await;
         let is_needed = !chores.is_empty() || !moves.is_empty();
-        self.propose(opening.filter(|_| is_needed)).await;
-        self.propose(chores.into_iter().chain(moves)).await;
+        self.propose(if is_needed { opening } else { Vec::new() }).await;
+        self.propose(chores.into_iter().chain(moves).map(Arc::new).collect()).await;
         let is_final = |node| absent.get(&node) == Some(&Absence::Final);
         let health = |node| if is_final(node) { Health::Dead } else { announcement.health(node) };
         if let Some(change) = self.next_change_of_members(&cluster_state, health) {
@@ -99,10 +105,10 @@ impl Controller<'_> {
     }
 
     /// Proposes the commands together, so that they share their syncs.
-    async fn propose(&self, commands: impl IntoIterator<Item = Command>) {
+    async fn propose(&self, commands: Vec<Arc<Command>>) {
         let propose = |command| {
             tracing::info!(?command, "upkeep");
-            self.raft.client_write(Proposal::Decoded(Arc::new(command)))
+            self.raft.client_write(Proposal::Decoded(command))
         };
         if let Some(error) =
             join_all(commands.into_iter().map(propose)).await.into_iter().find_map(Result::err)

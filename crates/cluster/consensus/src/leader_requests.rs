@@ -355,7 +355,10 @@ impl PendingRequest {
 
 fn slack_for(request: &LeaderRequest) -> Duration {
     match request {
-        LeaderRequest::Commit(commands) => time_to_carry(commands.iter().map(|it| it.rough_bytes()).sum()),
+        LeaderRequest::Commit(commands) => {
+            let intents = commands.iter().filter(|it| it.destroys());
+            time_to_carry(commands.iter().chain(intents).map(|it| it.rough_bytes()).sum())
+        }
         LeaderRequest::Read => Duration::ZERO,
     }
 }

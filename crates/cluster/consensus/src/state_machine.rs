@@ -11,7 +11,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use tideline_model::Snapshot;
 use tideline_runtime::Env;
-use tideline_state::KeptKey;
+use tideline_state::{Command, KeptKey};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::message::KeysWanted;
@@ -62,6 +62,10 @@ impl StateMachine {
 
     pub fn key_bytes(&self) -> u64 {
         self.state.contents.keys.rough_bytes()
+    }
+
+    pub fn intended(&self) -> Vec<Arc<Command>> {
+        self.state.contents.keys.intended()
     }
 
     pub fn keys(&self, KeysWanted { position, collection, after }: KeysWanted) -> Option<Vec<KeptKey>> {

@@ -253,6 +253,11 @@ pub enum Command {
         /// Whether the key counts as retired by the last rotation.
         is_retired: bool,
     },
+    /// Binds every later leader to propose this [`Self::Once`] before any other command. This needs version 6.
+    ///
+    /// It is committed before a command that [destroys](Self::destroys) enters any log. A force may commit whatever
+    /// one voter's log has, and the lost stretch has then carried that command out as well.
+    Intend(Arc<Command>),
 }
 
 impl Command {
@@ -267,11 +272,19 @@ impl Command {
         if let Self::Once { command, .. } = self { command } else { self }
     }
 
+    pub fn destroys(&self) -> bool {
+        matches!(
+            self.without_ticket(),
+            Self::DropCollection(_) | Self::DropUnlessKept { .. } | Self::Purge(_)
+        )
+    }
+
     /// Estimates the command's encoded size, for callers that fill a message of limited size with commands.
     pub fn rough_bytes(&self) -> usize {
         const BYTES_PER_ITEM: usize = 200;
         let items = match self {
             Self::Once { command, .. } => return command.rough_bytes(),
+            Self::Intend(command) => return command.rough_bytes(),
             Self::Commit(commit) | Self::Purge(commit) => {
                 let links = commit.scopes.as_ref().map_or(0, |scopes| scopes.links.len() / 2);
                 commit.parts.len() + links + commit.ids.as_ref().map_or(0, |ids| ids.bytes() / BYTES_PER_ITEM)

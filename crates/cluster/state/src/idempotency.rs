@@ -13,7 +13,7 @@ use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 
 use crate::commit::shorten;
 use crate::tickets::TicketTable;
-use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptKey, Outcome};
+use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptKey, Outcome, Ticket};
 
 /// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -33,6 +33,9 @@ pub struct IdempotencyTable {
     generations: VecDeque<Arc<Generation>>,
     #[serde(default, skip_serializing_if = "TicketTable::is_empty")]
     tickets: TicketTable,
+    /// The commands whose [`Command::Intend`] has been applied, and which have no outcome yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    intents: Vec<(Ticket, Arc<Command>)>,
 }
 
 type Keys = BTreeMap<IdempotencyHash, KeyedWrite>;
@@ -82,6 +85,7 @@ impl IdempotencyTable {
     /// changes nothing and gets its first outcome again.
     pub fn apply(&mut self, state: &mut ClusterState, at: Snapshot, command: &Command) -> Outcome {
         if let Command::Once { ticket, command } = command {
+            self.intents.retain(|(intended, _)| intended != ticket);
             return self.tickets.recall(ticket).unwrap_or_else(|| {
                 let outcome = self.apply(state, at, command);
                 self.tickets.remember(ticket, outcome.clone());
@@ -105,6 +109,8 @@ impl IdempotencyTable {
             Command::RestoreKeys { collection, keys, .. } if effective == at => {
                 self.restore(state, *collection, keys)
             }
+            Command::Intend(command) => self.intend(command),
+            Command::BeginLineage(..) if effective == at => self.intents.clear(),
             Command::Tick(_) => {
                 self.restored.retain(|&end, _| state.ticks() < end);
                 self.generations.retain(|generation| {
@@ -114,6 +120,20 @@ impl IdempotencyTable {
             _ => {}
         }
         Ok(effective)
+    }
+
+    fn intend(&mut self, command: &Arc<Command>) {
+        if let Command::Once { ticket, .. } = **command
+            && self.tickets.recall(&ticket).is_none()
+            && self.intents.iter().all(|(intended, _)| *intended != ticket)
+        {
+            self.intents.push((ticket, command.clone()));
+        }
+    }
+
+    /// The commands that the leader has yet to propose, because of a [`Command::Intend`].
+    pub fn intended(&self) -> Vec<Arc<Command>> {
+        self.intents.iter().map(|(_, command)| command.clone()).collect()
     }
 
     /// About how much memory the table takes.

@@ -29,6 +29,7 @@ impl ClusterState {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
             Command::Once { command, .. } => self.apply(at, command),
+            Command::Intend(_) => Ok(self.position),
             Command::AddNodes(specs) => self.add_nodes(at, specs),
             Command::DrainNode { node, draining } => self.drain_node(at, *node, *draining),
             Command::RemoveNode(node) => self.remove_node(at, *node),

@@ -33,7 +33,7 @@ impl Command {
             Command::PauseRepairs { .. } => Version::V5,
             Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
             Command::Split(_) => Version::V5,
-            Command::SkipPast(_) => Version::V6,
+            Command::SkipPast(_) | Command::Intend(_) => Version::V6,
             Command::Restore(batch) if batch.last_purge.is_some() => Version::V6,
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::ReportSwept { .. } => Version::V6,

@@ -10,7 +10,7 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, RaftMetrics, ReadPolicy, ServerState};
 use parking_lot::Mutex;
-use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
 use tideline_state::{Command, Health, LeaderEpoch, Outcome, Refusal, Ticket, TicketTable};
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +27,7 @@ use crate::unused_positions::position_beyond;
 
 /// Commits are refused while more than this many entries are waiting for a majority.
 const MAX_UNCOMMITTED: u64 = 8192;
+const LOOK_FOR_INTENTS_EVERY: Duration = Duration::from_secs(1);
 
 /// What a process remembers of its leading, from one term to the next.
 #[derive(Default)]
@@ -140,10 +141,25 @@ impl Voter {
         is_up_to_date.then_some(outcomes).ok_or(LeaderError::Unsure)
     }
 
-    /// Appends the commands to the log, and waits for their outcomes.
+    /// Commits the intents that the commands need, and then the commands. The only voter has no entry that another lacks.
     async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
-        let opening = self.opening(raft).map(Arc::new);
-        let skipped = usize::from(opening.is_some());
+        let destroying = commands.iter().filter(|it| it.destroys());
+        let intents = Vec::from_iter(destroying.map(|it| Arc::new(Command::Intend(it.clone()))));
+        let needs_intents = !intents.is_empty()
+            && self.context.tail.cluster_state().version() >= Version::V6
+            && metrics(raft).membership_config.voter_ids().count() > 1;
+        if needs_intents {
+            self.append(raft, intents).boxed().await?;
+        }
+        self.append(raft, commands)
+            .await
+            .map_err(|error| if needs_intents { LeaderError::Unsure } else { error })
+    }
+
+    /// Appends the commands to the log, and waits for their outcomes.
+    async fn append(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
+        let opening = self.first_commands(raft).await.ok_or(LeaderError::NotLeading)?;
+        let skipped = opening.len();
         let proposals = opening.into_iter().chain(commands).map(Proposal::Decoded);
         let results = raft.client_write_many(proposals, WriteOption::default()).await;
         let results: Vec<_> = results.map_err(|_| LeaderError::Unsure)?.collect().await;
@@ -155,13 +171,44 @@ impl Voter {
         outcomes.collect::<Option<_>>().ok_or(LeaderError::Unsure)
     }
 
-    /// The command that must come before any other of this leader's, unless it has taken effect already.
+    /// The commands that must come before any other of this leader's, or `None` if it can't tell.
+    async fn first_commands(&self, raft: &Raft) -> Option<Vec<Arc<Command>>> {
+        let Some(opening) = self.opening(raft).map(Arc::new) else { return Some(Vec::new()) };
+        Some([vec![opening], self.intended(raft).boxed().await?].concat())
+    }
+
+    /// The command with which this leader begins, unless it has taken effect already.
     fn opening(&self, raft: &Raft) -> Option<Command> {
         let leader_epoch = self.leader_epoch_in(raft.metrics().borrow_watched().current_term);
         let (lineage, cluster_state) = self.context.tail.whole();
         let beyond = |lost| position_beyond(cluster_state.position(), lost, self.context.env.time_of_day());
         (cluster_state.moment().leader_epoch != Some(leader_epoch))
             .then(|| cluster_state.opening(leader_epoch, lineage, beyond))
+    }
+
+    /// The commands that committed intents oblige this leader to propose, or `None` if it can't tell. A force voids them.
+    async fn intended(&self, raft: &Raft) -> Option<Vec<Arc<Command>>> {
+        let before = metrics(raft);
+        let has_applied_all = before.last_applied.is_some_and(|it| it.leader_id == before.vote.leader_id);
+        if !has_applied_all && !self.leadership.confirmations.share(confirm(raft)).await {
+            return None;
+        }
+        let intended = match self.opening(raft) {
+            Some(Command::BeginLineage(..)) => Vec::new(),
+            _ => raft.with_state_machine(|it| Box::pin(async { it.intended() })).await.ok()?,
+        };
+        (metrics(raft).vote == before.vote).then_some(intended)
+    }
+
+    /// Proposes the intended commands whose own proposers have been deposed or cancelled.
+    async fn keep_carrying_out_intents(&self, raft: &Raft) {
+        loop {
+            sleep(LOOK_FOR_INTENTS_EVERY).await;
+            let may_write = self.store.failure().is_none() && self.context.refusal().is_none();
+            if may_write && let Some(intended) = self.intended(raft).await.filter(|it| !it.is_empty()) {
+                _ = self.append(raft, intended).await;
+            }
+        }
     }
 
     fn leader_epoch_in(&self, term: u64) -> LeaderEpoch {
@@ -186,8 +233,9 @@ impl Voter {
     }
 
     async fn lead(&self, raft: &Raft, leader: Leader) {
-        let controller = controller::run(&self.context, raft, &self.store, || self.opening(raft));
-        tokio::join!(self.keep_announcing(raft, leader), controller);
+        let controller =
+            controller::run(&self.context, raft, &self.store, || self.first_commands(raft).boxed());
+        tokio::join!(self.keep_announcing(raft, leader), controller, self.keep_carrying_out_intents(raft));
     }
 
     /// Issues the announcements, and hands over the lead if this node's disk fails.

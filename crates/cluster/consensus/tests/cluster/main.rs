@@ -6,6 +6,7 @@ mod duplicates;
 mod foreign_disks;
 mod founding;
 mod harness;
+mod intents;
 mod laggards;
 mod late_copies;
 mod rollbacks;
