@@ -10,4 +10,5 @@
 
 **Test.** `no_one_of_three_zones_keeps_most_of_the_votes`.
 
-**Cost.** Such a cluster survives the loss of any one zone, and no longer that of any two hosts. From ten nodes on, five voters are promised too. No five votes spare the large zone there, so that promise wins, and `status` names the zone.
+**Cost.** Such a cluster survives the loss of any one zone, and no longer that of any two hosts.
+That holds from ten nodes on too. Five voted there at first, but any five of them give the large zone a majority, and the loss of a zone then stopped the cluster.

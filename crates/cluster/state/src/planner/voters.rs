@@ -11,7 +11,8 @@ use crate::placement::crowding;
 
 /// With fewer voters than this, the cluster stops while any one of them is down.
 pub const SAFE_VOTERS: usize = 3;
-/// A cluster of this size has five voters, so that it can restart while one of them is down.
+/// A cluster of this size has five voters, so that it can restart while one of them is down, unless one of
+/// three zones would then be indispensable.
 const NODES_FOR_FIVE_VOTERS: usize = 10;
 
 /// Returns the set of voters to change to next. At most one voter that is dead or leaving is replaced, and
@@ -29,7 +30,7 @@ pub fn plan_voters(
     }
     let is_large = state.nodes().filter(|node| !node.draining).count() >= NODES_FOR_FIVE_VOTERS;
     let count = if is_large { count.max(5) } else { count };
-    let large_zone = zone_with_most_of_five(state).filter(|_| !is_large).filter(|zone| {
+    let large_zone = zone_with_most_of_five(state).filter(|zone| {
         voters.iter().filter(|it| !zone.contains(it) && state.node(**it).is_some()).count() == 2
     });
     let count = if large_zone.is_some() { count.min(SAFE_VOTERS) } else { count };

@@ -107,9 +107,9 @@ proptest! {
         prop_assert_eq!(&plan_voters(&state, |_| Health::Alive, &voters, count), &voters);
         let sizes = Vec::from_iter(spread::nodes_by_zone(&state).into_values().map(|zone| zone.len()));
         let is_lopsided = sizes.len() == 3 && sizes.iter().filter(|&&size| size == 1).count() == 2;
-        prop_assert_eq!(voters.len(), if zones.len() >= 10 || zones.len() >= 5 && count == 5 && !is_lopsided { 5 } else { 3 });
+        prop_assert_eq!(voters.len(), if (zones.len() >= 10 || zones.len() >= 5 && count == 5) && !is_lopsided { 5 } else { 3 });
         let losses = zone_losses(&state, &voters, &BTreeSet::new(), &BTreeSet::new());
-        prop_assert!(sizes.len() < 3 || is_lopsided && zones.len() >= 10 || losses.iter().all(|loss| !loss.stops_the_log));
+        prop_assert!(sizes.len() < 3 || losses.iter().all(|loss| !loss.stops_the_log));
         let seeds = spread_votes(&Vec::from_iter(state.nodes().map(|node| node.spec.clone())), voters.len());
         prop_assert!(is_spread(&state, &Vec::from_iter(seeds)) && is_spread(&state, &Vec::from_iter(voters)));
     }

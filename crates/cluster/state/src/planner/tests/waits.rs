@@ -119,7 +119,8 @@ fn no_one_of_three_zones_keeps_most_of_the_votes() {
     };
     assert_eq!(settled(&[1, 2, 0, 0, 0], 5), [1, 2, 0]);
     assert_eq!(settled(&[0, 0, 0, 0, 0, 0, 0, 1, 2], 5), [0, 1, 2]);
-    assert_eq!(settled(&[0, 0, 0, 0, 0, 0, 0, 0, 1, 2], 5), [0, 0, 0, 1, 2]);
+    assert_eq!(settled(&[0, 0, 0, 0, 0, 0, 0, 0, 1, 2], 5), [0, 1, 2]);
+    assert_eq!(settled(&[0, 0, 0, 0, 0, 0, 0, 1, 1, 2], 3), [0, 0, 1, 1, 2]);
     assert_eq!(settled(&[1, 2, 0, 0, 0, 1], 3), [1, 2, 0, 0, 1]);
     assert_eq!(settled(&[1, 1, 0, 0, 0], 5), [1, 1, 0, 0, 0]);
 }
