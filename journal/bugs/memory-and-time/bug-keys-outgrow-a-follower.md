@@ -11,4 +11,4 @@ The leader then refuses writes with that node's name. A snapshot makes one copy 
 
 **Test.** `the_leader_takes_no_keys_while_they_have_filled_another_voter`.
 
-**Cost.** The smallest voter bounds the cluster's writes in a day. The stop can last until an operator raises its limit, since a key expires only once the log has also grown by about 50,000 entries. A voter that is down holds nothing back, and must take all the keys when it returns.
+**Cost.** The smallest voter bounds the cluster's writes in a day. A voter that is down holds nothing back, and must take all the keys when it returns.

@@ -30,6 +30,8 @@ const ROUND: Duration = Duration::from_secs(1);
 const SHARDS_IN_A_ROUND: usize = 2000;
 /// A learner may become a voter once it is within this many entries of the end of the log.
 const CAUGHT_UP_ENTRIES: u64 = 256;
+/// A quiet cluster keeps this much of its idempotency keys beyond their time.
+const HARMLESS_KEY_BYTES: u64 = 1 << 20;
 
 /// What the loop remembers from one round to the next. It is lost with the lead, which only costs time.
 struct Controller<'a> {
@@ -86,6 +88,7 @@ impl Controller<'_> {
             Vec::from_iter(self.tick(&cluster_state).into_iter().chain(self.count_down(&cluster_state)));
         let lineage = self.context.tail.lineage();
         chores.extend(cluster_state.unrecorded_safeguards().map(|it| Command::Confirm(it, lineage)));
+        chores.extend(self.expiry_of_old_keys().await);
         let moves = self.moves(&cluster_state, absent.clone()).await;
         let is_needed = !chores.is_empty() || !moves.is_empty();
         self.propose(if is_needed { opening } else { Vec::new() }).await;
@@ -188,6 +191,17 @@ impl Controller<'_> {
             self.paused = (pause.at, Instant::now());
         }
         pause.count_down(self.paused.1.elapsed())
+    }
+
+    /// Keys wait for the log to grow, which it doesn't if they get all writes refused.
+    async fn expiry_of_old_keys(&self) -> Option<Command> {
+        let is_full = !self.context.full_of_keys.recent().is_empty();
+        let expiry = self.raft.with_state_machine(move |it| {
+            Box::pin(async move {
+                it.expiry_of_old_keys().filter(|_| is_full || it.key_bytes() > HARMLESS_KEY_BYTES)
+            })
+        });
+        expiry.await.ok()?
     }
 
     fn tick(&mut self, cluster_state: &ClusterState) -> Option<Command> {

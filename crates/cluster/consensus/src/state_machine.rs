@@ -68,6 +68,10 @@ impl StateMachine {
         self.state.contents.keys.intended()
     }
 
+    pub fn expiry_of_old_keys(&self) -> Option<Command> {
+        self.state.contents.keys.expiry_of_old_keys(&self.state.contents.cluster_state)
+    }
+
     pub fn keys(&self, KeysWanted { position, collection, after }: KeysWanted) -> Option<Vec<KeptKey>> {
         const KEYS_PER_PAGE: usize = 1024;
         let Contents { cluster_state, keys } = &self.state.contents;

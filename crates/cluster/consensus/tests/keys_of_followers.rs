@@ -6,10 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tideline_consensus::{Config, FoundingPermit, Log, Settings};
 use tideline_model::{CollectionId, ErrorCode, NodeId, Snapshot};
-use tideline_runtime::{Env, MemoryDisk};
+use tideline_runtime::{Charge, Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, Commit, IdempotencyHash, NodeSpec};
 use tideline_transport::{Handler, LocalHub, Service};
 use tokio::time::sleep;
+
+/// Keys last for 156 ticks, each of which takes this and a round of the controller.
+const TICK_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Voter {
     log: Arc<Log>,
@@ -37,7 +40,7 @@ fn start(hub: &LocalHub, id: NodeId) -> Arc<Voter> {
         vouches_for_marks: true,
         voters: 3,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
-        settings: Settings::default(),
+        settings: Settings { tick_interval: TICK_INTERVAL, ..Settings::default() },
     };
     let network = hub.join(id);
     let voter = Arc::new(Voter { log: Log::start(env.clone(), network.clone(), config), env });
@@ -47,6 +50,23 @@ fn start(hub: &LocalHub, id: NodeId) -> Arc<Voter> {
 
 #[tokio::test(start_paused = true)]
 async fn the_leader_takes_no_keys_while_they_have_filled_another_voter() {
+    fill_a_voter_and_go_on_after(async |full| {
+        drop(full);
+        sleep(Duration::from_secs(6)).await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_have_stopped_all_writes_expire_although_the_log_stands_still() {
+    fill_a_voter_and_go_on_after(async |full| {
+        sleep(TICK_INTERVAL * 260).await;
+        full
+    })
+    .await;
+}
+
+async fn fill_a_voter_and_go_on_after<T>(relief: impl AsyncFnOnce(Charge) -> T) {
     const LIMIT_BYTES: u64 = 40_000;
     let hub = LocalHub::default();
     let voters = [1, 2, 3].map(|id| start(&hub, NodeId(id)));
@@ -79,7 +99,6 @@ async fn the_leader_takes_no_keys_while_they_have_filled_another_voter() {
     assert_eq!(refusal.code, ErrorCode::MemoryFull);
     assert!(refusal.message.contains(&format!("node n{} holds the keys", follower + 1)), "{refusal}");
     assert_eq!(commit(0, 0).await.unwrap().unwrap(), first);
-    drop(full);
-    sleep(Duration::from_secs(6)).await;
-    commit(101, 10_000).await.unwrap().unwrap();
+    let _kept = relief(full).await;
+    commit(101, log.cluster_state().expiry_after(10_000).0).await.unwrap().unwrap();
 }

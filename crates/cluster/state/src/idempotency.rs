@@ -67,6 +67,12 @@ struct Generation {
     by_collection: KeysByCollection,
 }
 
+impl Generation {
+    fn is_old(&self, state: &ClusterState) -> bool {
+        self.ends_at_tick + TICKS_KEPT <= state.ticks()
+    }
+}
+
 /// The collection whose restore the command would have go on to other writes. It must then take its keys from the new
 /// archive alone, since that may be of a fork.
 fn redirected_restore(state: &ClusterState, command: &Command) -> Option<CollectionId> {
@@ -114,7 +120,11 @@ impl IdempotencyTable {
             Command::Tick(_) => {
                 self.restored.retain(|&end, _| state.ticks() < end);
                 self.generations.retain(|generation| {
-                    state.ticks() < generation.ends_at_tick + TICKS_KEPT || at < generation.expires
+                    let has_expired = match state.version() >= Version::V6 {
+                        true => state.has_expired(generation.expires),
+                        false => generation.expires <= at,
+                    };
+                    !(generation.is_old(state) && has_expired)
                 })
             }
             _ => {}
@@ -134,6 +144,12 @@ impl IdempotencyTable {
     /// The commands that the leader has yet to propose, because of a [`Command::Intend`].
     pub fn intended(&self) -> Vec<Arc<Command>> {
         self.intents.iter().map(|(_, command)| command.clone()).collect()
+    }
+
+    /// The command that lets the next tick forget the old keys which wait only for the log to grow.
+    pub fn expiry_of_old_keys(&self, state: &ClusterState) -> Option<Command> {
+        let last = self.generations.iter().filter(|it| it.is_old(state)).map(|it| it.expires).max()?;
+        (state.version() >= Version::V6 && !state.has_expired(last)).then_some(Command::Expire(last))
     }
 
     /// About how much memory the table takes.
