@@ -15,4 +15,4 @@ While the restored collection lives, its backups name that purge and succeed, si
 
 **Test.** `test_backups_fail_while_a_dropped_collection_has_purged_content`, `test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks`.
 
-**Cost.** Two numbers in the cluster state for each such drop, and up to 4,096 hashes of five bytes for each collection with purges. Undone purges have as many again, since new ones pushed them out at first. Of a larger purge a sample of 256 is kept, so a repeat that leaves out a few of its ids may pass. The backup fails too if the purged documents were newer than the archive. Earlier drops, and those of another cluster, are not known.
+**Cost.** Two numbers in the cluster state for each such drop, and [the hashes](bug-undone-purge-is-sampled.md). The backup fails too if the purged documents were newer than the archive. Earlier drops, and those of another cluster, are not known.

@@ -17,6 +17,15 @@ A model that tested this found that one force in 50 skipped nothing. A command h
 
 **Test.** `test_a_snapshot_that_a_force_has_lost_shows_no_other_documents`, and the two after it.
 
-**Cost.** Snapshots have 15 digits after a force. It needs version 6. If the lost history had a skip of its own, the clock must not be behind the one that made it.
-Otherwise the lost numbers are still to come, and are answered once the log has passed them. A model that tested this fix showed that with a force on a clock that was 20 s fast.
-A margin doesn't help, since the lost skip had it too. `a_skip_passes_a_lost_one_whose_clock_was_fast` is expected to fail.
+**Cost.** Snapshots have 15 digits after a force. It needs version 6.
+
+**On a wrong clock.** If the lost history had a skip of its own, and the clock is still behind the one that made it, the lost numbers are yet to come. A model that tested this fix showed that with a clock that was 20 s fast.
+The log can then pass them in two ways:
+
+- By another skip. A force refused what it skipped, but a restore did so only for its own collection, so the others answered at the lost numbers. That is fixed: the state keeps each range that a `SkipPast` passes over,
+  and every collection refuses it (`the_numbers_that_a_later_restore_skips_are_refused`).
+- By its own entries, 100,000 for each second that the clock was behind. That is left.
+
+No rule can close the second way. Take one disk or archive, and go on from it twice, losing all of the first history. If the clocks read the same both times, the rule has the same input, and gives out the same numbers.
+A margin or a count of lineages is part of that rule. A random skip only makes the overlap unlikely. It would also put the second history below the first half of the time, on right clocks too, where the present rule is sure.
+`a_skip_passes_a_lost_one_whose_clock_was_fast` is expected to fail.

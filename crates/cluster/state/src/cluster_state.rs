@@ -66,6 +66,9 @@ pub struct ClusterState {
     /// The positions that each forced recovery has skipped, because the lost stretch may have used them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) given_up: Arc<BTreeMap<Lineage, SnapshotRange>>,
+    /// The positions that restores have skipped from version 6 on. Only a lost cluster can have given them out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) passed_over: Arc<Vec<crate::SnapshotRange>>,
     /// Commits whose `expires` is at most this are refused, even if the position has not reached it yet.
     #[serde(default)]
     pub(crate) expired_through: Snapshot,
@@ -269,6 +272,11 @@ impl ClusterState {
         if self.given_up.values().any(|&(first, last)| (first..=last).contains(&asked)) {
             let message =
                 format!("snapshot {asked} is of another history, which a forced recovery has given up");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        if self.passed_over.iter().any(|&(first, last)| (first..=last).contains(&asked)) {
+            let message =
+                format!("snapshot {asked} is of another history: this cluster has skipped that number");
             return Err(Error::new(ErrorCode::Conflict, message));
         }
         if asked > self.position {

@@ -194,8 +194,8 @@ pub struct Ancestor {
     pub(crate) keys_end_at_tick: u64,
 }
 
-/// The numbers of purges, oldest first, each with some of its ids that no later one has named.
-pub(crate) type PurgedIds = Vec<(Snapshot, crate::IdHashes)>;
+/// The numbers of purges, each with its ids that no later one has named. One whose ids are unknown never counts as repeated.
+pub(crate) type PurgedIds = Vec<(Snapshot, Option<crate::IdHashes>)>;
 
 /// What is remembered of the dropped collections of one name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -72,7 +72,10 @@ impl IdHashes {
     pub fn of_all<'a>(ids: impl Iterator<Item = &'a DocId>) -> Self {
         // The first bytes of this digest choose the id's shard.
         let hash = |id: &DocId| *Digest::of(id.as_str().as_bytes()).0.last_chunk().expect("it has 32 bytes");
-        let mut hashes: Vec<[u8; HASH_BYTES]> = ids.map(hash).collect();
+        Self::sorted(ids.map(hash).collect())
+    }
+
+    fn sorted(mut hashes: Vec<[u8; HASH_BYTES]>) -> Self {
         hashes.sort_unstable_by_key(number);
         Self(hashes.as_flattened().into())
     }
@@ -89,9 +92,8 @@ impl IdHashes {
         self.0.as_chunks().0
     }
 
-    /// The first hashes are those of a random sample of the ids.
-    pub(crate) fn sample(&self, count: usize) -> Self {
-        Self(self.0[..self.bytes().min(count * HASH_BYTES)].into())
+    pub(crate) fn union<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
+        Self::sorted(sets.flat_map(Self::hashes).copied().collect())
     }
 
     pub(crate) fn without(&self, other: &Self) -> Self {

@@ -11,15 +11,17 @@ use std::sync::Arc;
 use tideline_model::{CollectionId, Snapshot, Version};
 use tideline_signature::PublicKey;
 
-use crate::collection::Namesakes;
+use crate::collection::{Namesakes, PurgedIds};
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
-use crate::{Ancestor, ClusterState, Collection, Commit, IdempotencyHash, Origin, Outcome, SnapshotRange};
+use crate::{
+    Ancestor, ClusterState, Collection, Commit, IdHashes, IdempotencyHash, Origin, Outcome, SnapshotRange,
+};
 
 /// A key outlasts this many restores within its day.
 const MAX_SALTS: usize = 64;
-/// How many hashes of purged ids are kept for one collection, and for one of its purges.
-const PURGED_IDS: usize = 4096;
-const IDS_OF_A_PURGE: usize = 256;
+/// How many hashes of purged ids are kept for one collection, and how many of its purges are told apart.
+const PURGED_IDS: usize = 1 << 18;
+const PURGES: usize = 4096;
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
@@ -97,7 +99,7 @@ impl ClusterState {
             .unrepeated(created(collection), &self.lost_snapshots(collection))
     }
 
-    /// Remembers enough of a purge's ids to tell whether it has been repeated, if a restore should undo it.
+    /// Remembers a purge's ids, to tell whether it has been repeated, if a restore should undo it.
     pub(crate) fn remember_purge(&mut self, at: Snapshot, commit: &Commit) {
         if self.version < Version::V6 {
             return;
@@ -106,19 +108,16 @@ impl ClusterState {
         let lost = self.lost_snapshots(&collection);
         let purges =
             Arc::make_mut(self.namesakes_of(&collection).purged_ids.entry(created(&collection)).or_default());
-        // A purge with too many ids for hashes counts as naming all.
-        let Some(ids) = &commit.ids else { return purges.clear() };
-        purges.iter_mut().filter(|it| it.1.overlaps(ids)).for_each(|it| it.1 = it.1.without(ids));
-        purges.push((at, ids.sample(IDS_OF_A_PURGE)));
-        // Those that a restore has undone have room of their own, so that new purges don't push them out.
-        let mut left = [0; 2];
-        purges.iter().for_each(|(number, ids)| left[usize::from(is_among(*number, &lost))] += ids.count());
-        purges.retain(|(number, ids)| {
-            let left = &mut left[usize::from(is_among(*number, &lost))];
-            let fits = *left <= PURGED_IDS;
-            *left -= ids.count();
-            fits && ids.count() > 0
-        });
+        if let Some(repeated) = &commit.ids {
+            let known = purges.iter_mut().filter_map(|it| it.1.as_mut());
+            known.filter(|ids| ids.overlaps(repeated)).for_each(|ids| *ids = ids.without(repeated));
+        }
+        purges.push((at, commit.ids.clone()));
+        purges.retain(|(_, ids)| ids.as_ref().is_none_or(|ids| ids.count() > 0));
+        // Those that a restore has undone stay until they have been repeated.
+        let mut standing = Vec::from_iter(purges.extract_if(.., |it| !is_among(it.0, &lost)));
+        shorten(&mut standing);
+        purges.append(&mut standing);
     }
 
     fn namesakes_of(&mut self, collection: &Collection) -> &mut Namesakes {
@@ -177,6 +176,24 @@ impl ClusterState {
 
 fn created(collection: &Collection) -> Snapshot {
     collection.origin.as_ref().map_or(Snapshot(collection.id.0), |origin| origin.created)
+}
+
+/// Lets one purge stand for the oldest of a history. That hides none, since an archive that lacks one lacks all later ones.
+fn shorten(purges: &mut PurgedIds) {
+    let mut count = 0;
+    let is_beyond_room = |(_, ids): &(Snapshot, Option<IdHashes>)| {
+        count += ids.as_ref().map_or(PURGED_IDS + 1, IdHashes::count);
+        count > PURGED_IDS
+    };
+    let forgotten = purges.iter().rposition(is_beyond_room);
+    if let Some(last) = forgotten {
+        purges.splice(..=last, [(purges[last].0, None)]);
+    }
+    if purges.len() > PURGES {
+        let oldest = usize::from(forgotten.is_some())..=PURGES / 2;
+        let ids = IdHashes::union(purges[oldest.clone()].iter().flat_map(|it| &it.1));
+        purges.splice(oldest, [(purges[PURGES / 2].0, Some(ids))]);
+    }
 }
 
 fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {

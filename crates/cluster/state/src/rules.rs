@@ -94,10 +94,7 @@ impl ClusterState {
             }
             Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
             Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
-            Command::SkipPast(position) => {
-                self.skip_past(at, *position);
-                Ok(at)
-            }
+            Command::SkipPast(position) => Ok(self.pass_over(at, *position)),
             Command::Restore(restore) => self.restore(at, restore),
             Command::RestoreKeys { collection, salts, .. } => self.restore_salts(at, *collection, salts),
             Command::PlaceHold { collection, label } => self.place_hold(at, *collection, label, None),
@@ -140,7 +137,8 @@ impl ClusterState {
                     nonce: 0,
                     supports: Version::V1,
                     earlier_nonces: Vec::new(),
-                    keeps_unexplained: false,
+                    // It may have joined before, in a stretch that a force has lost.
+                    keeps_unexplained: self.first_forced_at().is_some() && spec.may_hold_replicas(),
                     kept_erased_through: None,
                 },
             };
@@ -348,6 +346,15 @@ impl ClusterState {
         self.commit(at, commit)?;
         self.skip_past(at, commit.expires);
         Ok(at)
+    }
+
+    /// The last number stays open, since it is the one before the next write's.
+    fn pass_over(&mut self, at: Snapshot, last: Snapshot) -> Snapshot {
+        self.skip_past(at, last);
+        if at.0 + 1 < last.0 {
+            Arc::make_mut(&mut self.passed_over).push((Snapshot(at.0 + 1), Snapshot(last.0 - 1)));
+        }
+        at
     }
 
     fn expire(&mut self, at: Snapshot, through: Snapshot) -> Snapshot {

@@ -72,6 +72,11 @@ impl ClusterState {
         self.given_up.values().map(rest).filter(|(first, last)| first <= last)
     }
 
+    /// Where the first lost stretch began. Nodes that the log doesn't know may owe the purges from there on.
+    pub fn first_forced_at(&self) -> Option<Snapshot> {
+        self.given_up.values().next().map(|&(first, _)| first)
+    }
+
     fn last_begun(&self) -> Lineage {
         self.given_up.keys().next_back().copied().unwrap_or_default()
     }

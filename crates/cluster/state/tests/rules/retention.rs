@@ -1,6 +1,8 @@
 //! Purges, holds, restores, and the keys that sign receipts or let clients in.
 
-use tideline_model::{Grant, Version};
+use std::ops::Range;
+
+use tideline_model::{DocId, Grant, Version};
 use tideline_signature::{PublicKey, SecretKey};
 
 use super::*;
@@ -324,6 +326,42 @@ fn each_force_needs_its_own_confirmations_unless_it_came_before_the_upgrade() {
     }
 }
 
+fn purge_ids(story: &mut Story, numbers: Range<u32>) {
+    let ids = IdHashes::of(Vec::from_iter(numbers.map(|it| DocId::from(it.to_string()))).iter());
+    story
+        .log(&Command::Purge(Commit { purges: true, ids, parts: Vec::new(), ..story.commit_on(&[]) }))
+        .unwrap();
+}
+
+/// A restore has undone `count` purges of `size` ids each, which are numbered from 0.
+fn with_undone_purges(count: u32, size: u32) -> Story {
+    let mut story = at_version_6(false);
+    story.create(Some(1), None).unwrap();
+    let origin = story.state.origin_for(story.cases());
+    (0..count).for_each(|nth| purge_ids(&mut story, nth * size..(nth + 1) * size));
+    story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
+    story.log(&beginning(&story, origin)).unwrap();
+    story
+}
+
+#[test]
+fn an_undone_purge_is_named_until_each_of_its_ids_has_been_purged_again() {
+    for (count, size) in [(1, 10_000), (20, 250), (5000, 1)] {
+        let mut story = with_undone_purges(count, size);
+        purge_ids(&mut story, 1..count * size);
+        assert!(story.state.undone_purge(story.cases()).is_some(), "{count} purges of {size}");
+        purge_ids(&mut story, 0..1);
+        assert_eq!(story.state.undone_purge(story.cases()), None);
+    }
+}
+
+#[test]
+fn an_undone_purge_whose_ids_are_forgotten_never_counts_as_repeated() {
+    let mut story = with_undone_purges(3, 100_000);
+    purge_ids(&mut story, 1..300_000);
+    assert!(story.state.undone_purge(story.cases()).is_some());
+}
+
 /// A known issue: see docs/known-issues.md. The seal is the same as if nothing had been written at that number.
 #[test]
 #[should_panic(expected = "a lost snapshot is answered")]
@@ -337,4 +375,19 @@ fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster
     let mut other = Story::with_nodes([(0, 0); 4]);
     other.log(&beginning(&other, story.state.origin_for(story.cases()))).unwrap();
     assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a lost snapshot is answered");
+}
+
+/// The lost cluster was restored by a fast clock, so its numbers lie between those of two restores into this one.
+#[test]
+fn the_numbers_that_a_later_restore_skips_are_refused() {
+    let mut story = at_version_6(false);
+    let lost = Some(Snapshot(2000));
+    story.log(&Command::SkipPast(Snapshot(1000))).unwrap();
+    let created = story.create(Some(1), None).unwrap();
+    let skip = story.log(&Command::SkipPast(Snapshot(3000))).unwrap();
+    let next = story.log(&Command::Tick(1)).unwrap();
+    assert_eq!(story.state.snapshot_for(story.cases(), lost).map_err(|it| it.code), Err(ErrorCode::Conflict));
+    for own in [created, skip, Snapshot(next.0 - 1), next] {
+        assert_eq!(story.state.snapshot_for(story.cases(), Some(own)), Ok(own));
+    }
 }
