@@ -1,5 +1,6 @@
 """Who may have purged content, once a force has lost the end of the log."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -7,6 +8,7 @@ from support import Cluster, eventually
 from test_archives import Case
 from test_runbook import force_recovery, replace_disks
 from test_upgrade import status
+from zones import ZonedCluster
 
 
 def test_a_node_that_is_down_since_a_force_is_erasing_until_it_has_looked_at_its_disk(tmp_path):
@@ -35,4 +37,44 @@ def test_a_node_that_is_down_since_a_force_is_erasing_until_it_has_looked_at_its
         assert case.ok("GET", "")["erasing"] == ["n4"] and has_the_text()
         cluster.start(3)
         eventually("the end of the purge", lambda: not case.ok("GET", "")["erasing"])
+        assert not has_the_text()
+
+
+def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_at_its_disk(tmp_path):
+    def has_the_text():
+        return subprocess.run(["grep", "-rqs", "zzsecret", home / "data"]).returncode == 0
+
+    def erasing():
+        return cluster.http.get(url).json()["erasing"]
+
+    folder, home = tmp_path / "cluster", tmp_path / "cluster/n4"
+    with ZonedCluster(folder, "abc") as cluster:
+        cluster.env = {"TIDELINE_URL": ",".join(cluster.urls)}
+        cluster.start_zones("abc")
+        url = f"{cluster.urls[0]}/v1/collections/cases"
+        cluster.run("collection", "create", "cases", "--shards=1")
+        write = {"upsert": [{"id": "a", "text": "zzsecret"}]}
+        eventually("the write", lambda: cluster.http.post(f"{url}/write", json=write).is_success)
+        cluster.stop(0)
+        host = cluster.urls[0].removeprefix("http://").replace(".1:", ".4:")
+        cluster.run("cluster", "add", "--folder", folder, f"{host}@a")
+        command = [*cluster.nodes[0]["command"][:-1], home / "node.toml"]
+        cluster.nodes.append({"command": command, "log": home / "node.log"})
+        cluster.urls.append(f"http://{host}")
+        cluster.start(3)
+        cluster.wait_until_ready(1, 2, 3)
+        cluster.run("cluster", "drain", "n1")
+        for index in 3, 2, 1:
+            cluster.stop(index)
+        for lost in "n2/data", "n2/marks", "n3/data", "n3/marks":
+            shutil.rmtree(folder / lost)
+        for index in range(3):
+            cluster.start(index)
+        force_recovery(cluster)
+        cluster.run("cluster", "confirm", "holds")
+        eventually("the purge", lambda: cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).is_success)
+        eventually("the other nodes", lambda: set(erasing()) <= {"n4"})
+        assert erasing() == ["n4"] and has_the_text()
+        cluster.start(3)
+        eventually("the end of the purge", lambda: cluster.http.get(url).json().get("erasing") == [])
         assert not has_the_text()

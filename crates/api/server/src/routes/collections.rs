@@ -187,6 +187,13 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
     let silent = cluster_state.nodes().filter(|node| !app.node.log.seems_alive(node.spec.id));
     erasing
         .extend(silent.filter(|node| cluster_state.may_keep_namesake(collection, node)).map(|it| it.spec.id));
+    let mut erasing = Vec::from_iter(erasing.into_iter().filter_map(name_of));
+    if cluster_state.first_forced_at().is_some_and(|it| it <= collection.last_purge()) {
+        let is_unknown = |&id: &_| cluster_state.node(id).is_none() && !cluster_state.has_removed(id);
+        erasing.extend(
+            app.node.log.configured_nodes().into_iter().filter(is_unknown).map(|id| format!("n{id}")),
+        );
+    }
     CollectionBody {
         name: collection.name.to_string(),
         uid: collection.uid.map(|uid| uid.to_string()),
@@ -206,7 +213,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
             .map(|(label, it)| (label.clone(), it.clone().into()))
             .collect(),
         last_purge: collection.last_purge(),
-        erasing: erasing.into_iter().filter_map(name_of).collect(),
+        erasing,
         restoring: collection.is_restoring,
         splitting: collection.splitting_into().is_some(),
         split: super::cluster::split_progress(&cluster_state, collection),
