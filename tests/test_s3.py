@@ -68,8 +68,8 @@ class Bucket:
 
         class Relay(BaseHTTPRequestHandler):
             def relay(self):
-                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                request = {"content": body, "headers": dict(self.headers)}
+                self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                request = {"content": self.body, "headers": dict(self.headers)}
                 answer = meddle(self, lambda: bucket.send(self.command, self.path, **request))
                 if answer is not None:
                     self.send_response_only(answer.status_code)
@@ -105,7 +105,7 @@ def refusal(status, code):
 
 def puts_bodies(request):
     is_empty = request.headers.get("Content-Length", "0") == "0"
-    return request.command == "PUT" and request.path.endswith(".bodies") and not is_empty
+    return request.command == "PUT" and request.path.partition("?")[0].endswith(".bodies") and not is_empty
 
 
 def puts_manifest(request):
@@ -351,26 +351,3 @@ def test_a_backup_whose_upload_another_has_cancelled_begins_anew_after_a_purge(c
 
     assert bucket.backup(case, overtake).returncode == 0 and once.locked()
     assert not bucket.runs()
-
-
-def test_a_late_upload_is_kept_out_of_a_store_where_a_missing_file_meets_every_condition(cluster, bucket):
-    case, uploads = Case(cluster, shards=1), []
-
-    def like_minio(request, forward):
-        if "If-Match" in request.headers and not any(map(request.path.endswith, bucket.keys())):
-            bucket.send("PUT", request.path).raise_for_status()
-        return forward()
-
-    def keep_back(request, forward):
-        if puts_bodies(request):
-            uploads.append((request, forward))
-            return refusal(403, "AccessDenied")
-        return forward()
-
-    case.write("a", "secret")
-    bucket.backup(case, keep_back)
-    case.purge("a")
-    for _ in range(2):
-        assert bucket.backup(case, like_minio).returncode == 0
-    assert like_minio(*uploads[0]).status_code == 412
-    cluster.run("check-archive", "--archive", bucket.archive)

@@ -22,7 +22,7 @@ use crate::draft::{DRAFT, Draft, DraftKey};
 use crate::encryption::Recipients;
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
-use crate::names::{are_copies, kind_of, last_write_in};
+use crate::names::{add_uploads, are_copies, kind_of, last_write_in};
 use crate::outdated;
 use crate::plan::{Progress, plan, repeat};
 use crate::purge_pause::PurgePause;
@@ -396,6 +396,7 @@ impl Backup<'_> {
         let mut files = archive.files(collection).await?;
         let are_all_there = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes));
         ensure!(are_all_there, Overtaken);
+        let noted = add_uploads(&mut files, manifest.files().map(|it| it.0));
         let outdated =
             outdated::note(archive, collection, &mut files, is_newly_encrypted && old.is_some()).await?;
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
@@ -408,9 +409,12 @@ impl Backup<'_> {
                 && !manifest.files().any(|(it, _)| are_copies(name, &it))
         };
         for name in files.keys().filter(|&name| kind_of(name).is_some() || has_plain_keys && name == KEYS) {
-            match (archive.delete_leftover(collection, name, files[name]).await, last_write_in(name)) {
+            match (archive.delete_leftover(collection, name, noted.contains(name)).await, last_write_in(name))
+            {
                 (Ok(()), run) => {
-                    self.summary.keeps_old_versions |= run.is_some() && self.claim.keeps_old_versions()
+                    // An upload may have filled an empty file since it was listed.
+                    let had_content = run.is_some_and(|it| files[name] > 0 || must_erase(name, it));
+                    self.summary.keeps_old_versions |= had_content && self.claim.keeps_old_versions();
                 }
                 (Err(error), Some(last_write))
                     if must_erase(name, last_write)

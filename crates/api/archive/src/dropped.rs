@@ -6,9 +6,8 @@ use anyhow::{Result, bail};
 use tideline_client::Failover;
 use tideline_model::{ErrorCode, Snapshot};
 
-use crate::names::last_write_in;
+use crate::names::{add_uploads, last_write_in};
 use crate::plan::{ask, repeat};
-use crate::s3::BLOCKER;
 use crate::store::Archive;
 use crate::wire::{Dropped, PlanRequest};
 
@@ -37,7 +36,7 @@ async fn describe(archive: &Archive, collection: &str) -> Result<Dropped> {
     };
     let mut leftovers = archive.files(collection).await?;
     reader.files().iter().for_each(|(name, _)| _ = leftovers.remove(name));
-    leftovers.retain(|_, &mut bytes| bytes != BLOCKER.len() as u64);
+    add_uploads(&mut leftovers, reader.files().into_iter().map(|it| it.0));
     let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
     let listed = if owes_erasure { Snapshot(0) } else { reader.seal().last_write };
     let erased_through = leftovers.keys().filter_map(|name| last_write_in(name)).fold(listed, Snapshot::min);

@@ -21,6 +21,7 @@ mod folder;
 mod keys;
 mod manifest;
 mod merge;
+mod multipart;
 mod names;
 mod outdated;
 mod partition;

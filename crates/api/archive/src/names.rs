@@ -3,12 +3,16 @@
 //! A backup that was killed leaves files that nothing lists, so only a name can show whose a file is. Each of ours has
 //! 16 hex digits of a digest in a fixed place, which no other file has by accident.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tideline_model::Snapshot;
 
 use crate::draft::DRAFT;
 use crate::earlier::RUN_SUFFIX;
 use crate::folder::drafted;
 use crate::manifest::{BODIES, HEADS, KEYS, MANIFEST, SCOPE_CHAINS};
+
+const NOTE_SUFFIX: &str = ".upload";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FileKind {
@@ -26,7 +30,33 @@ pub fn kind_of(name: &str) -> Option<FileKind> {
     let is_side_file = meant
         .rsplit_once('-')
         .is_some_and(|(prefix, digest)| [KEYS, SCOPE_CHAINS, DRAFT].contains(&prefix) && is_digest(digest));
-    (is_side_file || matches!(drafted(name), Some(MANIFEST | KEYS))).then_some(FileKind::Other)
+    (is_side_file || noted_by(name).is_some() || matches!(drafted(name), Some(MANIFEST | KEYS)))
+        .then_some(FileKind::Other)
+}
+
+/// The name of the note that has the id of a multipart upload to this file.
+pub fn note_of(name: &str) -> String {
+    format!("{name}{NOTE_SUFFIX}")
+}
+
+/// The run's file whose note this is.
+pub fn noted_by(name: &str) -> Option<&str> {
+    name.strip_suffix(NOTE_SUFFIX).filter(|run| last_write_in(run).is_some())
+}
+
+/// Replaces each note among a collection's `leftovers` by the file that it may yet become, unless that is `listed` in the
+/// manifest. Returns the names of those files.
+pub fn add_uploads(
+    leftovers: &mut BTreeMap<String, u64>,
+    listed: impl Iterator<Item = String>,
+) -> BTreeSet<String> {
+    let mut files = BTreeSet::from_iter(leftovers.keys().filter_map(|it| noted_by(it)).map(str::to_owned));
+    listed.for_each(|name| _ = files.remove(&name));
+    for name in &files {
+        leftovers.remove(&note_of(name));
+        leftovers.entry(name.clone()).or_default();
+    }
+    files
 }
 
 /// The last write of the run that a backup has stored under this name, or was about to.

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
@@ -39,12 +39,22 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 10;
 const TRIES_BEFORE_AN_ANSWER: u32 = 5;
 pub const NOT_IMPLEMENTED: u16 = 501;
 
+pub type Bucket = PrefixStore<AmazonS3>;
+
+/// Where an archive's files are.
+#[derive(Clone)]
+pub struct Place {
+    pub files: Arc<dyn ObjectStore>,
+    /// The same, unless they are in a local folder.
+    pub bucket: Option<Arc<Bucket>>,
+}
+
 /// The objects under one prefix of a bucket.
 #[derive(Clone)]
 pub struct Prefix {
-    pub store: Arc<dyn ObjectStore>,
+    pub store: Place,
     /// Where programs up to 0.6.0 put them, if that is elsewhere. They wrote `Müller` as `M%C3%BCller`.
-    pub escaped: Option<Arc<dyn ObjectStore>>,
+    pub escaped: Option<Place>,
 }
 
 /// Opens `bucket/prefix`, as the `AWS_*` environment variables say.
@@ -55,7 +65,10 @@ pub fn open(location: &str) -> Result<Prefix> {
     _ = provider.install_default();
     let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
     let bucket = builder().with_bucket_name(name).build()?;
-    let under = |prefix| Arc::new(PrefixStore::new(bucket.clone(), prefix)) as Arc<dyn ObjectStore>;
+    let under = |prefix| {
+        let bucket = Arc::new(PrefixStore::new(bucket.clone(), prefix));
+        Place { files: bucket.clone(), bucket: Some(bucket) }
+    };
     let parts: Vec<&str> = prefix.split('/').filter(|part| !part.is_empty()).collect();
     let literal = Path::parse(parts.join("/")).with_context(|| format!("{prefix:?} can't be a prefix"))?;
     let escaped = Some(Path::from(prefix)).filter(|escaped| *escaped != literal);
@@ -71,6 +84,11 @@ pub fn time_to_store(bytes: u64) -> Duration {
 pub fn status(error: &object_store::Error) -> Option<u16> {
     let mut causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
     Some(causes.find_map(|cause| cause.downcast_ref::<RetryError>())?.status()?.as_u16())
+}
+
+/// Whether the store lacks what a request needs, or the user has said that it does.
+pub fn is_not_implemented(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotImplemented { .. }) || status(error) == Some(NOT_IMPLEMENTED)
 }
 
 /// Reads a file, or a range of it. The time for the library's retries runs from the first try, and one slow download can
@@ -103,37 +121,6 @@ pub async fn download(
     }
 }
 
-/// The content of a file that only keeps a late upload out. No run's file is as short.
-pub const BLOCKER: &[u8] = b"x";
-/// No upload is on its way for longer.
-const BLOCK_FOR: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// Deletes a run's file that has no content, so that [`Uploads::put_cancellably`] can't fill it. For some stores, such as
-/// MinIO, a missing file meets every condition. Those get a [`BLOCKER`] for a day.
-pub async fn cancel_upload(store: &dyn ObjectStore, file: &Path) -> object_store::Result<()> {
-    use object_store::Error::NotFound;
-    let cancel = async {
-        let found = store.head(file).await?;
-        if found.size == BLOCKER.len() as u64 {
-            let age = std::time::SystemTime::from(found.last_modified).elapsed().unwrap_or_default();
-            return if age > BLOCK_FOR { store.delete(file).await } else { Ok(()) };
-        }
-        match store.delete(file).await {
-            Ok(()) | Err(NotFound { .. }) => {}
-            failed => return failed,
-        }
-        // This has the late upload's condition, so it succeeds only where that would.
-        let mode = PutMode::Update(UpdateVersion { e_tag: found.e_tag, version: found.version });
-        if store.put_opts(file, BLOCKER.into(), mode.into()).await.is_err() {
-            // The upload may have come just now.
-            store.head(file).await?;
-            store.put(file, BLOCKER.into()).await?;
-        }
-        Ok(())
-    };
-    cancel.await.or_else(|error| if matches!(error, NotFound { .. }) { Ok(()) } else { Err(error) })
-}
-
 /// The uploads of one process to one archive.
 #[derive(Default)]
 pub struct Uploads {
@@ -161,7 +148,7 @@ impl Uploads {
         file: &Path,
         bytes: PutPayload,
     ) -> object_store::Result<bool> {
-        use object_store::Error::{AlreadyExists, NotFound, NotImplemented, Precondition};
+        use object_store::Error::{AlreadyExists, NotFound, Precondition};
         let in_two_steps = async {
             // Without its own condition, a late try of the first step could empty the finished file.
             let empty = match self.put_in_mode(store, file, PutPayload::new(), PutMode::Create).await {
@@ -180,44 +167,55 @@ impl Uploads {
                 // It has taken a try whose answer was lost, or has a blocker.
                 found => return found.map(|size| size == bytes.content_length() as u64),
             },
-            Err(NotImplemented { .. }) => {}
-            Err(error) if status(&error) == Some(NOT_IMPLEMENTED) => {}
+            Err(error) if is_not_implemented(&error) => {}
             put => return put.map(|_| true),
         }
         self.put(store, file, bytes).await.map(|()| true)
     }
 
-    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
-    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
-    /// damaged or came too slowly, to which Amazon answers 400.
-    async fn put_in_mode(
+    pub async fn put_in_mode(
         &self,
         store: &dyn ObjectStore,
         file: &Path,
         bytes: PutPayload,
         mode: PutMode,
     ) -> object_store::Result<PutResult> {
-        match self.one_round(store, file, bytes.clone(), mode.clone()).await {
+        self.send(&bytes, |bytes| store.put_opts(file, bytes, mode.clone().into())).await
+    }
+
+    /// The time for the library's retries runs from the first try, and one slow upload can use it all up.
+    /// So a put gets a second round, unless its key or its bucket is wrong. That also covers a body which was
+    /// damaged or came too slowly, to which Amazon answers 400.
+    pub async fn send<T, F>(
+        &self,
+        bytes: &PutPayload,
+        put: impl Fn(PutPayload) -> F,
+    ) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        match self.one_round(bytes.clone(), &put).await {
             Err(error) if !matches!(status(&error), Some(401..=404 | 412 | NOT_IMPLEMENTED)) => {
-                self.one_round(store, file, bytes, mode).await
+                self.one_round(bytes.clone(), &put).await
             }
             put => put,
         }
     }
 
-    async fn one_round(
+    async fn one_round<T, F>(
         &self,
-        store: &dyn ObjectStore,
-        file: &Path,
         bytes: PutPayload,
-        mode: PutMode,
-    ) -> object_store::Result<PutResult> {
+        put: impl Fn(PutPayload) -> F,
+    ) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
         let _turn = match self.is_link_slow.load(Relaxed) {
             true => (Some(self.link.write().await), None),
             false => (None, Some(self.link.read().await)),
         };
         let late_at = Instant::now() + time_to_store(bytes.content_length() as u64);
-        let put = store.put_opts(file, bytes, mode.into()).await;
+        let put = put(bytes).await;
         // A store that answers with a refusal is busy, and may stay so for each upload in turn.
         let is_cut_off = put.as_ref().is_err_and(|error| matches!(status(error), None | Some(400)));
         self.is_link_slow.fetch_or(is_cut_off && Instant::now() >= late_at, Relaxed);

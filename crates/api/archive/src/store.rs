@@ -13,11 +13,13 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tokio::sync::OnceCell;
 
+use crate::draft::DRAFT;
 use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
 use crate::manifest::MANIFEST;
-use crate::names::{FileKind, kind_of, may_be_a_manifest};
-use crate::s3::{self, NOT_IMPLEMENTED, Prefix, Uploads};
+use crate::multipart;
+use crate::names::{FileKind, add_uploads, kind_of, may_be_a_manifest, note_of};
+use crate::s3::{self, NOT_IMPLEMENTED, Place, Prefix, Uploads};
 
 const FORBIDDEN: u16 = 403;
 /// The error of a backup that had no lock, and has lost to another. It deletes none of its files, which others may need.
@@ -35,10 +37,11 @@ impl std::fmt::Display for Overtaken {
 pub struct Archive {
     prefix: Prefix,
     /// Which of the prefix's two spellings is in use, once that has been looked up.
-    store: Arc<OnceCell<Arc<dyn ObjectStore>>>,
+    store: Arc<OnceCell<Place>>,
     /// The archive's folder, unless it is in an object store.
     folder: Option<PathBuf>,
     uploads: Arc<Uploads>,
+    needs_multipart: Arc<OnceCell<bool>>,
     pub(crate) location: String,
     pub(crate) identities: Identities,
 }
@@ -70,11 +73,22 @@ impl Archive {
             None => {
                 let files = LocalFileSystem::new_with_prefix(location);
                 let files = files.with_context(|| format!("there is no archive at {location}"))?;
-                (Prefix { store: Arc::new(files), escaped: None }, Some(location.into()))
+                (
+                    Prefix { store: Place { files: Arc::new(files), bucket: None }, escaped: None },
+                    Some(location.into()),
+                )
             }
         };
-        let (store, uploads, identities) = Default::default();
-        Ok(Self { prefix, store, folder, uploads, location: location.to_owned(), identities })
+        let (store, uploads, needs_multipart, identities) = Default::default();
+        Ok(Self {
+            prefix,
+            store,
+            folder,
+            uploads,
+            needs_multipart,
+            location: location.to_owned(),
+            identities,
+        })
     }
 
     /// Gives the secret keys for an archive that is encrypted.
@@ -82,16 +96,20 @@ impl Archive {
         Self { identities, ..self }
     }
 
+    async fn store(&self) -> Result<&dyn ObjectStore> {
+        Ok(&*self.place().await?.files)
+    }
+
     /// An archive that an earlier program began under the escaped prefix stays there. Otherwise it
     /// would seem lost, and no purge would reach it.
-    async fn store(&self) -> Result<&dyn ObjectStore> {
+    async fn place(&self) -> Result<&Place> {
         let choose = async || {
             let Prefix { store, escaped } = &self.prefix;
             let Some(escaped) = escaped else { return Ok(store.clone()) };
-            if !with_manifests(&**store, None).await?.is_empty() {
+            if !with_manifests(&*store.files, None).await?.is_empty() {
                 return Ok(store.clone());
             }
-            match with_manifests(&**escaped, None).await {
+            match with_manifests(&*escaped.files, None).await {
                 Ok(names) => Ok(if names.is_empty() { store } else { escaped }.clone()),
                 // An access policy may allow only the prefix as it is written.
                 Err(error) if error.downcast_ref().and_then(s3::status) == Some(FORBIDDEN) => {
@@ -100,7 +118,7 @@ impl Archive {
                 Err(error) => Err(error),
             }
         };
-        Ok(&**self.store.get_or_try_init(choose).await?)
+        self.store.get_or_try_init(choose).await
     }
 
     /// Like [`Self::open`], but creates the folder if it doesn't exist.
@@ -138,14 +156,12 @@ impl Archive {
         let (complete, mut found) = (self.collections().await?, BTreeMap::new());
         let is_run = |(name, _): &(String, u64)| kind_of(name) == Some(FileKind::Run);
         for name in folders_in(self.store().await?, self.folder.as_deref()).await? {
-            if !complete.contains(&name)
-                && let Some((run, _)) = self
-                    .files(&name)
-                    .await?
-                    .into_iter()
-                    .filter(is_run)
-                    .min_by_key(|it| self.has_no_content(it.1))
-            {
+            if complete.contains(&name) {
+                continue;
+            }
+            let mut files = self.files(&name).await?;
+            add_uploads(&mut files, std::iter::empty());
+            if let Some((run, _)) = files.into_iter().filter(is_run).min_by_key(|it| it.1 == 0) {
                 found.insert(name, run);
             }
         }
@@ -226,18 +242,17 @@ impl Archive {
         Ok(files.iter().map(|it| (it.location.filename().unwrap_or_default().to_owned(), it.size)).collect())
     }
 
-    /// Whether a run's file of this length only waits for its upload, or blocks it.
-    pub(crate) fn has_no_content(&self, bytes: u64) -> bool {
-        self.is_object_store() && bytes <= s3::BLOCKER.len() as u64
-    }
-
-    /// Deletes a file of so many bytes that no manifest lists, and cancels any upload to it.
-    pub(crate) async fn delete_leftover(&self, collection: &str, name: &str, bytes: u64) -> Result<()> {
-        if !self.has_no_content(bytes) || kind_of(name) != Some(FileKind::Run) {
-            return self.delete(collection, name).await;
-        }
-        let cancelled = s3::cancel_upload(self.store().await?, &path(collection, name)).await;
-        cancelled.with_context(|| format!("can't delete {collection}/{name}"))
+    /// Deletes a file that no manifest lists. That cancels a conditional upload to it, and one that `is_noted` is aborted first.
+    pub(crate) async fn delete_leftover(&self, collection: &str, name: &str, is_noted: bool) -> Result<()> {
+        let is_there = match &self.place().await?.bucket {
+            _ if !is_noted => true,
+            Some(bucket) => multipart::cancel(bucket, &path(collection, name))
+                .await
+                .with_context(|| format!("can't abort the multipart upload of {collection}/{name}"))?,
+            // The folder is a copy of a bucket.
+            None => self.delete(collection, &note_of(name)).await.and(self.has(collection, name).await)?,
+        };
+        if is_there { self.delete(collection, name).await } else { Ok(()) }
     }
 
     pub(crate) async fn delete(&self, collection: &str, name: &str) -> Result<()> {
@@ -268,12 +283,23 @@ impl Archive {
     /// Stores a file with documents, so that it can't appear after another backup has cleared the folder. In a local
     /// folder, the file's draft sees to that.
     pub(crate) async fn put_run_file(&self, collection: &str, name: &str, bytes: PutPayload) -> Result<()> {
-        if !self.is_object_store() {
+        let Some(bucket) = self.place().await?.bucket.as_deref() else {
             return self.put(collection, name, bytes).await;
-        }
-        let is_stored =
-            self.uploads.put_cancellably(self.store().await?, &path(collection, name), bytes).await;
-        ensure!(is_stored.with_context(|| format!("can't write {collection}/{name}"))?, Overtaken);
+        };
+        // It has the form of a draft's name, so a backup deletes it.
+        let probe = path(collection, &format!("{DRAFT}-{:016x}", rand::random::<u64>()));
+        let (uploads, file) = (&*self.uploads, &path(collection, name));
+        let is_stored = async {
+            match self
+                .needs_multipart
+                .get_or_try_init(|| multipart::is_needed(bucket, uploads, &probe))
+                .await?
+            {
+                true => multipart::put(bucket, uploads, file, bytes).await,
+                false => uploads.put_cancellably(bucket, file, bytes).await,
+            }
+        };
+        ensure!(is_stored.await.with_context(|| format!("can't write {collection}/{name}"))?, Overtaken);
         Ok(())
     }
 
