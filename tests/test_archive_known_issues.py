@@ -2,24 +2,11 @@
 
 import pytest
 
-from support import Cluster
-from test_archives import Case
 from test_disclose_keeps_back import searched_and_purged
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
 )
-
-
-def test_a_scope_beyond_the_limit_on_chains_has_a_root_in_its_receipts(tmp_path):
-    with Cluster(tmp_path / "lone", nodes=1) as cluster:
-        case = Case(cluster, shards=1, attributes={"matter": "keyword"}, cluster_by="matter")
-        for first in range(0, 140_000, 10_000):
-            names = map(str, range(first, first + 10_000))
-            cluster.client().collection(case.name).write(
-                [{"id": it, "attributes": {"matter": it}} for it in names]
-            )
-        assert "scope_root" in case.ok("POST", "/search", {"scope": "139999"})["receipt"]
 
 
 def test_a_package_has_no_purged_text_that_reads_as_keywords_of_a_shown_document(cluster):

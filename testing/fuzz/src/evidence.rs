@@ -56,7 +56,8 @@ pub fn archive(input: &[u8]) {
     in_place_of(&ARCHIVE, [MANIFEST, ANSWERS, SIGNERS], input, verify_archive);
     if let Ok(mut chains) = ScopeChains::from_bytes(input) {
         chains.add_attributes(Snapshot(99), &sample::schema());
-        chains.root(&tideline_model::Value::Keyword("m1".into()), Snapshot(99), Snapshot(99));
+        let scope = tideline_model::scope_chain::ScopeId::of(&tideline_model::Value::Keyword("m1".into()));
+        chains.root(scope, Snapshot(99), chains.of_scope(scope));
     }
 }
 

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rayon::prelude::*;
-use tideline_model::Snapshot;
-use tideline_model::scope_chain::{BaseSum, Chain, ChainId, Event};
+use super::base::BaseSum;
+use super::event::Event;
+use super::{Chain, ChainId};
+use crate::Snapshot;
 
-pub(super) type Chains = BTreeMap<ChainId, Chain>;
+pub type Chains = BTreeMap<ChainId, Chain>;
 
-pub(super) struct Ledger {
+pub struct Ledger {
     /// Events up to this write count in the chains' bases.
     since: Snapshot,
     bases: BTreeMap<ChainId, BaseSum>,
@@ -34,8 +35,7 @@ impl Ledger {
 
     /// For each of these snapshots, the chains that had any event by then.
     pub fn chains_as_of(mut self, snapshots: BTreeSet<Snapshot>) -> BTreeMap<Snapshot, Chains> {
-        self.later
-            .par_sort_unstable_by(|a, b| (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| a.2.quick_order(&b.2)));
+        self.later.sort_unstable_by(|a, b| (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| a.2.quick_order(&b.2)));
         let based = |(&id, sum): (&ChainId, &BaseSum)| (id, Chain { base: sum.digest(), ..Chain::default() });
         let mut chains: Chains = self.bases.iter().map(based).collect();
         let mut writes = self.later.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).peekable();
