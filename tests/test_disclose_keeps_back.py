@@ -1,9 +1,13 @@
 """A package shows nothing that its receipts kept back, and no part of a withheld document unasked."""
 
 import json
+import signal
+import threading
+from pathlib import Path
 
 import pytest
 
+from support import TIMEOUT_S, Proxy
 from test_disclose import VECTOR, Firm, all_bytes, assert_verdict, document
 from test_export_safety import collection_of
 from test_forgeries import export
@@ -240,3 +244,24 @@ def test_a_collapsed_search_hands_over_no_vector_of_a_purged_document(cluster):
     receipts = firm.receipts([("search", search)], collapse={"by": "thread"}, fusion={"rrf": {"window": 10}})
     cluster.run("purge", firm.name, "opinion", "--yes")
     assert "that of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupted_disclosure_leaves_no_documents_behind(cluster, stop):
+    firm, has_written, has_ended = Firm(cluster).fill(), threading.Event(), threading.Event()
+    firm.mark_advice()
+
+    def stall(_, __, answer):
+        if list(Path().glob("*.partial/*")):
+            has_written.set()
+            has_ended.wait(TIMEOUT_S)
+        return answer
+
+    command = firm.disclosing(firm.receipts([("search", {"text": "price"})]))[1]
+    with Proxy(cluster, stall) as proxy, cluster.spawn(*command, "--url", proxy.url) as child:
+        assert has_written.wait(TIMEOUT_S)
+        child.send_signal(stop)
+        errors = child.communicate(timeout=TIMEOUT_S)[1]
+        has_ended.set()
+    assert [it.name for it in Path().iterdir()] == ["receipts.jsonl"]
+    assert child.returncode == 1 and "nothing was written" in errors

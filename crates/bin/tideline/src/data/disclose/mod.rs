@@ -8,7 +8,7 @@ mod policy;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
@@ -203,7 +203,9 @@ fn print_summary(manifest: &Manifest, schema: &Schema, output: &Path, withheld: 
 
 /// A package's folder, under a temporary name.
 struct Draft {
-    folder: TempDir,
+    path: PathBuf,
+    /// Whoever takes it decides the folder's fate. It is locked for reading while a file is made there.
+    folder: Arc<RwLock<Option<TempDir>>>,
     recipients: Recipients,
     /// With these the command can read back what it has encrypted.
     identities: Identities,
@@ -214,13 +216,16 @@ impl Draft {
     fn new(output: &Path, recipients: Recipients) -> Result<Self> {
         ensure!(!output.exists(), "{} exists already", output.display());
         let parent = std::path::absolute(output)?.parent().context("it is no folder's name")?.to_owned();
+        let stop = tideline_cli::stop_signal()?;
         let folder = tempfile::Builder::new()
             .suffix(".partial")
             .permissions(PermissionsExt::from_mode(0o700))
             .tempdir_in(parent);
         let folder = folder.with_context(|| format!("can't write {}", output.display()))?;
         let (recipients, identities) = recipients.with_ephemeral_key();
-        Ok(Self { folder, recipients, identities, files: Mutex::default() })
+        let (path, folder) = (folder.path().to_owned(), Arc::new(RwLock::new(Some(folder))));
+        tokio::spawn(delete_on(stop, Arc::downgrade(&folder)));
+        Ok(Self { path, folder, recipients, identities, files: Mutex::default() })
     }
 
     fn add(&self, file: Vec<u8>) -> Result<()> {
@@ -234,15 +239,16 @@ impl Draft {
 
     fn store(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         let suffix = if self.recipients.is_empty() { "" } else { ENCRYPTED };
-        let path = self.folder.path().join(format!("{name}{suffix}"));
+        let path = self.path.join(format!("{name}{suffix}"));
+        let _is_there = self.folder.read();
         std::fs::write(&path, self.recipients.encrypt(bytes)?)
             .with_context(|| format!("can't write {}", path.display()))
     }
 
     fn sync(&self) -> std::io::Result<()> {
         let sync = |path: &Path| std::fs::File::open(path)?.sync_all();
-        self.folder.path().read_dir()?.try_for_each(|file| sync(&file?.path()))?;
-        sync(self.folder.path())
+        self.path.read_dir()?.try_for_each(|file| sync(&file?.path()))?;
+        sync(&self.path)
     }
 
     /// Writes the last files, and verifies the whole as the other side will.
@@ -250,7 +256,7 @@ impl Draft {
         let files = self.files.lock().expect("a panic ends the process").clone();
         let manifest = packed.finish(files, |name, file| self.store(name, file))?;
         self.store(MANIFEST, serde_json::to_vec_pretty(&manifest)?)?;
-        let read = |name: &str| read_package_file(self.folder.path(), name, &self.identities);
+        let read = |name: &str| read_package_file(&self.path, name, &self.identities);
         let verdicts = std::thread::scope(|threads| {
             let syncing = threads.spawn(|| self.sync());
             let verdicts = package::verify("", &read, None);
@@ -267,9 +273,21 @@ impl Draft {
     }
 
     fn persist(self, output: &Path) -> Result<()> {
-        std::fs::rename(self.folder.path(), output)
-            .with_context(|| format!("can't write {}", output.display()))?;
-        _ = self.folder.keep();
+        let mut folder = self.folder.write().expect("a panic ends the process");
+        std::fs::rename(&self.path, output).with_context(|| format!("can't write {}", output.display()))?;
+        _ = folder.take().map(TempDir::keep);
         Ok(tideline_launcher::sync_name(output)?)
+    }
+}
+
+/// A draft may hold documents that a later check would refuse to hand over. This is a task of its own, and ends the
+/// process, since the command blocks for as long as it reads the scope.
+async fn delete_on(stop: impl Future<Output = ()>, folder: Weak<RwLock<Option<TempDir>>>) {
+    stop.await;
+    let Some(folder) = folder.upgrade() else { return };
+    let mut folder = folder.write().expect("a panic ends the process");
+    if folder.take().is_some() {
+        eprintln!("error: interrupted; nothing was written");
+        std::process::exit(1);
     }
 }
