@@ -1,4 +1,4 @@
-# With about 100 coordinators, searches were refused by chance
+# With about 100 coordinators, searches can be refused by chance (partly open)
 
 **How it showed.** In the admission model, six of the seeds 2 to 9 got 0.01 to 0.07% of searches refused at or below the highest rate, always with 100 coordinators.
 
@@ -17,6 +17,18 @@
 Of 1,152 runs with the seeds 10 to 18, which had no part in the choice, one refused 8 searches. So chance is rarer, and no finite sample can rule it out.
 An allowance in the judging of the queue instead left a sixth to a half of the needless refusals, and made more answers late.
 
-**Test.** `no_coordinator_refuses_searches_by_chance_below_the_highest_rate`.
+**What is left.** Of 1,600 runs of 100 coordinators with the seeds 10 to 49, seven refused 5 to 20 of 25,000 or more searches. Four were at the highest rate itself, and three in the first four seconds of nine tenths of it.
+In the five that we traced, a coordinator had counted a sixth to two fifths fewer searches than its true rate.
+
+| further attempt | runs with a needless refusal | |
+|---|---|---|
+| An allowance of 0.9 deviations | 1 | The first test below fails by chance. |
+| 1.2 deviations | 1 | |
+| Twice the evidence before a queue is judged | 6 | |
+| Four times | 3 | A mixed overload is served too little. |
+
+None ends it, so none was kept. Coordinators would have to pool their counts, as [an earlier design](../../overload.md) did.
+
+**Tests.** `no_coordinator_refuses_searches_by_chance_below_the_highest_rate`, and `a_hundred_coordinators_that_have_just_started_refuse_nothing_below_the_highest_rate`, which is expected to fail.
 
 **Cost.** None in the model. No large cluster has run it.

@@ -70,6 +70,7 @@ impl Outcomes {
 pub struct BusyCluster {
     cluster: Cluster,
     rng: SeededRng,
+    stalled_until_ms: u64,
     /// The light searches and the heavy ones, each with its right answer.
     searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
 }
@@ -93,7 +94,12 @@ impl BusyCluster {
         // All files are cached. Otherwise the capacity that a test has measured would halve at the first checkpoint.
         let cache = SimulatedCache { hit_rate: 1.0, longest_read: Duration::ZERO };
         cluster.machines.values().for_each(|machine| machine.disk.set_cache(cache));
-        let mut busy = Self { cluster, rng: SeededRng::new(&[seed, 1]), searches: Default::default() };
+        let mut busy = Self {
+            cluster,
+            rng: SeededRng::new(&[seed, 1]),
+            stalled_until_ms: 0,
+            searches: Default::default(),
+        };
         let settings = tideline_corpus::Settings {
             seed,
             documents: DOCUMENTS,
@@ -121,6 +127,13 @@ impl BusyCluster {
         busy
     }
 
+    /// Cuts every link until `ms` have passed.
+    pub fn stall_for(&mut self, ms: u64) {
+        let ids = self.cluster.ids();
+        self.cluster.network.cut.extend(ids.iter().flat_map(|&from| ids.iter().map(move |&to| (from, to))));
+        self.stalled_until_ms = self.cluster.now_ms + ms;
+    }
+
     /// Lets the groups send for `seconds`, and then waits for all their searches to end.
     pub fn run(&mut self, seconds: u64, groups: &[Senders]) -> Vec<Outcomes> {
         let mut outcomes = Vec::from_iter(groups.iter().map(|_| Outcomes::default()));
@@ -134,6 +147,9 @@ impl BusyCluster {
                     Pace::InFlight(count) => count - pending.iter().filter(|it| it.group == group).count(),
                 };
                 pending.extend((0..count).map(|_| self.send(group, senders)));
+            }
+            if self.cluster.now_ms >= self.stalled_until_ms {
+                self.cluster.network.cut.clear();
             }
             self.cluster.step();
             pending.retain_mut(|search| !search.settle(self.cluster.now_ms, is_sending, &mut outcomes));

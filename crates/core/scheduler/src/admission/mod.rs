@@ -63,8 +63,9 @@ impl Admission {
         self.goal
     }
 
-    pub fn set_cluster_size(&self, nodes: usize) {
-        self.policy.lock().coordinators = nodes.max(1);
+    pub fn set_cluster_size(&self, nodes: usize, has_relays: bool) {
+        let mut policy = self.policy.lock();
+        (policy.coordinators, policy.is_cluster_small) = (nodes.max(1), !has_relays);
     }
 
     /// Call for each write that finds others waiting while a split is under way.
@@ -170,7 +171,14 @@ impl Admission {
         if request.demand != Demand::Read {
             return Error::new(ErrorCode::Overloaded, "too many writes are waiting on this node");
         }
-        self.policy.lock().note_refused(request.account, Instant::now());
+        let mut policy = self.policy.lock();
+        policy.note_refused(request.account, Instant::now());
+        if policy.is_stalled(Instant::now()) {
+            let message = "too many searches are waiting on this node, and none has been answered lately. \
+                           `tideline status` shows whether a shard or the log is out of reach";
+            return Error::new(ErrorCode::Overloaded, message);
+        }
+        drop(policy);
         let message = format!("the cluster is too busy to answer one more search within {:?}", self.goal);
         Error::new(ErrorCode::Overloaded, message)
     }
@@ -240,6 +248,28 @@ mod tests {
         advance(10 * GOAL).await;
         assert!(is_admitted_at_once(&admission, "loader", large).await.is_some());
         assert_eq!(admission.waiting(large), 0);
+    }
+
+    /// How many searches are let in during a stall of 20 s, if more keep coming.
+    async fn backlog_of_a_stall(admission: &Arc<Admission>) -> usize {
+        let mut stuck = JoinSet::new();
+        for _ in 0..20_000 {
+            let admission = admission.clone();
+            stuck.spawn(async move { admission.admit(Demand::Read).await });
+            tokio::time::sleep(GOAL / 1000).await;
+        }
+        let outcomes = Vec::from_iter(std::iter::from_fn(|| stuck.try_join_next()));
+        outcomes.iter().flatten().flatten().count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_leaves_a_bounded_backlog_and_in_an_overload_a_small_one() {
+        let after_idle_time = backlog_of_a_stall(&Admission::new(GOAL)).await;
+        assert!((1600..1800).contains(&after_idle_time), "{after_idle_time}");
+        let admission = congested().await;
+        admission.policy.lock().note_refused(Account::default(), Instant::now());
+        let in_an_overload = backlog_of_a_stall(&admission).await;
+        assert!(in_an_overload < 200, "{in_an_overload}");
     }
 
     /// How long each request takes in a cluster that is nearly full.

@@ -361,6 +361,12 @@ fn the_backlog_of_a_stall_is_served() {
     }
 }
 
+/// The stall takes half of the run, so that at most half of the highest rate can be served.
+#[test]
+fn an_overload_is_served_again_soon_after_a_long_stall() {
+    assert!(worst(|run| Run { load: 3.0, lead_in: 3.0, stall: 15.0, ..run }).1 >= 35.0);
+}
+
 #[test]
 fn slow_searches_on_an_idle_cluster_are_admitted() {
     for is_delay_work in [false, true] {
@@ -404,6 +410,17 @@ fn no_coordinator_refuses_searches_by_chance_below_the_highest_rate() {
             assert_eq!(play(Run { lead_in, quiet, ..run }).refused, 0, "seed {seed}");
         }
     }
+}
+
+/// Three of forty seeds show this.
+#[test]
+#[should_panic = "a known issue"]
+fn a_hundred_coordinators_that_have_just_started_refuse_nothing_below_the_highest_rate() {
+    let refused = [27, 30, 43].map(|seed| {
+        play(Run { coordinators: 100, load: 0.9, quiet: LEAD_IN, ..at_highest_rate(CLUSTERS[3], 0.0, seed) })
+            .refused
+    });
+    assert_eq!(refused, [0; 3], "a known issue: see docs/known-issues.md");
 }
 
 #[test]
