@@ -49,3 +49,46 @@ fn settle(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::{Change, Document, NodeId, Schema, Write};
+    use tideline_scan::Engine;
+    use tideline_state::CollectionSpec;
+
+    use super::*;
+    use crate::network::SimulatedNetwork;
+
+    /// The collection has two replicas of each shard, so a write needs both.
+    #[test]
+    #[should_panic = "a known issue"]
+    fn a_write_goes_round_a_broken_link_in_a_small_cluster() {
+        let network = SimulatedNetwork::new(SeededRng::new(&[0]));
+        let mut cluster =
+            Cluster::of(3, 3, network, Settings::default(), Engine::inline, SeededRng::new(&[1]));
+        while cluster.now_ms < BUSY_MS || cluster.unsettled().is_some() {
+            cluster.step();
+        }
+        cluster.network.cut.extend([(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))]);
+        let process = cluster.machines[&NodeId(1)].process.as_ref().unwrap();
+        let (node, (sender, mut written)) = (process.node.clone(), tokio::sync::oneshot::channel());
+        process.runtime.spawn(async move {
+            tokio::time::sleep(std::time::Duration::from_millis(READY_MS)).await;
+            let spec = CollectionSpec {
+                name: "mail".into(),
+                schema: Schema::default(),
+                shards: Some(3),
+                replicas: Some(2),
+            };
+            node.create_collection(spec).await.unwrap();
+            let upsert =
+                |id: u32| Change::Upsert(Document { id: id.to_string().into(), ..Document::default() });
+            _ = sender
+                .send(node.replication.write("mail", Write::new((0..30).map(upsert).collect()), None).await);
+        });
+        while written.is_empty() {
+            cluster.step();
+        }
+        written.try_recv().unwrap().expect("a known issue: see docs/known-issues.md");
+    }
+}
