@@ -92,7 +92,8 @@ def test_a_batch_whose_searches_are_only_in_each_others_way_is_not_too_large(nod
         assert node.ask(node.key, f"POST {MAIL}/searches", {"searches": [search] * size})[0] in (200, 429)
 
 
-def test_the_columns_of_sorts_keep_no_small_search_out(node):
+def make_wide_collection(node):
+    """Its columns together take more than the node's limit. Returns its path and its attributes."""
     wide, names = "/v1/collections/wide", [f"a{number}" for number in range(20)]
     must(node, f"PUT {wide}", {"shards": 2, "attributes": dict.fromkeys(names, "keyword")})
     for first in range(0, 30_000, 500):
@@ -104,6 +105,20 @@ def test_the_columns_of_sorts_keep_no_small_search_out(node):
             "room", lambda some=some: node.ask(node.key, f"POST {wide}/write", {"upsert": some})[0] == 200
         )
     eventually("the merges to end", lambda: is_done_merging(node))
+    return wide, names
+
+
+def test_the_columns_of_sorts_keep_no_small_search_out(node):
+    wide, names = make_wide_collection(node)
     for name in names[1:]:
         assert node.ask(node.key, f"POST {wide}/search", {"sort": {"by": name}, "k": 1})[0] in (200, 429)
     must(node, f"POST {wide}/search", {"filter": {"eq": {"a0": "x"}}})
+
+
+def test_the_columns_that_searches_have_read_give_way_to_writes(node):
+    wide, names = make_wide_collection(node)
+    for name in names:
+        must(node, f"POST {wide}/search", {"filter": {"eq": {name: "x"}}})
+        # The node measures itself five times a second, and only then would it refuse the write.
+        time.sleep(0.25)
+        must(node, f"POST {CASES}/write", {"upsert": [{"id": name}]})

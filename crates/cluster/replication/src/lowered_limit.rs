@@ -4,6 +4,8 @@
 //! never restart. So the file `memory-limit` says, in decimal bytes, under which limit it has held its replicas.
 //! With a lower one it opens only those that fit. The others stay closed and untouched, and keep trying.
 //!
+//! The copy of a shard was accepted under a peer's limit. If it may not fit, the node acts as if its own had been lowered.
+//!
 //! A folder without the file counts as having had the present limit.
 
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tideline_model::Result;
 use tideline_runtime::{Charge, Disk, Memory, Purpose};
+use tideline_state::Size;
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 use tokio::time::sleep;
 
@@ -108,6 +111,24 @@ fn record(disk: &dyn Disk, limit_bytes: u64) -> bool {
 }
 
 impl Replication {
+    /// Reserves the memory for a copy of `disk_bytes`, by the `size` that its shard's replicas last reported. Without
+    /// room for that, replicas open only if they fit from now on, also after a restart.
+    pub(crate) async fn reserve_for_copy(self: &Arc<Self>, disk_bytes: u64, size: Size) -> Option<Charge> {
+        if self.lowered_limit.applies() {
+            return None;
+        }
+        let bytes = size.memory_bytes + disk_bytes.saturating_sub(size.disk_bytes);
+        if let Ok(charge) = self.env.memory.reserve_for_copy(bytes) {
+            return Some(charge);
+        }
+        let disk = self.env.disk.clone();
+        self.env.blocking(move || record(&*disk, u64::MAX)).await;
+        if !self.lowered_limit.applies.swap(true, Relaxed) {
+            tokio::spawn(self.clone().adopt_lowered_limit());
+        }
+        None
+    }
+
     /// Makes a lowered limit the node's own, once all of its replicas serve within it.
     pub(crate) async fn adopt_lowered_limit(self: Arc<Self>) {
         while self.lowered_limit.applies() {

@@ -43,7 +43,9 @@ impl Replication {
             sleep(ROOM_INTERVAL).await;
             let worst = self.replicas().into_iter().max_by_key(|replica| replica.lacks_room());
             let Some(shard) = worst.map(|replica| replica.shard_ref) else { continue };
-            let lacks_memory = self.env.memory.reserve(1, Purpose::Growth).is_err();
+            // Columns would give way to a write, but searches may keep them until one comes.
+            let lacks_memory = !self.is_beyond_by_columns(self.env.memory.most_for_growth())
+                && self.env.memory.reserve(1, Purpose::Growth).is_err();
             if lacks_memory || !self.has_room_for(shard).await {
                 self.log.note_full();
             }

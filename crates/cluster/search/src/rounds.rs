@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_model::{CutoffChange, Error, Held, NodeId, Result, Room};
+use tideline_model::{CutoffChange, Error, ErrorCode, Held, NodeId, Result, Room};
 use tideline_protocol::{
     AttemptFault, AttemptId, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan, ShardTarget,
     Spent, TICK,
@@ -496,7 +496,13 @@ impl<R: Round> Running<'_, R> {
                 _ => 0,
             });
         if let Err(error) = self.held.add(copies.sum()) {
-            self.shortage = Some(error);
+            // Another try may need no second replica, so only the first requests can make a search too large.
+            self.shortage = Some(match self.paths.is_empty() {
+                true => error,
+                false => {
+                    Error::new(ErrorCode::Overloaded, "this node lacks the memory to ask another replica")
+                }
+            });
             orders.retain(|(.., order)| !matches!(order, Order::Ask(_)));
         }
         self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {

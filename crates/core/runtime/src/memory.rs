@@ -34,7 +34,7 @@ const KEPT_FROM_CLIENTS: u64 = 28 * MIB;
 const LEAST_FOR_A_BUDGET: u64 = 2 * MIB;
 /// Once the process itself is within a 32nd of its limit, a budget gets only this, which is enough for small requests.
 const LAST_FOR_A_BUDGET: u64 = MIB / 4;
-/// A node counts as empty while all but one request hold no more than this part of the limit.
+/// A node counts as empty while all but one request hold no more than this part of the limit, and none for a search.
 const EMPTY_DIVISOR: u64 = 16;
 
 /// A node's memory limit and its current use. Clones share one account, and the default has no limit.
@@ -59,7 +59,7 @@ pub struct Memory {
 }
 
 /// See [`Memory::on_shortage`].
-struct Reclaim(Box<dyn Fn() -> bool + Send + Sync>);
+struct Reclaim(Box<dyn Fn(Option<u64>) -> bool + Send + Sync>);
 
 impl std::fmt::Debug for Reclaim {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -156,6 +156,11 @@ impl Memory {
         self.reserve_below(bytes, Purpose::Maintenance, self.limit_bytes() / 20 * 19)
     }
 
+    /// Reserves for opening the copy of a shard. A full node must be able to get its replicas back, so this may fill it.
+    pub fn reserve_for_copy(&self, bytes: u64) -> Result<Charge> {
+        self.reserve_below(bytes, Purpose::Maintenance, self.limit_bytes())
+    }
+
     fn reserve_below(&self, bytes: u64, purpose: Purpose, allowed_bytes: u64) -> Result<Charge> {
         let limit_bytes = self.limit_bytes();
         self.borrow(bytes, purpose, allowed_bytes).ok_or_else(|| {
@@ -176,13 +181,15 @@ impl Memory {
 
     /// Registers who frees memory that is merely lent to caches. It is called before any reservation is refused,
     /// must give up its charges at once, and returns whether it had any.
-    pub fn on_shortage(&self, reclaim: impl Fn() -> bool + Send + Sync + 'static) {
+    ///
+    /// Work that may displace what searches use also says how many bytes may be in use if it is to fit.
+    pub fn on_shortage(&self, reclaim: impl Fn(Option<u64>) -> bool + Send + Sync + 'static) {
         _ = self.reclaim.set(Reclaim(Box::new(reclaim)));
     }
 
-    fn reclaim(&self) -> bool {
+    fn reclaim(&self, fitting_bytes: Option<u64>) -> bool {
         self.set_lent(0);
-        self.reclaim.get().is_some_and(|reclaim| reclaim.0())
+        self.reclaim.get().is_some_and(|reclaim| reclaim.0(fitting_bytes))
     }
 
     fn borrow(&self, bytes: u64, purpose: Purpose, ceiling_bytes: u64) -> Option<Charge> {
@@ -190,7 +197,9 @@ impl Memory {
             self.charged
                 .charge_within(bytes, ceiling_bytes.saturating_sub(self.uncharged_bytes.load(Relaxed)))
         };
-        let charge = try_now().or_else(|| self.reclaim().then(try_now)?)?;
+        let displaces_searches = !matches!(purpose, Purpose::Search | Purpose::Report);
+        let fitting_bytes = ceiling_bytes.checked_sub(bytes).filter(|_| displaces_searches);
+        let charge = try_now().or_else(|| self.reclaim(fitting_bytes).then(try_now)?)?;
         Some(charge.with_share(self.reserved[purpose as usize].charge(bytes)))
     }
 
@@ -220,7 +229,7 @@ impl Memory {
         let process = self.process.get()?;
         let excess = || anonymous_bytes(&process.statm).filter(|used| used + bytes > ceiling_bytes);
         excess()?;
-        self.reclaim();
+        self.reclaim(None);
         (process.release_free_pages)();
         excess()
     }
@@ -242,6 +251,11 @@ impl Memory {
     /// An empty charge, into which those of [`Self::reserve_for_clients`] can be merged.
     pub fn nothing_for_clients(&self) -> Charge {
         self.clients.charge(0)
+    }
+
+    /// New documents are refused once this much is in use.
+    pub fn most_for_growth(&self) -> u64 {
+        Purpose::Growth.ceiling_bytes(self.limit_bytes())
     }
 
     /// The most that searches can ever reserve.
@@ -276,7 +290,8 @@ impl Memory {
     fn final_if_hopeless(&self, refusal: Error, request: &RequestMemory, bytes: u64) -> Error {
         let (needed_bytes, limit_bytes) = (request.search_bytes() + bytes, self.limit_bytes());
         let own_bytes = request.search_bytes() + request.body_bytes();
-        let is_empty = self.charged.bytes() + self.clients.bytes() <= own_bytes + limit_bytes / EMPTY_DIVISOR;
+        let is_empty = self.reserved_bytes(Purpose::Search) <= request.search_bytes()
+            && self.charged.bytes() + self.clients.bytes() <= own_bytes + limit_bytes / EMPTY_DIVISOR;
         if needed_bytes <= if is_empty { limit_bytes / 2 } else { self.most_for_searches() } {
             return refusal;
         }
@@ -461,7 +476,7 @@ mod tests {
     fn lent_memory_is_taken_back_only_when_a_reservation_needs_it() {
         let memory = Memory::new(100 * MIB);
         let lent = Mutex::new(Some(memory.charge(40 * MIB)));
-        memory.on_shortage(move || lent.lock().take().is_some());
+        memory.on_shortage(move |_| lent.lock().take().is_some());
         drop(memory.reserve(30 * MIB, Purpose::Growth).unwrap());
         assert_eq!(memory.used_bytes(), 40 * MIB);
         let _held = memory.reserve(70 * MIB, Purpose::Growth).unwrap();
@@ -518,6 +533,16 @@ mod tests {
         assert_eq!([1, 2].map(|mib| hold(mib).err()), [None, Some(ErrorCode::Overloaded)]);
         drop(first);
         assert_eq!(memory.used_bytes(), 1000 * MIB);
+    }
+
+    #[test]
+    fn a_large_search_that_a_small_one_keeps_out_is_told_to_try_again() {
+        let memory = Memory::new(1000 * MIB);
+        let hold = |mib: usize| memory.room_for_searches().hold(mib << 20).map_err(|error| error.code);
+        let small = hold(20).unwrap();
+        assert_eq!(hold(840).err(), Some(ErrorCode::Overloaded));
+        drop(small);
+        assert!(hold(840).is_ok());
     }
 
     #[test]

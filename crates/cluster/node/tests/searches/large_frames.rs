@@ -70,6 +70,20 @@ async fn other_replicas_answer_a_request_that_one_refused_unread() {
     assert!(refusals.load(Relaxed) > 0, "no full node was asked");
 }
 
+/// The coordinator has the memory to ask one replica, but not to ask one after another.
+#[tokio::test(start_paused = true)]
+async fn a_search_that_outgrows_its_coordinator_only_by_failing_over_is_not_too_large() {
+    let cluster = cluster_of(3, 1, 2).await;
+    let replicas = cluster.nodes[0].collection(MAIL).await.unwrap().shards[0].replicas.clone();
+    let place = (0..3).find(|place| replicas.iter().all(|it| it.node.0 != place + 1)).unwrap();
+    let node = &cluster.nodes[place as usize];
+    node.env.memory.set_limit(1);
+    let search = || node.searcher.search(MAIL, large_request(), Options::default());
+    assert_eq!(search().await.unwrap().hits.len(), 39);
+    cluster.tamper(|_| Vec::new());
+    assert_eq!(search().await.unwrap_err().code, ErrorCode::Overloaded);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_reply_that_its_coordinator_has_no_room_for_is_refused_before_it_arrives() {
     let cluster = cluster_of(3, 1, 1).await;

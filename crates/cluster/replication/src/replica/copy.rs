@@ -76,11 +76,13 @@ impl ReplicaDriver {
             imported = self.import(peer, listing, space) => imported,
             never = self.prefetch(goal, durable) => match never {},
         };
-        if let Err(error) = imported {
+        let memory = imported.map_err(|error| {
             let got_nothing = matches!(self.replica.phase(), ReplicaPhase::Copying { copied_bytes: 0, .. });
             self.rotation += usize::from(got_nothing || error.code == ErrorCode::CorruptData);
-            return Err(held_up(error));
-        }
+            held_up(error)
+        })?;
+        // Under a lowered limit, opening reserves for itself.
+        let _memory = memory.filter(|_| !node.lowered_limit.applies());
         self.replica.state.send_modify(|state| {
             state.phase = ReplicaPhase::Rejoining;
             state.is_damaged = false;
@@ -191,8 +193,9 @@ impl ReplicaDriver {
         Ok(())
     }
 
-    /// Fetches the listed files chunk by chunk, and installs them once all have passed their checks.
-    async fn import(&self, from: NodeId, listing: FileListing, mut space: Charge) -> Result<()> {
+    /// Fetches the listed files chunk by chunk, and installs them once all have passed their checks. Returns the memory
+    /// to open them with, if there is enough.
+    async fn import(&self, from: NodeId, listing: FileListing, mut space: Charge) -> Result<Option<Charge>> {
         let env = &self.node.env;
         let folder = self.replica.folder();
         let disk = env.disk.clone();
@@ -236,7 +239,9 @@ impl ReplicaDriver {
             }?;
             space.resize(space.bytes().saturating_sub(chunk_bytes));
         }
-        env.blocking(move || import.install()).await
+        let size = self.replica.goal().and_then(|goal| goal.shard.size).unwrap_or_default();
+        let memory = self.node.reserve_for_copy(total_bytes, size).await;
+        env.blocking(move || import.install()).await.map(|()| memory)
     }
 }
 

@@ -252,7 +252,8 @@ impl ReplicaDriver {
         let Some(_turn) = node.lowered_limit.turn().await else { return self.load(goal, files, None).await };
         let room = Arc::new(OpeningRoom::new(node.env.memory.clone()));
         let opened = self.load(goal, files, Some(room.clone())).await;
-        let opened = opened.map_err(|error| error.within("opening under a lowered memory limit"));
+        let opened = opened
+            .map_err(|error| error.within("opening under a lowered memory limit, or beside a large copy"));
         let shortage = opened.as_ref().err().filter(|error| error.code == ErrorCode::MemoryFull).cloned();
         self.refused_bytes = shortage.is_some().then(|| room.wanted_bytes());
         self.replica.state.send_modify(|state| state.shortage = shortage);

@@ -8,7 +8,7 @@ use tideline_model::{
     Value, Write,
 };
 use tideline_replication::{IdempotencyKey, ReplicaPhase, Settings};
-use tideline_runtime::{Charge, Disk};
+use tideline_runtime::{Charge, Disk, MemoryDisk};
 use tideline_state::{Backlog, CollectionSpec, Command, Origin};
 use tideline_transport::Service;
 use tokio::time::{sleep, timeout};
@@ -230,6 +230,34 @@ async fn a_node_that_restarts_keeps_to_a_lowered_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_opens_no_copy_that_only_its_larger_peers_have_room_for() {
+    let mut cluster = with_a_lowered_limit().await;
+    cluster.kill(1);
+    let mut disk = MemoryDisk::default();
+    // The second start finds the copies on its disk.
+    for _ in 0..2 {
+        cluster.start(1, disk);
+        sleep(Duration::from_secs(20)).await;
+        let loaded_bytes = cluster.node(1).env.memory.used_bytes();
+        assert!(cluster.copied_bytes() > 0 && loaded_bytes <= cluster.memory_limit_bytes, "{loaded_bytes}");
+        disk = cluster.kill(1);
+    }
+    cluster.memory_limit_bytes *= 4;
+    cluster.start(1, disk);
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_node_gets_its_replicas_back_from_peers_with_the_same_limit() {
+    let mut cluster = with_little_memory().await;
+    fill(&mut cluster, upsert).await;
+    cluster.await_collection_of_parts().await;
+    cluster.memory_limit_bytes = LIMIT_BYTES;
+    cluster.replace_disk(1, MemoryDisk::default()).await;
+    cluster.check().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drop_makes_room_for_the_replicas_that_a_lowered_limit_left_closed() {
     let mut cluster = with_a_lowered_limit().await;
     cluster.create("other", 12, 3).await;
@@ -437,6 +465,11 @@ async fn full_with(patches: Write) -> (Cluster, [Charge; 3]) {
         cluster.node(SPARE).replication.write("wide", write, None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
+    let is_saved_everywhere = || {
+        let wide = cluster.collection("wide");
+        wide.shards[0].replicas.iter().all(|it| it.durable >= Some(wide.last_write))
+    };
+    until("every replica has saved the patches", is_saved_everywhere).await;
     let memories = [1, 2, 3].map(|node| cluster.node(node).env.memory.clone());
     memories.iter().for_each(|memory| memory.set_limit(4 << 20));
     let charges = memories.map(|memory| memory.charge((4 << 20) / 20 * 17 - memory.used_bytes()));

@@ -54,6 +54,12 @@ impl Segment {
             + self.patch_log().heap_bytes()
     }
 
+    /// The size of the columns that are in memory, and could be read again.
+    pub fn cached_column_bytes(&self) -> u64 {
+        let columns = self.resident.columns.values().filter(|_| self.file.is_some());
+        columns.filter_map(|cached| Some(cached.peek()?.heap_bytes() as u64)).sum()
+    }
+
     /// About how much more memory a rewrite takes because of this input. The ids count twice, since they
     /// are listed and then read back from the new file.
     pub fn memory_to_rewrite(&self) -> u64 {

@@ -41,17 +41,19 @@ impl ShardStore {
         self.state().segments.iter().filter(|segment| segment.release_if_unused()).count() > 0
     }
 
-    /// Frees all columns that can be read again. The first pass only makes them count as idle.
-    pub fn release_columns(&self) {
-        for segment in self.state().segments.iter() {
-            segment.release_idle_columns();
-            segment.release_idle_columns();
-        }
+    /// The size of the columns that are in memory, and could be read again.
+    pub fn cached_column_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|segment| segment.cached_column_bytes()).sum()
+    }
+
+    /// Frees those of them that nothing has used since the last call.
+    pub fn release_idle_columns(&self) {
+        self.state().segments.iter().for_each(|segment| segment.release_idle_columns());
     }
 
     /// Frees the columns and the old segments that nothing has used since the last call.
     pub fn release_unused(&self) {
-        self.state().segments.iter().for_each(|segment| segment.release_idle_columns());
+        self.release_idle_columns();
         self.release_idle_history();
     }
 }

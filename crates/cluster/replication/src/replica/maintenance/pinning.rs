@@ -30,10 +30,13 @@ impl Replication {
         let (reclaimed, node) = (borrowers.clone(), Arc::downgrade(&self));
         // Whoever comes while another caller is freeing memory must wait for that, and then try again too.
         let turn = Mutex::new(());
-        memory.on_shortage(move || {
+        memory.on_shortage(move |fitting_bytes| {
             let (has_waited, _turn) =
                 turn.try_lock().map_or_else(|| (true, turn.lock()), |turn| (false, turn));
-            has_waited | reclaimed.take_back() | node.upgrade().is_some_and(|it| it.release_history())
+            let release = |node: Arc<Self>| {
+                node.release_history() | fitting_bytes.is_some_and(|bytes| node.release_columns_to_fit(bytes))
+            };
+            has_waited | reclaimed.take_back() | node.upgrade().is_some_and(release)
         });
         let mut released_at = Instant::now();
         loop {
@@ -70,14 +73,36 @@ impl Replication {
         }
         memory.refresh();
         // Most searches need columns, so those go only when the node is close to its limit.
-        if memory.used_bytes() > memory.limit_bytes() / 10 * 9 {
+        self.release_columns_beyond(memory.limit_bytes() / 10 * 9);
+        true
+    }
+
+    /// Whether the node uses more than `bytes`, and would not without the columns that searches have read.
+    pub(crate) fn is_beyond_by_columns(&self, bytes: u64) -> bool {
+        let excess_bytes = self.env.memory.used_bytes().saturating_sub(bytes);
+        let bytes_of = |replica: &Arc<Replica>| Some(replica.index()?.cached_column_bytes());
+        excess_bytes > 0 && excess_bytes <= self.replicas().iter().filter_map(bytes_of).sum()
+    }
+
+    /// Returns whether it freed any. Work that would be refused all the same doesn't cost searches their columns.
+    fn release_columns_to_fit(&self, bytes: u64) -> bool {
+        let would_help = self.is_beyond_by_columns(bytes);
+        if would_help {
+            self.release_columns_beyond(bytes);
+        }
+        would_help
+    }
+
+    /// The first pass frees the idle columns, and makes the others count as idle for the second.
+    fn release_columns_beyond(&self, bytes: u64) {
+        let memory = &self.env.memory;
+        for _ in (0..2).take_while(|_| memory.used_bytes() > bytes) {
             for replica in self.replicas() {
-                replica.index().inspect(|index| index.release_columns());
+                replica.index().inspect(|index| index.release_idle_columns());
                 replica.update_memory();
             }
             memory.refresh();
         }
-        true
     }
 
     async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) {
