@@ -152,6 +152,30 @@ def test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks(lon
     assert "secret" not in case.archived_text()
 
 
+def test_a_purge_that_is_repeated_for_each_of_several_archives_ends_their_failures(lone_node):  # noqa: F811
+    case, archives = Case(lone_node), ["archive", "offsite", "vault"]
+
+    def repeat(archive, *purges):
+        lone_node.run("restore", "--archive", archive)
+        for ids in purges:
+            case.purge(*ids)
+        case.backup(archive)
+        case.ok("DELETE", "")
+        return [it for it in archives if lone_node.spawn("backup", "--archive", it).wait() != 0]
+
+    for name in "abc":
+        case.write(name, "secret")
+    for archive in archives:
+        case.backup(archive)
+    case.purge("a", "b")
+    case.ok("DELETE", "")
+    assert repeat("archive", "ab") == ["offsite", "vault"]
+    assert repeat("offsite", "a") == ["offsite", "vault"]
+    assert repeat("vault", "b", "a", "a") == ["offsite"]
+    assert repeat("offsite", "b") == []
+    assert repeat("vault", "ac") == ["archive", "offsite"]
+
+
 @pytest.mark.parametrize("was_encrypted", [False, True])
 def test_backups_fail_until_the_files_that_an_encryption_replaced_are_deleted(
     cluster,

@@ -11,6 +11,7 @@ import pytest
 
 import tideline
 from support import PROGRAM, ROOT, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
+from test_archives import Case
 from test_disclose import REQUESTS, Firm, assert_verdict, document
 
 NO_HISTORY = 3
@@ -327,6 +328,23 @@ def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade(previou
         firm.call("POST", "/purge", {"ids": ["advice1"]})
         assert_verdict(firm.disclose(unaffected), 4, "with 10 withheld")
         assert "only a whole archive" in cluster.refuse(*firm.disclosing(old)[1])
+
+
+def test_a_purge_from_before_the_upgrade_stays_owed_once_a_restore_has_undone_it(tmp_path):
+    with Cluster(tmp_path / "cluster", program=program_of("0.7.0")) as cluster:
+        case = Case(cluster)
+        case.write("a", "secret")
+        install(cluster, 0, PROGRAM)
+        case.backup()
+        case.purge("a")
+        for index in (1, 2):
+            install(cluster, index, PROGRAM)
+        eventually("the new version", lambda: status(cluster)["version"] >= 6)
+        case.drop_and_restore()
+        case.purge("b")
+        assert "has undone the purge" in cluster.spawn("backup", "--archive=archive").communicate()[1]
+        case.ok("DELETE", "")
+        assert "may hold purged content" in cluster.refuse("backup", "--archive=archive")
 
 
 def test_a_backup_is_refused_unchanged_by_a_node_of_the_other_release(earlier, tmp_path):

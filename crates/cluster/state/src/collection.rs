@@ -194,8 +194,17 @@ pub struct Ancestor {
     pub(crate) keys_end_at_tick: u64,
 }
 
-/// The numbers of purges, each with its ids that no later one has named. One whose ids are unknown never counts as repeated.
-pub(crate) type PurgedIds = Vec<(Snapshot, Option<crate::IdHashes>)>;
+/// A purge, or a part of one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct PurgedIds {
+    pub(crate) number: Snapshot,
+    /// Its ids that no later purge has named. If they are unknown, it never counts as repeated.
+    pub(crate) ids: Option<crate::IdHashes>,
+    /// Earlier purges of all these ids, which a restore had undone. A history that has one of them forked from this one
+    /// before that, and so has erased every version that the two share.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) repeats: Vec<Snapshot>,
+}
 
 /// What is remembered of the dropped collections of one name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -209,5 +218,5 @@ pub(crate) struct Namesakes {
     pub(crate) last_purges: BTreeMap<Snapshot, Snapshot>,
     /// Likewise the latest purges, also of the collection that has the name now.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) purged_ids: BTreeMap<Snapshot, Arc<PurgedIds>>,
+    pub(crate) purged_ids: BTreeMap<Snapshot, Arc<Vec<PurgedIds>>>,
 }

@@ -22,6 +22,8 @@ const MAX_SALTS: usize = 64;
 /// How many hashes of purged ids are kept for one collection, and how many of its purges are told apart.
 const PURGED_IDS: usize = 1 << 18;
 const PURGES: usize = 4096;
+/// So many archives can each have a repeat of their own.
+const REPEATS: usize = 16;
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
@@ -89,14 +91,16 @@ impl ClusterState {
         let namesakes = self.namesakes.get(name)?;
         let purges = &namesakes.last_purges;
         let last = *created.map_or_else(|| purges.values().max(), |created| purges.get(&created))?;
-        if last > through || is_among(last, lost) { Some(last) } else { namesakes.unrepeated(created?, lost) }
+        let has = |number| number <= through && !is_among(number, lost);
+        let is_told_by_ids =
+            created.is_some_and(|created| namesakes.purges(created).any(|it| it.number == last));
+        if has(last) || is_told_by_ids { namesakes.lacked(created?, has) } else { Some(last) }
     }
 
     /// A purge of this cluster that the collection's archive lacked, and that has not been repeated since its restore.
     pub fn undone_purge(&self, collection: &Collection) -> Option<Snapshot> {
-        self.namesakes
-            .get(&*collection.name)?
-            .unrepeated(created(collection), &self.lost_snapshots(collection))
+        let lost = self.lost_snapshots(collection);
+        self.namesakes.get(&*collection.name)?.lacked(created(collection), |number| !is_among(number, &lost))
     }
 
     /// Remembers a purge's ids, to tell whether it has been repeated, if a restore should undo it.
@@ -106,16 +110,25 @@ impl ClusterState {
         }
         let collection = self.collections[&commit.collection].clone();
         let lost = self.lost_snapshots(&collection);
-        let purges =
-            Arc::make_mut(self.namesakes_of(&collection).purged_ids.entry(created(&collection)).or_default());
-        if let Some(repeated) = &commit.ids {
-            let known = purges.iter_mut().filter_map(|it| it.1.as_mut());
-            known.filter(|ids| ids.overlaps(repeated)).for_each(|ids| *ids = ids.without(repeated));
+        let purges = self.namesakes_of(&collection).purges_mut(&collection);
+        let (mut rest, mut repeated) = (commit.ids.clone(), Vec::new());
+        for PurgedIds { number, ids, repeats } in purges.iter_mut() {
+            let Some((ids, rest)) = ids.as_mut().zip(rest.as_mut()).filter(|it| it.0.overlaps(it.1)) else {
+                continue;
+            };
+            let earlier = once(*number).chain(repeats.iter().copied());
+            let repeats = Vec::from_iter(earlier.filter(|&it| is_among(it, &lost)).take(REPEATS));
+            let left = ids.without(rest);
+            if !repeats.is_empty() {
+                repeated.push(PurgedIds { number: at, ids: Some(ids.without(&left)), repeats });
+                *rest = rest.without(ids);
+            }
+            *ids = left;
         }
-        purges.push((at, commit.ids.clone()));
-        purges.retain(|(_, ids)| ids.as_ref().is_none_or(|ids| ids.count() > 0));
+        purges.extend(repeated.into_iter().chain([PurgedIds::new(at, rest)]));
+        purges.retain(|it| it.ids.as_ref().is_none_or(|ids| ids.count() > 0));
         // Those that a restore has undone stay until they have been repeated.
-        let mut standing = Vec::from_iter(purges.extract_if(.., |it| !is_among(it.0, &lost)));
+        let mut standing = Vec::from_iter(purges.extract_if(.., |it| !is_among(it.number, &lost)));
         shorten(&mut standing);
         purges.append(&mut standing);
     }
@@ -138,6 +151,7 @@ impl ClusterState {
         let is_recent = |ancestor: &Ancestor| ticks < ancestor.keys_end_at_tick;
         let namesakes = self.namesakes_of(collection);
         if version >= Version::V6 && collection.last_purge() > Snapshot(0) {
+            namesakes.purges_mut(collection);
             let last_purge = namesakes.last_purges.entry(created).or_default();
             *last_purge = collection.last_purge().max(*last_purge);
         }
@@ -179,20 +193,20 @@ fn created(collection: &Collection) -> Snapshot {
 }
 
 /// Lets one purge stand for the oldest of a history. That hides none, since an archive that lacks one lacks all later ones.
-fn shorten(purges: &mut PurgedIds) {
+fn shorten(purges: &mut Vec<PurgedIds>) {
     let mut count = 0;
-    let is_beyond_room = |(_, ids): &(Snapshot, Option<IdHashes>)| {
+    let is_beyond_room = |PurgedIds { ids, .. }: &PurgedIds| {
         count += ids.as_ref().map_or(PURGED_IDS + 1, IdHashes::count);
         count > PURGED_IDS
     };
     let forgotten = purges.iter().rposition(is_beyond_room);
     if let Some(last) = forgotten {
-        purges.splice(..=last, [(purges[last].0, None)]);
+        purges.splice(..=last, [PurgedIds::new(purges[last].number, None)]);
     }
     if purges.len() > PURGES {
         let oldest = usize::from(forgotten.is_some())..=PURGES / 2;
-        let ids = IdHashes::union(purges[oldest.clone()].iter().flat_map(|it| &it.1));
-        purges.splice(oldest, [(purges[PURGES / 2].0, Some(ids))]);
+        let ids = IdHashes::union(purges[oldest.clone()].iter().flat_map(|it| &it.ids));
+        purges.splice(oldest, [PurgedIds::new(purges[PURGES / 2].number, Some(ids))]);
     }
 }
 
@@ -200,9 +214,31 @@ fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
     ranges.iter().any(|&(first, last)| (first..=last).contains(&number))
 }
 
+impl PurgedIds {
+    fn new(number: Snapshot, ids: Option<IdHashes>) -> Self {
+        Self { number, ids, repeats: Vec::new() }
+    }
+}
+
 impl Namesakes {
-    fn unrepeated(&self, created: Snapshot, lost: &[SnapshotRange]) -> Option<Snapshot> {
-        self.purged_ids.get(&created)?.iter().map(|it| it.0).find(|&number| is_among(number, lost))
+    fn purges(&self, created: Snapshot) -> impl Iterator<Item = &PurgedIds> {
+        self.purged_ids.get(&created).into_iter().flat_map(|purges| purges.iter())
+    }
+
+    /// A new record begins with the collection's last purge. That came before version 6 or in another cluster, so its
+    /// ids are unknown.
+    fn purges_mut(&mut self, collection: &Collection) -> &mut Vec<PurgedIds> {
+        let earlier = || {
+            let last = Some(collection.last_purge()).filter(|&number| number > Snapshot(0));
+            Arc::new(Vec::from_iter(last.map(|number| PurgedIds::new(number, None))))
+        };
+        Arc::make_mut(self.purged_ids.entry(created(collection)).or_insert_with(earlier))
+    }
+
+    /// A purge that a history lacks. It `has` the writes with some numbers.
+    fn lacked(&self, created: Snapshot, has: impl Fn(Snapshot) -> bool) -> Option<Snapshot> {
+        let is_lacked = |it: &&PurgedIds| !has(it.number) && !it.repeats.iter().copied().any(&has);
+        self.purges(created).find(is_lacked).map(|it| it.number)
     }
 
     /// The collection that had the name at the position `through`, and its ancestors.

@@ -1,0 +1,13 @@
+# A purge from before the upgrade was forgotten once a restore had undone it
+
+**How it showed.** No backup of the restored collection named it. After another purge and a drop, backups succeeded with its text in the archive.
+
+**Found by** a model that tested the operator's tools.
+
+**Cause.** Purges are recorded from cluster version 6 on, and the number of the last one was overwritten by the next.
+
+**Fix.** A collection's record begins with the purge that was its last until then. That stands for all earlier ones, since an archive that lacks any of them lacks it too.
+
+**Test.** `test_a_purge_from_before_the_upgrade_stays_owed_once_a_restore_has_undone_it`.
+
+**Cost.** Its ids are unknown, so it is named even after it has been repeated.
