@@ -81,7 +81,8 @@ def allow_no_deletion(request, forward):
 
 def interrupt(request, forward):
     """Lets a backup store its runs, and nothing that would list them."""
-    is_refused = request.command == "PUT" and not request.path.endswith((".heads", ".bodies"))
+    puts_content = request.command == "PUT" and request.body
+    is_refused = puts_content and not request.path.endswith((".heads", ".bodies"))
     return refusal(403, "AccessDenied") if is_refused else allow_no_deletion(request, forward)
 
 
