@@ -6,7 +6,7 @@ import { button, byId, download, element, number, plural } from "./dom.js";
 import { caption, display, layoutOf, valueOf } from "./layout.js";
 import { countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
-import { fetchAll, hiddenSince, isFiltered } from "./reread.js";
+import { fetchAll, hiddenSince, idsThatPass, isFiltered } from "./reread.js";
 
 const PAGE = 1000;
 const PAGE_OF_MARKS = 5000;
@@ -14,11 +14,13 @@ const LISTED_VALUES = 10;
 const FORMATS = { dat: loadFile, csv: spreadsheet, jsonl: hitLines };
 
 // `run` runs the export as the page's current action. `onWithhold` adds a field to the query.
-export function askToExport(result, { run, onWithhold }) {
+export function askToExport(result, { run, onWithhold, keepsChoices }) {
   const dialog = byId("export-dialog");
   dialog.querySelector("h2").textContent = result.total === undefined ? "Export" : `Export ${plural(result.total, "document")}`;
-  offerFields(result.layout);
-  byId("export-changes").checked = false;
+  if (!keepsChoices) {
+    offerFields(result.layout);
+    byId("export-changes").checked = false;
+  }
   const warned = warnOfPrivilege(result, onWithhold);
   for (const format of Object.keys(FORMATS)) {
     byId(`export-${format}`).disabled = Boolean(result.isFirstSyntax);
@@ -90,7 +92,10 @@ function warningOfUnknown({ field, ids, values }, consent, withhold) {
     ...listed.flatMap((value) => withhold(`Withhold ${countsByPresence(field) ? "all" : `“${display(value, field.kind)}”`}`, "withhold", [value])),
     element("label", { className: "inline" }, consent, `No such value of ${field.name} is a mark of privilege`),
   ];
-  const examples = [...values].slice(0, LISTED_VALUES).map((value) => display(value, field.kind).slice(0, 80));
+  const shortened = (value) => display(value, field.kind).slice(0, 80);
+  const examples = [...values].slice(0, LISTED_VALUES).map(shortened);
+  const others = countsByPresence(field) ? [] : [...values].slice(LISTED_VALUES).map(shortened);
+  if (others.length > 0) choices.push(element("details", {}, element("summary", {}, plural(others.length, "more value")), others.join(", ")));
   const among = `${examples.join(", ")}${values.size > LISTED_VALUES ? ", …" : ""}`;
   return warning(`Only you can tell whether ${field.name} marks ${plural(ids.size, "document")} as privileged: ${among}. An export stops unless you choose:`, choices);
 }
@@ -146,15 +151,14 @@ async function refuseMarked(result, hits, warned, signal) {
   }
 }
 
-// A relative that is no hit may have been marked since the search too.
-async function refuseMarkedFamilies({ collection, request: { scope }, withholdings = [], layout }, hits, signal) {
-  for (const { filter, familiesOf } of withholdings.filter(({ familiesOf }) => familiesOf)) {
-    if (await isFiltered(collection, scope, signal)) throw new Error(`Nothing was exported, because a filter can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.`);
-    for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
-      const exported = { in: { _id: hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id) } };
-      const [hit] = (await post(collection, "search", { filter: { and: [exported, filter.not] }, scope, k: 1 }, signal)).hits;
-      if (hit) throw new Error(`Nothing was exported, because the family of ${hit.id} now has a document marked ${familiesOf}. Search again.`);
-    }
+// A hit may have got a withheld value since the search, and so may a relative that is no hit.
+async function refuseWithheld(result, hits, signal) {
+  for (const { filter, familiesOf, marked } of result.withholdings ?? []) {
+    if (familiesOf && (await isFiltered(result.collection, result.request.scope, signal))) throw new Error("Nothing was exported, because a filter can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.");
+    const [id] = await idsThatPass(result, hits, filter.not, undefined, signal);
+    if (id === undefined) continue;
+    const cause = familiesOf ? `the family of ${id} now has a document marked ${familiesOf}` : `${id} is now marked ${marked}, which you have withheld`;
+    throw new Error(`Nothing was exported, because ${cause}. Search again.`);
   }
 }
 
@@ -200,7 +204,7 @@ async function exportAll(result, format, content, warned, signal) {
     throw new Error(`the receipts would hold values of ${sortedBy}; tick that field, or sort by another`);
   }
   await refuseMarked(result, hits, warned, signal);
-  await refuseMarkedFamilies(result, hits, signal);
+  await refuseWithheld(result, hits, signal);
   await refuseHidden(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy }));

@@ -43,7 +43,7 @@ function pickCondition(pick, { kinds }) {
 // These conditions apply after families have been added, so they keep relatives out too.
 export function withholdingsOf(query, { family }) {
   const marks = (field) => query.getAll(field).map((key) => ({ ...readMarks(key), fields: [[field, key]] }));
-  const documents = marks("withhold").map(({ filter, label, fields }) => ({ filter: { not: filter }, label: `Withheld: documents marked ${label}`, fields }));
+  const documents = marks("withhold").map(({ filter, label, fields }) => ({ filter: { not: filter }, label: `Withheld: documents marked ${label}`, fields, marked: label }));
   const families = marks("withhold_families").map(({ filter, label, fields }) => ({
     filter: { not: { related: { by: family, to: filter } } },
     label: `Withheld: families with a document marked ${label}`,

@@ -3,7 +3,7 @@
 
 import { fingerprints, fromJson, pageAfter, post, toJson } from "./api.js";
 import { number } from "./dom.js";
-import { windowOf } from "./query.js";
+import { PAGE_OF_IDS, windowOf } from "./query.js";
 
 const LARGEST_PAGE = 100_000;
 // The hits are kept in the tab's memory.
@@ -15,6 +15,17 @@ export const isFiltered = async (collection, scope, signal) => "filter" in fromJ
 export const hiddenSince = () => new Error("This result can't be used any more, because some of its documents have been hidden from you since. Search again.");
 
 export const hasFamilies = ({ request: { filter = {} } }) => toJson(filter).includes('"related":{');
+
+// The ids of those hits that pass the filter, at `snapshot` or now.
+export async function idsThatPass({ collection, request: { scope } }, hits, filter, snapshot, signal) {
+  const passing = [];
+  for (let at = 0; at < hits.length; at += PAGE_OF_IDS) {
+    const ids = hits.slice(at, at + PAGE_OF_IDS).map(({ id }) => id);
+    const request = { filter: { and: [{ in: { _id: ids } }, filter] }, scope, snapshot, k: ids.length };
+    for (const { id } of (await post(collection, "search", request, signal)).hits) passing.push(id);
+  }
+  return passing;
+}
 
 // Fails unless the hits are those of the result.
 export async function fetchAll(result, content, pageSize, onProgress, signal) {

@@ -7,8 +7,9 @@ import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
 import { conditionsOf, familiesWithheldBy, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
-import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
+import { doubtsAboutValues, hasSetOfHits, PAGE_OF_IDS, plan, windowOf } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
+import { fetchAll, idsThatPass } from "./reread.js";
 import { hasFieldsToCode, loadRights, mayCode } from "./rights.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
@@ -76,7 +77,7 @@ function chooseCollection(name) {
 
 export function openSearch(fields) {
   // Coming back from another page keeps the result and the reviewer's place in it.
-  if (shown && String(fields) === String(query)) return;
+  if (shown && !shown.isRerun && String(fields) === String(query)) return;
   follow(fields);
 }
 
@@ -386,18 +387,44 @@ async function runExport(action) {
   byId("export").disabled = false;
 }
 
-byId("export").onclick = () =>
-  askToExport(shown, {
-    run: runExport,
-    // The marks may be newer than the result, so the search is made again at the newest snapshot.
-    onWithhold: async (field, name) => {
-      await revise((fields) => {
-        drop(fields, "snapshot");
-        if (!fields.has(field, name)) fields.append(field, name);
-      });
-      if (shown) byId("export").click();
-    },
+// The marks may be newer than the result, so the search is made again at the newest snapshot.
+const withholdAnew = (field, name) =>
+  revise((fields) => {
+    drop(fields, "snapshot");
+    if (!fields.has(field, name)) fields.append(field, name);
   });
+
+// A sample, or the result at a snapshot that the user has named, may only lose documents. Those that were marked later
+// than its snapshot go by their ids.
+async function withholdInPlace(field, name) {
+  const [result, fields] = [shown, new URLSearchParams(query)];
+  let isPlanned = false;
+  await attempt(async (signal) => {
+    const [{ filter }] = withholdingsOf(new URLSearchParams([[field, name]]), result.layout);
+    const { hits } = await fetchAll(result, { attributes: [] }, PAGE_OF_IDS, undefined, signal);
+    const then = new Set(await idsThatPass(result, hits, filter.not, result.request.snapshot, signal));
+    const later = (await idsThatPass(result, hits, filter.not, undefined, signal)).filter((id) => !then.has(id));
+    const left = hits.length - then.size - later.length;
+    if (left === 0) throw new Error("That would withhold every document, so there is nothing to export.");
+    fields.set("snapshot", result.request.snapshot);
+    if (result.sample) fields.set("size", left);
+    if (!fields.has(field, name)) fields.append(field, name);
+    if (later.length > 0) fields.append("withhold", toJson(["_id", ...later]));
+    isPlanned = true;
+  });
+  if (isPlanned) await go(fields);
+}
+
+function openExport(keepsChoices) {
+  const onWithhold = async (field, name) => {
+    const before = shown;
+    await (shown.sample || query.has("snapshot") ? withholdInPlace : withholdAnew)(field, name);
+    if (shown && shown !== before) openExport(true);
+  };
+  askToExport(shown, { run: runExport, onWithhold, keepsChoices });
+}
+
+byId("export").onclick = () => openExport(false);
 byId("sample").onclick = () =>
   openDialog(byId("sample-dialog"), async () => {
     revise((fields) => {
