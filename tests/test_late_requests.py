@@ -4,12 +4,13 @@ import os
 import signal
 import socket
 import time
+from itertools import takewhile
 from urllib.parse import urlsplit
 
 import pytest
 
 import tideline
-from support import TIMEOUT_S, Cluster, Proxy
+from support import TIMEOUT_S, Cluster, Proxy, eventually
 from tideline._io import BlockingIo
 
 KNOWN_ISSUE = pytest.mark.xfail(
@@ -40,12 +41,14 @@ class Detour:
             return stream.read()
 
     def bytes_of_command(self, cluster, *words):
-        """The first request must have no body."""
-        with cluster.spawn(*words, "--url", self.url) as child, self.listener.accept()[0] as connection:
-            with connection.makefile("rb") as stream:
-                head = b"".join(iter(stream.readline, b"\r\n"))
-            child.kill()
-            return head + b"\r\n"
+        """Its first request, which must have no body. Another connection probes for HTTP/2."""
+        with cluster.spawn(*words, "--url", self.url) as child:
+            while True:
+                with self.listener.accept()[0] as connection, connection.makefile("rb") as stream:
+                    head = b"".join(takewhile(bytes.strip, stream))
+                if not head.startswith(b"PRI "):
+                    child.kill()
+                    return head + b"\r\n"
 
 
 def given_up(cluster, requests, *, is_dated):
@@ -177,3 +180,87 @@ def test_a_write_whose_answer_is_lost_is_not_applied_again_to_a_namesake(own_clu
         with pytest.raises(tideline.OutcomeUnknown, match="dropped"):
             client.collection("cases").write([{"id": "a", "text": "old"}])
     assert cases.document("a").text == "new"
+
+
+def test_a_command_whose_answer_is_lost_is_not_applied_again_to_a_namesake(own_cluster):
+    others = own_cluster.client()
+
+    def create():
+        others.create_collection("cases", attributes={"hot": "boolean"}).write([{"id": "a", "text": "x"}])
+
+    def replace_and_hang_up(path, _, answer):
+        if not path.endswith(("/write", "/patch")):
+            return answer
+        others.drop_collection("cases")
+        return create()
+
+    create()
+    with Proxy(own_cluster, replace_and_hang_up) as proxy:
+        urls = f"{proxy.url},{own_cluster.urls[1]}"
+        assert "dropped" in own_cluster.refuse(
+            "patch", "cases", "--match", "x", "--set", "hot=true", "--url", urls
+        )
+    assert others.collection("cases").document("a").attributes == {}
+
+
+def test_requests_that_waited_inside_a_running_node_undo_nothing(own_cluster):
+    given_up(own_cluster, [], is_dated=True)
+    late = [{"id": "a", "text": "late"}]
+    requests = [
+        ("purged/purge", {"ids": ["a"]}),
+        ("purged/load", {"documents": late, "bring_back": ["purged"], "replace": True}),
+        ("purged/write", {"upsert": late}),
+        ("written/write", {"upsert": late}),
+        ("purged/write", {"upsert": [{"id": "never purged"}]}),
+    ]
+    waiting = []
+    for path, body in requests:
+        headers = {"Expect": "100-continue"}
+        request = own_cluster.http.build_request("POST", own_cluster.urls[0], json=body, headers=headers)
+        head = [f"POST /v1/collections/{path} HTTP/1.1".encode(), *map(b": ".join, request.headers.raw)]
+        connection = deliver(connect(own_cluster), b"\r\n".join([*head, b"", b""]))
+        assert b" 100 " in connection.recv(100)
+        waiting.append((connection, request.content))
+    time.sleep(1.1)
+    take_back(own_cluster)
+    with deliver(*waiting.pop()) as harmless:
+        assert harmless.recv(12)[-3:] == b"200"
+    assert_no_effect(own_cluster, (deliver(*it) for it in waiting))
+
+
+def test_a_late_cancellation_spares_a_split_that_was_asked_for_again(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        client, detour = cluster.client(cluster.urls[:3]), Detour()
+        cases = client.create_collection("cases", shards=4)
+        # The split lasts while a node is down.
+        cluster.stop(3)
+        cases.split(8)
+        impatient = cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
+        impatient._inner._transport._nodes.position = client._inner._transport._nodes.position
+        with detour.listener:
+            request = detour.bytes_of(lambda it: it.collection("cases").cancel_split(), impatient)
+        cases.split(8)
+        with deliver(connect(cluster), request) as connection:
+            connection.recv(12)
+        now = cases.describe()
+        assert now["splitting"] or now["shards"] == 8
+
+
+def test_a_first_write_fails_over_although_its_name_was_once_dropped(own_cluster):
+    others = own_cluster.client(own_cluster.urls[1])
+    others.create_collection("cases")
+    others.drop_collection("cases")
+    cases = others.create_collection("cases", attributes={"hot": "boolean"})
+    url, oldest = f"{own_cluster.urls[1]}/v1/collections/cases/write", {"Tideline-Position": "0"}
+
+    def age_ms():
+        return own_cluster.http.post(url, json={"delete": ["a"]}, headers=oldest).json()["error"]["age_ms"]
+
+    eventually("the drop to be old", lambda: age_ms() > 3000)
+    with Proxy(own_cluster, lambda path, _, it: None if path.endswith(("/write", "/patch")) else it) as proxy:
+        urls = f"{proxy.url},{own_cluster.urls[1]}"
+        client = own_cluster.client(urls)
+        client._inner._transport._nodes.current = 0
+        client.collection("cases").write([{"id": "a", "text": "x"}])
+        own_cluster.run("patch", "cases", "--match", "x", "--set", "hot=true", "--url", urls)
+    assert cases.document("a").attributes == {"hot": True}

@@ -50,9 +50,10 @@ class Nodes:
 
 @dataclass
 class Dating:
-    """The position with which a request was last sent. It stays once a try may have taken effect."""
+    """The position with which a request was last sent. A write keeps it once a try may have taken effect."""
 
     position: str | None = None
+    sent_at: float = 0
     is_in_doubt: bool = False
 
 
@@ -139,7 +140,9 @@ class Transport:
                 return await self._send(method, self._nodes.urls[node] + path, content, timeout_s, dating)
             except Error as failure:
                 failures.append(failure)
-                dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES)
+                dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES) and "idempotency_key" in (
+                    body or {}
+                )
                 if failure.retryable:
                     self._nodes.current = (node + 1) % len(self._nodes.urls)
                 if not failure.retryable or isinstance(failure, final):
@@ -160,16 +163,17 @@ class Transport:
         """Says which position this client has seen, so that a node can tell if the request is late."""
         for _ in range(1 + RESENDS_IF_LATE):
             if not dating.is_in_doubt:
-                dating.position = self._nodes.position
+                dating.position, dating.sent_at = self._nodes.position, time.monotonic()
             dated = self._headers | given(**{POSITION_HEADER: dating.position})
             status, headers, reply = await self.io.request(method, url, dated, content, timeout_s)
-            newer = _position_if_late(reply) if status == 429 else None
+            newer, age_s = _lateness(reply) if status == 429 else (None, 0)
             self._nodes.position = newer or headers.get(POSITION_HEADER) or self._nodes.position
             if newer is None:
                 break
             # A new collection of the same name doesn't know the first try's idempotency key.
-            if dating.is_in_doubt:
+            if dating.is_in_doubt and age_s <= time.monotonic() - dating.sent_at:
                 raise Conflict("the collection may have been dropped since the first try")
+            dating.position = newer
         return status, reply, headers.get("tideline-fingerprint")
 
     async def _send(
@@ -195,11 +199,13 @@ class Transport:
             raise NoAnswer(f"status {status} from {url}, but not from a node") from fault
 
 
-def _position_if_late(refusal: bytes) -> str | None:
+def _lateness(refusal: bytes) -> tuple[str | None, float]:
+    """For a refusal as late, the new position, and how many seconds ago the drop was at least."""
     try:
-        return str(int(json.loads(refusal)["error"]["position"]))
+        error = json.loads(refusal)["error"]
+        return str(int(error["position"])), error.get("age_ms", float("inf")) / 1000
     except (ValueError, LookupError, TypeError):
-        return None
+        return None, 0
 
 
 def _headers(key: str | None, user: str | None) -> dict[str, str]:

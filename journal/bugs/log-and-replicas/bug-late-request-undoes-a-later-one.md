@@ -18,4 +18,4 @@ As a layer of its own, the guard made each waiting search larger, and a node wit
 
 **Cost.** One header each way. For five seconds after a stall, a client without it can get a needless `overloaded`, and so can any purge or load if others have purged meanwhile.
 
-**What is left.** A request without the header that waits anywhere else is byte for byte a new one, so no node can refuse it. The second case of `test_requests_that_waited_in_the_network_undo_nothing` is expected to fail.
+**What is left.** A request without the header that waits anywhere else is byte for byte a new one, so no node can refuse it without refusing every program that was written for an earlier release. [Our own clients never send one](bug-first-request-is-undated.md). The second case of `test_requests_that_waited_in_the_network_undo_nothing` is expected to fail.

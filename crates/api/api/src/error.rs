@@ -29,13 +29,24 @@ pub struct ErrorDetail {
     /// For a request that was refused as late, the `Tideline-Position` with which to send it again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<u64>,
+    /// For the same, what it acts on was dropped or set anew at least this long ago. Absent if that never was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_ms: Option<u64>,
 }
 
 impl From<Error> for ErrorBody {
     fn from(Error { code, message, shards, ids, outgrows_node: _ }: Error) -> Self {
         let shards = shards.into_iter().map(|shard| ShardId(shard.index())).collect();
         Self {
-            error: ErrorDetail { code, message, retryable: code.is_retryable(), shards, ids, position: None },
+            error: ErrorDetail {
+                code,
+                message,
+                retryable: code.is_retryable(),
+                shards,
+                ids,
+                position: None,
+                age_ms: None,
+            },
         }
     }
 }

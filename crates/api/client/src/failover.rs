@@ -1,9 +1,9 @@
 //! Retries and failover. Reads and writes with an idempotency key are repeated on one node after another. Any other
 //! change goes to a node that answers, and is never repeated once it may have taken effect.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
@@ -112,7 +112,9 @@ pub struct Failover {
 impl Failover {
     pub fn new(nodes: Vec<Client>) -> Self {
         assert!(!nodes.is_empty(), "there is a node to ask");
-        Self { nodes: nodes.into(), current: Arc::default(), has_connected: Arc::default() }
+        let position = nodes[0].position.clone();
+        let nodes = nodes.into_iter().map(|node| Client { position: position.clone(), ..node }).collect();
+        Self { nodes, current: Arc::default(), has_connected: Arc::default() }
     }
 
     /// Repeats `send` for up to two minutes while its failure is retryable. It gives up at once if
@@ -121,7 +123,8 @@ impl Failover {
     where
         F: Future<Output = Result<T>>,
     {
-        self.repeat_while(|| self.ask_each(&send), |_| true).await
+        let in_doubt_since = OnceLock::new();
+        self.repeat_while(|| self.ask_while(&send, Failure::is_retryable, &in_doubt_since), |_| true).await
     }
 
     /// Like [`Self::once`], but it outlasts refusals as [`Self::with_retries`] does.
@@ -171,7 +174,9 @@ impl Failover {
             }
             send(node).await
         };
-        let outcome = self.ask_while(send, |failure| failure.is_retryable() && !failure.leaves_doubt()).await;
+        let outcome = self
+            .ask_while(send, |failure| failure.is_retryable() && !failure.leaves_doubt(), &OnceLock::new())
+            .await;
         outcome.map_err(
             |failure| if matches!(failure, Failure::NoAnswer(_)) { failure.into_doubt() } else { failure },
         )
@@ -187,20 +192,27 @@ impl Failover {
     where
         F: Future<Output = Result<T>>,
     {
-        self.ask_while(send, Failure::is_retryable).await
+        self.ask_while(send, Failure::is_retryable, &OnceLock::new()).await
     }
 
     async fn ask_while<T, F>(
         &self,
         send: impl Fn(Client) -> F,
         may_go_on: impl Fn(&Failure) -> bool,
+        in_doubt_since: &OnceLock<(u64, Instant)>,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let (first, mut reason) = (self.current.load(Relaxed), None);
         for place in (first..self.nodes.len()).chain(0..first) {
-            match self.ask_at(place, &send).await {
+            let sent = (self.nodes[place].position.load(Relaxed), Instant::now());
+            let dated = |node| send(Client { in_doubt_since: in_doubt_since.get().copied(), ..node });
+            let outcome = self.ask_at(place, dated).await;
+            if outcome.as_ref().is_err_and(Failure::leaves_doubt) {
+                _ = in_doubt_since.set(sent);
+            }
+            match outcome {
                 Err(failure) if may_go_on(&failure) => reason = Some(failure.after(reason)),
                 outcome => return outcome,
             }

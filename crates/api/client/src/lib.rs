@@ -91,6 +91,7 @@ pub struct Client {
     group: Option<String>,
     timeout: Duration,
     position: Arc<AtomicU64>,
+    in_doubt_since: Option<(u64, std::time::Instant)>,
 }
 
 impl Client {
@@ -106,6 +107,7 @@ impl Client {
             group: None,
             timeout: DEFAULT_TIMEOUT,
             position: Arc::default(),
+            in_doubt_since: None,
         })
     }
 
@@ -389,7 +391,13 @@ impl Client {
         let request =
             self.group.iter().fold(request, |request, group| request.header(GROUP_HEADER, group.as_bytes()));
         let builder = self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()));
-        Request { builder, position: self.position.clone() }
+        // Only these rely on an idempotency key, which a drop forgets.
+        let is_keyed = matches!(segments, ["v1", "collections", _, "write" | "load" | "patch"]);
+        Request {
+            builder,
+            position: self.position.clone(),
+            in_doubt_since: self.in_doubt_since.filter(|_| is_keyed),
+        }
     }
 }
 

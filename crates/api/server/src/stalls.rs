@@ -10,10 +10,12 @@ use tokio::time::{Instant, sleep};
 
 const BEAT: Duration = Duration::from_millis(200);
 /// No client is expected to give up on a request sooner than this.
-const SHORTEST_STALL: Duration = Duration::from_secs(1);
+pub const SHORTEST_STALL: Duration = Duration::from_secs(1);
 /// By this long after a stall, the node has read the requests that were waiting in its sockets.
 const READ_WITHIN: Duration = Duration::from_secs(5);
 const STALLS_KEPT: usize = 64;
+/// They reach back further than our clients repeat a request.
+const ADVANCES_KEPT: usize = 2048;
 
 pub struct Stalls(Mutex<State>);
 
@@ -21,6 +23,8 @@ struct State {
     /// When the node was last seen to run, and its position then.
     beat: (Instant, Snapshot),
     stalls: VecDeque<Stall>,
+    /// The last beats that found a new position, the newest first.
+    advances: VecDeque<(Instant, Snapshot)>,
 }
 
 struct Stall {
@@ -32,15 +36,28 @@ struct Stall {
 
 impl Stalls {
     pub fn new() -> Self {
-        Self(Mutex::new(State { beat: (Instant::now(), Snapshot(0)), stalls: VecDeque::new() }))
+        Self(Mutex::new(State {
+            beat: (Instant::now(), Snapshot(0)),
+            stalls: VecDeque::new(),
+            advances: VecDeque::new(),
+        }))
     }
 
-    /// Whether the command at `position` came during a stall through which a request may have waited.
-    pub fn may_hide(&self, position: Snapshot, request_read_at: Instant) -> bool {
+    /// If the command at `position` came during a stall through which a request may have waited, the position before that.
+    pub fn hiding(&self, position: Snapshot, request_read_at: Instant) -> Option<Snapshot> {
         let state = &mut *self.0.lock();
         state.beat(state.beat.1);
-        let mut stalls = state.stalls.iter().filter(|stall| request_read_at < stall.ended + READ_WITHIN);
-        stalls.any(|stall| stall.before < position && stall.after.is_none_or(|after| position <= after))
+        let stalls = state.stalls.iter().filter(|stall| request_read_at < stall.ended + READ_WITHIN);
+        stalls
+            .filter(|stall| stall.before < position && stall.after.is_none_or(|after| position <= after))
+            .map(|stall| stall.before)
+            .min()
+    }
+
+    /// For how long the node has surely had the command at `position`.
+    pub fn age_of(&self, position: Snapshot) -> Duration {
+        let first = self.0.lock().advances.iter().copied().rfind(|&(_, reached)| reached >= position);
+        first.map_or(Duration::ZERO, |(at, _)| at.elapsed())
     }
 
     pub async fn watch(&self, node: &Node) -> ! {
@@ -77,6 +94,10 @@ impl State {
     fn beat(&mut self, position: Snapshot) {
         let now = Instant::now();
         let (last, before) = std::mem::replace(&mut self.beat, (now, position));
+        if position > before {
+            self.advances.push_front((now, position));
+            self.advances.truncate(ADVANCES_KEPT);
+        }
         if now - last > SHORTEST_STALL {
             self.stalls.push_front(Stall { ended: now, before, after: None });
             self.stalls.truncate(STALLS_KEPT);

@@ -5,21 +5,26 @@
 
 use std::sync::Arc;
 
-use tideline_model::Result;
+use tideline_model::{Result, Snapshot};
 use tideline_state::ClusterState;
 
-type Condition = dyn Fn(&ClusterState) -> Result<()> + Send + Sync;
+pub trait ChangeCondition: Send + Sync {
+    fn check(&self, cluster_state: &ClusterState) -> Result<()>;
+
+    /// The position after which a purge of one of the request's documents must stop it.
+    fn unpurged_at(&self, cluster_state: &ClusterState) -> Option<Snapshot>;
+}
 
 #[derive(Clone, Default)]
-pub struct ChangeGuard(Option<Arc<Condition>>);
+pub struct ChangeGuard(Option<Arc<dyn ChangeCondition>>);
 
 tokio::task_local! {
     static CURRENT: ChangeGuard;
 }
 
 impl ChangeGuard {
-    pub fn new(condition: impl Fn(&ClusterState) -> Result<()> + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(condition)))
+    pub fn new(condition: Arc<dyn ChangeCondition>) -> Self {
+        Self(Some(condition))
     }
 
     pub fn current() -> Self {
@@ -33,6 +38,11 @@ impl ChangeGuard {
 
     /// Applies the current guard to the state from which a command is made, or to a later one.
     pub fn check(cluster_state: &ClusterState) -> Result<()> {
-        Self::current().0.map_or(Ok(()), |condition| condition(cluster_state))
+        Self::current().0.map_or(Ok(()), |condition| condition.check(cluster_state))
+    }
+
+    /// The current guard's [`ChangeCondition::unpurged_at`]. A commit carries it, so that the log decides.
+    pub fn unpurged_at(cluster_state: &ClusterState) -> Option<Snapshot> {
+        Self::current().0?.unpurged_at(cluster_state)
     }
 }

@@ -66,7 +66,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, FoundingPermit, Settings};
-pub use guard::ChangeGuard;
+pub use guard::{ChangeCondition, ChangeGuard};
 pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
 pub use store::stopped;

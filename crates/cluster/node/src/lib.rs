@@ -23,7 +23,7 @@ pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
 pub use tideline_consensus::disks::has_joined_no_cluster;
-pub use tideline_consensus::{ChangeGuard, FoundingPermit, HAD_API_KEYS_MARK, cluster_of};
+pub use tideline_consensus::{ChangeCondition, ChangeGuard, FoundingPermit, HAD_API_KEYS_MARK, cluster_of};
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
     AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot, Version,

@@ -17,6 +17,11 @@ impl Node {
             self.log.require_version(Version::V5, "a split").await?;
             let room = self.replication.spare_room_everywhere().await;
             self.commit(Command::Split(cluster_state.plan_split(collection, shards, room)?)).await?;
+        } else if collection.splitting_into().is_some() && cluster_state.version() >= Version::V6 {
+            // This only voids the cancellations that are on their way, so it places nothing.
+            let (seen, placements) = (cluster_state.position(), vec![Vec::new(); shards as usize]);
+            self.commit(Command::Split(SplitStep::Begin { collection: collection.id, seen, placements }))
+                .await?;
         }
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }

@@ -3,10 +3,10 @@
 //! A request can wait in the network or in a paused node, while its client gives up and takes it back through another
 //! node. So a change is refused if what it acts on has been made, dropped or set anew since it may have been sent.
 //! A client dates its request by repeating the last position that a node gave it, or 0. For one that doesn't, the node
-//! knows only of its own [stalls](crate::stalls).
+//! knows only of its own [stalls](crate::stalls), and of the time since it read the request.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use axum::RequestExt;
@@ -16,13 +16,15 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tideline_api::{ErrorBody, LATE_HEADER, POSITION_HEADER};
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
-use tideline_node::ChangeGuard;
+use tideline_node::{ChangeCondition, ChangeGuard};
 use tideline_state::ClusterState;
 use tokio::time::Instant;
 
 use super::permissions::is_search;
 use crate::App;
+use crate::observe::ReadAt;
 use crate::reply::json;
+use crate::stalls::SHORTEST_STALL;
 
 const COLLECTION: &str = "/v1/collections/{name}";
 
@@ -34,6 +36,8 @@ struct Change {
     read_at: Instant,
     /// The position that the client had seen.
     stated: Option<Snapshot>,
+    /// The last position that the node had while the client can't have given up yet.
+    prompt_position: AtomicU64,
     first_checked_at: OnceLock<Snapshot>,
     is_refused: AtomicBool,
 }
@@ -62,35 +66,40 @@ pub fn run_unless_late(app: &Arc<App>, request: Request, next: Next) -> impl Fut
 async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Next) -> Response {
     let parameters = request.extract_parts::<RawPathParams>().await;
     let stated = request.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let &ReadAt(read_at, position) = request.extensions().get().expect("every request is observed");
     let change = Arc::new(Change {
         app,
         method: request.method().clone(),
         route,
         parameters: parameters.iter().flatten().map(|(_, value)| value.to_owned()).collect(),
-        read_at: request.extensions().get().map_or_else(Instant::now, |&crate::observe::ReadAt(at)| at),
+        read_at,
+        prompt_position: AtomicU64::new(position.0),
         stated: stated.map(Snapshot),
         first_checked_at: OnceLock::new(),
         is_refused: AtomicBool::new(false),
     });
-    let checked = change.clone();
-    let mut response = ChangeGuard::new(move |state| checked.check(state)).scope(next.run(request)).await;
+    let mut response = ChangeGuard::new(change.clone()).scope(next.run(request)).await;
     if change.is_refused.load(Ordering::Acquire)
         && response.status() == StatusCode::TOO_MANY_REQUESTS
         && let Some(error) = response.extensions().get::<Error>()
     {
         // A gateway may drop the answer's headers, so the body has the position too.
         let mut body = ErrorBody::from(error.clone());
-        body.error.position = Some(change.app.node.log.cluster_state().position().0);
+        let state = change.app.node.log.cluster_state();
+        let age = change.last_renewal(&state).map(|position| change.app.stalls.age_of(position));
+        body.error.position = Some(state.position().0);
+        body.error.age_ms = age.map(|age| age.as_millis() as u64);
         *response.body_mut() = json(&body).into_body();
         response.headers_mut().insert(LATE_HEADER, HeaderValue::from_static("true"));
     }
     response
 }
 
-impl Change {
+impl ChangeCondition for Change {
     fn check(&self, state: &ClusterState) -> Result<()> {
-        let sent_after = self.stated.unwrap_or(*self.first_checked_at.get_or_init(|| state.position()));
-        let is_in_stall = |position| self.app.stalls.may_hide(position, self.read_at);
+        let sent_after =
+            self.stated.unwrap_or(*self.first_checked_at.get_or_init(|| self.prompt_position(state)));
+        let is_in_stall = |position| self.app.stalls.hiding(position, self.read_at).is_some();
         let is_later = |position| position > sent_after || self.stated.is_none() && is_in_stall(position);
         if !self.last_renewal(state).is_some_and(is_later) && !self.last_purge(state).is_some_and(is_in_stall)
         {
@@ -100,6 +109,25 @@ impl Change {
         let message =
             "this request may be older than a change that it would undo: send it again if it is still wanted";
         Err(Error::new(ErrorCode::Overloaded, message))
+    }
+
+    fn unpurged_at(&self, state: &ClusterState) -> Option<Snapshot> {
+        let is_concerned =
+            matches!(self.route.as_str().strip_prefix(COLLECTION)?, "/purge" | "/load" | "/write");
+        let collection = state.collection(self.parameters.first().filter(|_| is_concerned)?).ok()?;
+        let before_stall = self.app.stalls.hiding(collection.last_purge(), self.read_at);
+        let own = before_stall.into_iter().chain([self.prompt_position(state)]).min();
+        own.max(self.stated.map(|it| it.min(state.position())))
+    }
+}
+
+impl Change {
+    /// What came within a moment of the request's arrival can't be an answer to its failure.
+    fn prompt_position(&self, state: &ClusterState) -> Snapshot {
+        if self.read_at.elapsed() <= SHORTEST_STALL {
+            self.prompt_position.fetch_max(state.position().0, Ordering::Relaxed);
+        }
+        Snapshot(self.prompt_position.load(Ordering::Relaxed))
     }
 
     /// When the thing that the request acts on was last made, dropped or set anew.

@@ -26,7 +26,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tideline_api::USER_HEADER;
+use tideline_api::{GROUP_HEADER, POSITION_HEADER, USER_HEADER};
 use tideline_model::{Error, ErrorCode, Result};
 use tideline_scheduler::{Phase, RequestContext, timed};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
@@ -64,19 +64,32 @@ struct AuthenticatedRequest<'a> {
     record: Option<AuditRecord<'a>>,
 }
 
-/// The header that names a user, as OpenAPI describes it. `None` for a route that needs no key and so ignores it.
-pub fn user_parameter(method: &str, route: &str) -> Option<Parameter> {
-    let description = format!(
+/// The optional headers of a request, as OpenAPI describes them. A route that needs no key ignores them.
+pub fn header_parameters(method: &str, route: &str) -> Vec<Parameter> {
+    if required_permission(method, route) == Permission::Nothing {
+        return Vec::new();
+    }
+    let user = format!(
         "The person behind a shared key, in up to {MAX_USER_BYTES} bytes of UTF-8. It goes to the audit log, \
          and the key's share of the cluster's time is divided equally among its users. It grants nothing."
     );
-    let parameter = ParameterBuilder::new()
-        .name(USER_HEADER)
-        .parameter_in(ParameterIn::Header)
-        .required(Required::False)
-        .description(Some(description))
-        .schema(Some(ObjectBuilder::new().schema_type(Type::String).max_length(Some(MAX_USER_BYTES))));
-    (required_permission(method, route) != Permission::Nothing).then(|| parameter.build())
+    let group = "With a token, the one group of the person's to act as.";
+    let position = "The last answer's header of this name, or 0 at first. A change that may be older than one which it \
+                    would undo is refused, with the header `Tideline-Late`.";
+    let parameter = |name: &str, description: &str, max_bytes| {
+        ParameterBuilder::new()
+            .name(name)
+            .parameter_in(ParameterIn::Header)
+            .required(Required::False)
+            .description(Some(description))
+            .schema(Some(ObjectBuilder::new().schema_type(Type::String).max_length(max_bytes)))
+            .build()
+    };
+    vec![
+        parameter(USER_HEADER, &user, Some(MAX_USER_BYTES)),
+        parameter(GROUP_HEADER, group, None),
+        parameter(POSITION_HEADER, position, None),
+    ]
 }
 
 /// The middleware that checks a request's key against the permission that its route requires.

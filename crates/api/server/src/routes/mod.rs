@@ -46,7 +46,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::App;
-use crate::auth::{authorize, refuse_unrouted, user_parameter};
+use crate::auth::{authorize, header_parameters, refuse_unrouted};
 use crate::observe::observe;
 use crate::reply::{encoded, to_json};
 
@@ -129,7 +129,7 @@ pub fn router(app: Arc<App>) -> Router {
     let (router, mut description) = described_routes().split_for_parts();
     describe_errors(&mut description);
     describe_keys(&mut description);
-    describe_users(&mut description);
+    describe_headers(&mut description);
     let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
     // It needs no key, so all who ask share one copy.
     let description = Bytes::from(to_json(&defaults::in_words(&description)));
@@ -153,9 +153,9 @@ fn describe_errors(description: &mut openapi::OpenApi) {
     }
 }
 
-fn describe_users(description: &mut openapi::OpenApi) {
+fn describe_headers(description: &mut openapi::OpenApi) {
     for (method, route, operation) in operations(description) {
-        if let Some(parameter) = user_parameter(method, route) {
+        for parameter in header_parameters(method, route) {
             operation.parameters.get_or_insert_default().push(parameter);
         }
     }

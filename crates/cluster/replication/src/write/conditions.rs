@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tideline_consensus::ChangeGuard;
 use tideline_model::{Result, Snapshot};
 use tideline_state::{ClusterState, Command, Commit, IdHashes, Outcome, Refusal};
 
@@ -62,7 +63,8 @@ impl Passed {
     fn attach_to(self, commit: Commit) -> Commit {
         let (checked_at, checked_attributes) =
             self.checked.map_or((None, None), |it| (Some(it.at), it.attributes));
-        Commit { checked_at, checked_attributes, unpurged_at: Some(self.unpurged_at), ..commit }
+        let unpurged_at = commit.unpurged_at.into_iter().chain([self.unpurged_at]).min();
+        Commit { checked_at, checked_attributes, unpurged_at, ..commit }
     }
 }
 
@@ -119,23 +121,25 @@ impl Replication {
         &self,
         (commit, ids): (&Commit, Option<&IdHashes>),
         command: impl Fn(Commit) -> Command,
-        checker: Option<&mut Checker<'_, '_>>,
+        mut checker: Option<&mut Checker<'_, '_>>,
         is_last_round: bool,
         group: &mut Group,
     ) -> Result<Outcome> {
-        let Some(checker) = checker else {
-            return group.commit(&self.log, command(self.past_known_rivals(commit.clone(), ids).await)).await;
-        };
         let mut checks = 1;
         loop {
-            // The write began with a read of the log, so the first check needs no other. A later one must see
-            // the write that overtook it.
-            let passed = match (checks, checker.passed.take().filter(|_| is_last_round)) {
-                (1, Some(earlier)) => earlier,
-                (1, None) => checker.run(self.log.cluster_state(), commit).await?,
-                _ => checker.run(self.log.read_index().await?, commit).await?,
-            };
-            let commit = self.past_known_rivals(passed.attach_to(commit.clone()), ids).await;
+            let unpurged_at = ChangeGuard::unpurged_at(&self.log.cluster_state());
+            let mut commit = Commit { unpurged_at, ..commit.clone() };
+            if let Some(checker) = &mut checker {
+                // The write began with a read of the log, so the first check needs no other. A later one must see
+                // the write that overtook it.
+                let passed = match (checks, checker.passed.take().filter(|_| is_last_round)) {
+                    (1, Some(earlier)) => earlier,
+                    (1, None) => checker.run(self.log.cluster_state(), &commit).await?,
+                    _ => checker.run(self.log.read_index().await?, &commit).await?,
+                };
+                commit = passed.attach_to(commit);
+            }
+            let commit = self.past_known_rivals(commit, ids).await;
             match group.commit(&self.log, command(commit)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),

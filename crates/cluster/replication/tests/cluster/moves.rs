@@ -225,13 +225,15 @@ async fn a_target_that_lacks_the_memory_to_copy_is_not_waited_for() {
 
 #[tokio::test(start_paused = true)]
 async fn a_removed_node_that_starts_again_does_not_fill_the_log() {
-    let mut cluster = Cluster::new().await;
+    let cluster = Cluster::new().await;
     let disk = cluster.kill(SPARE);
     cluster.commit(Command::RemoveNode(NodeId(SPARE))).await;
     cluster.start(SPARE, disk);
     sleep(Duration::from_secs(10)).await;
-    let before = cluster.try_write(sample(0), None).await.unwrap();
+    let write =
+        async |number| cluster.node(1).replication.write("cases", sample(number), None).await.unwrap();
+    let before = write(0).await;
     sleep(Duration::from_secs(10)).await;
-    let entries = cluster.try_write(sample(1), None).await.unwrap().0 - before.0;
+    let entries = write(1).await.0 - before.0;
     assert!(entries < 30, "{entries}");
 }

@@ -144,6 +144,12 @@ impl ClusterState {
     ) -> Outcome {
         let collection = self.collection_by_id(id)?;
         if !collection.would_split_into(placements.len() as u32)? {
+            let is_asked_again =
+                collection.splitting_into().is_some() && collection.splits.changed_at <= seen;
+            if is_asked_again && self.version >= tideline_model::Version::V6 {
+                self.collection_mut(id).splits.changed_at = at;
+                return Ok(at);
+            }
             return Ok(self.position);
         }
         if collection.splits.changed_at > seen

@@ -1,0 +1,13 @@
+# A request that waited inside a node undid what came after it
+
+**How it showed.** A purge waited for its node's hung disk, or the node was paused while it stored the parts. The purge was repeated elsewhere, a redacted version was written, and the first purge then erased it. A load brought purged text back in the same way, and an undated write went to a namesake.
+
+**Found by** a model that tested [the guard against late requests](bug-late-request-undoes-a-later-one.md).
+
+**Cause.** The guard counted a purge only if the whole process had stood still, and was asked only before the parts were stored. It dated an undated request by that moment too.
+
+**Fix.** A request is dated by the last position that its node had within a second of reading it. The commit of a write, a load or a purge carries that position, and the log refuses it if one of its documents may have been purged since. Patches had that field already, so no format changes, and purges of other documents stop nothing.
+
+**Test.** `test_requests_that_waited_inside_a_running_node_undo_nothing`.
+
+**Cost.** A write that takes over a second is `overloaded` if one of its documents is purged meanwhile.
