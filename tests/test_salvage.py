@@ -3,13 +3,14 @@
 import json
 import os
 import shutil
+import subprocess
 import tarfile
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from support import ROOT, SCHEMA, Cluster, corpus, eventually
+from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually
 
 ATTRIBUTES = SCHEMA["attributes"] | {"tags": "keywords", "sent": "date", "subject": "text"}
 
@@ -235,3 +236,11 @@ def test_exported_vectors_come_back_bit_for_bit_under_cosine(tmp_path):
         cluster.run("collection", "create", "copy", "--dimensions", "4")
         cluster.run("import", "copy", "cases.jsonl")
         assert vectors_of(cluster, "copy") == exported
+
+
+def test_a_salvage_that_is_cut_short_leaves_no_file_that_looks_whole(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        create(cluster).upload(*corpus(100))
+    command = [PROGRAM, "salvage", cluster.nodes[0]["data"], "-o", "saved"]
+    assert subprocess.run(["sh", "-c", 'ulimit -c 0; ulimit -f 4; exec "$@"', "sh", *command]).returncode != 0
+    assert {file.suffix for file in Path("saved").iterdir()} == {".partial"}

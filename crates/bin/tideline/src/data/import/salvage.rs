@@ -84,7 +84,9 @@ fn write_collection(
     stem: &Path,
 ) -> Result<()> {
     let [documents, doubts] = ["jsonl", "doubts.jsonl"].map(|it| stem.with_extension(it));
-    let mut output = Output::create(&documents, &doubts)?;
+    // A file that is cut short must not pass for all that could be saved.
+    let partial = [&documents, &doubts].map(|it| it.with_extension("jsonl.partial"));
+    let mut output = Output::create(&partial[0], &partial[1])?;
     println!(
         "Collection {}{}",
         collection.id,
@@ -99,6 +101,8 @@ fn write_collection(
         file.flush()?;
         file.get_ref().sync_all()?;
     }
+    std::fs::rename(&partial[1], &doubts)?;
+    std::fs::rename(&partial[0], &documents)?;
     let Output { written, unconfirmed, forked, withheld, .. } = output;
     println!("  {}: {written} documents", documents.display());
     println!(
