@@ -2,6 +2,7 @@
 
 import re
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -55,6 +56,56 @@ def test_only_its_own_zone_can_be_lost_while_a_node_is_full(zoned):
     zoned.nodes[2]["command"].pop()
     zoned.install(2, PROGRAM)
     eventually("the all-clear", lambda: dispensable(zoned) == ["a", "b", "c"])
+
+
+#: While the file `bad` exists, syncs of the files with FILES in their paths fail or hang.
+BAD_DISK = """
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    char link[64], path[4096] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    while (!access("bad", F_OK) && readlink(link, path, 4095) > 0 && strstr(path, FILES)) {
+        if (!HANGS) return errno = EIO, -1;
+        usleep(100000);
+    }
+    return syscall(SYS_fsync, file);
+}
+int fsync(int file) { return fdatasync(file); }
+"""
+
+
+@pytest.mark.parametrize("files, hangs", [("/log", 0), ("/log", 1), ("/parts", 0)])
+def test_only_its_own_zone_can_be_lost_while_a_disk_fails(zoned, monkeypatch, files, hangs):
+    compile = [
+        "cc",
+        "-shared",
+        "-fPIC",
+        f'-DFILES="{files}"',
+        f"-DHANGS={hangs}",
+        "-xc",
+        "-",
+        "-o",
+        "disk.so",
+    ]
+    subprocess.run(compile, input=BAD_DISK, text=True, check=True)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(Path("disk.so").resolve()))
+        zoned.install(2, PROGRAM)
+    zoned.wait_until_ready()
+
+    def after_a_write():
+        zoned.http.post(zoned.urls[0] + "/v1/collections/cases/write", json={"upsert": [{"id": "a"}]})
+        return dispensable(zoned)
+
+    eventually("the all-clear", lambda: after_a_write() == ["a", "b", "c"])
+    Path("bad").touch()
+    eventually("the verdict", lambda: after_a_write() == ["c"] and indispensable(zoned) == 2)
+    Path("bad").unlink()
+    eventually("the all-clear", lambda: after_a_write() == ["a", "b", "c"])
 
 
 def test_a_cluster_comes_back_without_the_node_that_was_removed(tmp_path):

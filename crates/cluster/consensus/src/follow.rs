@@ -34,6 +34,7 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     context.callers.hear(from, &follow, is_cut_off);
     context.liveness.hear_of_nodes(follow.heard.into_iter().chain([(from, Duration::ZERO)]));
     context.liveness.full.note(follow.full);
+    context.liveness.failing.note(follow.failing);
     context.full_of_keys.note(follow.full_of_keys);
     let mut changes = context.tail.changes();
     let mut announcements = context.liveness.announcement.subscribe();
@@ -199,16 +200,18 @@ impl Follower {
     /// Polls `source` once, and returns whether it answered.
     async fn poll(&mut self, source: NodeId) -> bool {
         let Context { me, config, liveness, tail, .. } = &*self.context;
-        let (mut heard, mut full) = Default::default();
+        let (mut heard, mut full, mut failing) = Default::default();
         if self.reported_at.elapsed() >= ANNOUNCE_INTERVAL / 2 {
-            (heard, full) = (liveness.recently_heard(), liveness.full.recent());
+            (heard, full, failing) =
+                (liveness.recently_heard(), liveness.full.recent(), liveness.failing.recent());
             self.reported_at = Instant::now();
         }
         let edition = liveness.announcement().map(|announcement| announcement.edition);
         let is_known = tail.cluster_state().node(*me).is_some_and(|it| it.spec.address == config.me.address);
         let address = (!is_known).then(|| config.me.address.clone());
         let (position, full_of_keys) = (tail.position(), self.context.full_of_keys.recent());
-        let request = LogRequest::Follow(Follow { position, edition, heard, full, full_of_keys, address });
+        let request =
+            LogRequest::Follow(Follow { position, edition, heard, full, failing, full_of_keys, address });
         let Ok(Followed { update, announcement, absent }) =
             self.context.ask(source, request, POLL_TIMEOUT).await
         else {

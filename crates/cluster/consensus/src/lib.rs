@@ -216,11 +216,23 @@ impl Log {
         self.context.liveness.full.note([(self.context.me, Duration::ZERO)]);
     }
 
+    /// Says that this node's disk is failing, if its log or its parts have waited too long for it. That is forgotten
+    /// like [`Self::note_full`].
+    pub fn check_disk(&self, parts_stuck_for: Duration) {
+        const FAILING_AFTER: Duration = Duration::from_secs(5);
+        let log_stuck_for = self.voter.get().map_or(Duration::ZERO, |voter| voter.stuck_for());
+        if log_stuck_for.max(parts_stuck_for) >= FAILING_AFTER {
+            self.context.liveness.failing.note([(self.context.me, Duration::ZERO)]);
+        }
+    }
+
     /// What the loss of each zone would stop. Without a recent announcement, the log may have stopped already.
     pub fn zone_losses(&self) -> Vec<ZoneLoss> {
-        let LogStatus { leader, voters, silent, .. } = self.status();
+        let LogStatus { leader, voters, mut silent, .. } = self.status();
         let voters = if leader.is_some() { voters } else { BTreeSet::new() };
-        let full = self.context.liveness.announcement().map(|it| it.full.clone()).unwrap_or_default();
+        let announcement = self.context.liveness.announcement();
+        silent.extend(announcement.iter().flat_map(|it| &it.failing));
+        let full = announcement.map(|it| it.full.clone()).unwrap_or_default();
         zone_losses(&self.cluster_state(), &voters, &silent, &full)
     }
 

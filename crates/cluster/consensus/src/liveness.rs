@@ -58,6 +58,9 @@ pub struct Announcement {
     /// The nodes that have lately said that they can't take writes.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub full: BTreeSet<NodeId>,
+    /// Those that have said that their disks fail or hang, so that they can't vote either.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub failing: BTreeSet<NodeId>,
     #[serde(rename = "objection")]
     pub alarm: Option<Alarm>,
     /// The leader's process.
@@ -149,6 +152,8 @@ pub struct Liveness {
     alive: Sightings,
     /// Of nodes that can't take writes.
     pub full: Sightings,
+    /// Of nodes whose disks fail or hang.
+    pub failing: Sightings,
     absences: Mutex<Absences>,
     /// See [`Announcement::out_with_zone`]. Every node keeps it, since any may come to lead.
     pub out_with_zone: Mutex<BTreeSet<NodeId>>,
@@ -165,6 +170,7 @@ impl Liveness {
             deposed: Mutex::default(),
             alive: Sightings::default(),
             full: Sightings::default(),
+            failing: Sightings::default(),
             absences: Mutex::default(),
             out_with_zone: Mutex::default(),
         }

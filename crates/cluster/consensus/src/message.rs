@@ -107,6 +107,9 @@ pub struct Follow {
     /// How long ago the sender, or a node that follows through it, last found that it can't take writes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub full: Vec<(NodeId, Duration)>,
+    /// The same for nodes whose disks fail or hang.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failing: Vec<(NodeId, Duration)>,
     /// The same for voters that have no room for more idempotency keys.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub full_of_keys: Vec<(NodeId, Duration)>,

@@ -41,6 +41,7 @@ impl Replication {
     pub(crate) async fn keep_noting_lack_of_room(self: Arc<Self>) {
         loop {
             sleep(ROOM_INTERVAL).await;
+            self.log.check_disk(self.parts.get().map_or(Duration::ZERO, |parts| parts.stuck_for()));
             let worst = self.replicas().into_iter().max_by_key(|replica| replica.lacks_room());
             let Some(shard) = worst.map(|replica| replica.shard_ref) else { continue };
             // Columns would give way to a write, but searches may keep them until one comes.

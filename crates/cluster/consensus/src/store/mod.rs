@@ -80,6 +80,8 @@ struct State {
     /// Called once all records that were written before them are durable.
     waiters: Vec<Waiter>,
     failure: Option<Error>,
+    /// When the write began that has yet to succeed.
+    writing_since: Option<Instant>,
     /// The highest fence that this process has granted without the journal.
     promised_fence: Era,
     /// Until this time, an election in which this node has voted may still be waiting for other disks that
@@ -173,6 +175,11 @@ impl Store {
     /// Why the journal can't be written just now, or `None` if the disk is working.
     pub fn failure(&self) -> Option<Error> {
         self.0.state.lock().failure.clone()
+    }
+
+    /// For how long the journal has been waiting for its disk.
+    pub fn stuck_for(&self) -> Duration {
+        self.0.state.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Makes the promises durable without the journal. The next start takes them up, but a running Raft doesn't.
@@ -297,6 +304,7 @@ impl Store {
         loop {
             self.0.work.notified().await;
             let waiters = std::mem::take(&mut self.0.state.lock().waiters);
+            self.0.state.lock().writing_since = Some(Instant::now());
             while let Err(error) = self.write_out(&mut journal).await {
                 if self.0.state.lock().failure.replace(Error::disk("writing the log", &error)).is_none() {
                     tracing::error!(%error, "can't write the log; trying again until the disk works");
@@ -309,6 +317,7 @@ impl Store {
             }
             has_started |= journal.is_some();
             self.0.state.lock().failure = None;
+            self.0.state.lock().writing_since = None;
             waiters.into_iter().for_each(|waiter| waiter());
         }
     }

@@ -268,11 +268,21 @@ impl Voter {
         let judged = nodes.map(|node| (node, liveness.judge(node, listened, config.settings.dead_after)));
         let missing = judged.filter(|(_, health)| *health != Health::Alive).collect();
         let alarm = tail.alarm();
-        let full = liveness.full.recent().into_iter().map(|(node, _)| node).collect();
+        let [full, failing] = [&liveness.full, &liveness.failing]
+            .map(|it| it.recent().into_iter().map(|(node, _)| node).collect());
         let (absences, process) = (liveness.absences(), Some(self.process));
         let out_with_zone = liveness.out_with_zone.lock().clone();
-        let announcement =
-            Announcement { edition, membership, missing, absences, out_with_zone, full, alarm, process };
+        let announcement = Announcement {
+            edition,
+            membership,
+            missing,
+            absences,
+            out_with_zone,
+            full,
+            failing,
+            alarm,
+            process,
+        };
         liveness.accept_announcement(Arc::new(announcement));
     }
 

@@ -183,6 +183,10 @@ impl Voter {
         (!is_voting).then(|| self.recovering().unwrap_or_else(|| "its log to catch up".into()))
     }
 
+    pub fn stuck_for(&self) -> Duration {
+        self.store.stuck_for()
+    }
+
     fn raft(&self) -> Option<Raft> {
         self.raft.lock().clone()
     }

@@ -90,6 +90,7 @@ async fn the_bootstrap_state_is_written_before_raft_starts_and_follows_the_membe
         membership,
         missing: BTreeMap::new(),
         full: [].into(),
+        failing: [].into(),
     }));
     voter.context.tail.disks.confirm();
     _ = timeout(ANNOUNCE_INTERVAL, keep_marking(voter.context.clone(), voter.marks().clone())).await;

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tideline_model::{Digest, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::{Env, is_shortage};
 use tideline_state::ShardRef;
@@ -29,7 +31,11 @@ pub(crate) struct PartStore {
     /// The shards that the node has lost, and whose new parts it refuses, so that none arrives after it has told the
     /// log that it has nothing of them. The lock is held from the check until the parts are in the queue.
     closed: RwLock<BTreeSet<ShardRef>>,
+    stuck_since: StuckSince,
 }
+
+/// When the first append began after which none has succeeded.
+type StuckSince = Arc<Mutex<Option<Instant>>>;
 
 struct Append {
     records: Vec<(Part, Lease)>,
@@ -44,8 +50,20 @@ impl PartStore {
         let min_free_bytes = settings.reserve_bytes / 4;
         let files = Arc::new(env.blocking(move || PartFiles::open(disk, file_bytes, min_free_bytes)).await?);
         let (queue, appends) = mpsc::channel(QUEUE_LENGTH);
-        tokio::spawn(append_in_groups(env.clone(), files.clone(), appends, settings.clone()));
-        Ok(Self { env, files, queue, closed: RwLock::default() })
+        let stuck_since = StuckSince::default();
+        tokio::spawn(append_in_groups(
+            env.clone(),
+            files.clone(),
+            appends,
+            settings.clone(),
+            stuck_since.clone(),
+        ));
+        Ok(Self { env, files, queue, closed: RwLock::default(), stuck_since })
+    }
+
+    /// For how long the disk has been failing or hanging. A lack of room or of descriptors doesn't count.
+    pub fn stuck_for(&self) -> Duration {
+        self.stuck_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Stores the parts, and returns once they are synced. Fails with `disk_full` if they would cut into the
@@ -172,10 +190,12 @@ async fn append_in_groups(
     files: Arc<PartFiles>,
     mut appends: mpsc::Receiver<Append>,
     settings: Settings,
+    stuck_since: StuckSince,
 ) {
     let mut group = Vec::new();
     while appends.recv_many(&mut group, QUEUE_LENGTH).await > 0 {
-        let (disk, files) = (env.disk.clone(), files.clone());
+        let (disk, files, stuck_since, began) =
+            (env.disk.clone(), files.clone(), stuck_since.clone(), Instant::now());
         let bytes = group.iter().flat_map(|append| &append.records).map(|(part, _)| part.size()).sum();
         let room_bytes = settings.reserve_bytes + bytes;
         let overdue_at = Instant::now() + settings.timeout_for(bytes);
@@ -185,7 +205,14 @@ async fn append_in_groups(
             let admitted =
                 requests.into_iter().filter(|(_, may_use_reserve)| room.is_ok() || *may_use_reserve);
             let records = Vec::from_iter(admitted.flat_map(|(records, _)| records));
-            let stored = if records.is_empty() { Ok(()) } else { files.append(&records, overdue_at) };
+            if records.is_empty() {
+                return (room, Ok(()));
+            }
+            stuck_since.lock().get_or_insert(began);
+            let stored = files.append(&records, overdue_at);
+            if !stored.as_ref().is_err_and(|it| it.kind() != io::ErrorKind::StorageFull && !is_shortage(it)) {
+                *stuck_since.lock() = None;
+            }
             (room, stored.map_err(|error| Error::disk("storing parts", &error)))
         };
         let (room, stored) = env.blocking_on(bytes, store).await;
