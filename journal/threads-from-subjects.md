@@ -15,7 +15,7 @@ The first message of a thread never has reply headers, so by itself it can't sho
 |---|---|
 | Always its subject | A first message is parted from the replies that name it, and every "Lunch" is one thread. |
 | Its subject, if that begins with RE or FW | The replies are together, but their first message is missing. |
-| **Its subject, if the import has such a reply and no header names the message** | Chosen. A first message that was imported earlier is [found by a search](bugs/import-and-export/bug-subjects-thread-is-split.md). It costs one more reading of the files, which we didn't time. |
+| **Its subject, if the import has such a reply and no header names the message** | Chosen. A first message that was imported earlier stays apart until it is imported again with `--replace`. It costs one more reading of the files, which we didn't time. |
 
 A thread now depends on the rest of the import. A repeated import would report that as a difference and fail, so mail that differs only in `thread` or `body_digest`
 counts as unchanged. The value is a digest of the subject, or an export with `--omit subject` would still show it.

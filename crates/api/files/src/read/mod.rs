@@ -50,7 +50,6 @@ use serde::Serialize;
 pub use table::Form;
 pub use text::read_text;
 pub use text_files::Texts;
-pub use threads::Topic;
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{AttributeKind, DocId, Document, Metric, Schema};
 

@@ -15,31 +15,6 @@ const MAX_THREAD_BYTES: usize = 998;
 /// With these 128 bits, no two subjects or bodies share a digest by chance.
 const DIGEST_DIGITS: usize = 32;
 
-/// A subject without prefixes such as `RE:` and `Fwd:`.
-pub struct Topic<'a> {
-    pub words: &'a str,
-    /// Whether the subject has such a prefix.
-    pub is_of_reply: bool,
-    /// It doesn't depend on case.
-    digest: Digest,
-}
-
-impl<'a> Topic<'a> {
-    pub fn of(subject: &'a str) -> Option<Self> {
-        let words = thread_name(subject);
-        Some(Self {
-            words,
-            is_of_reply: words != subject.trim(),
-            digest: digest_of_words(&words.to_lowercase())?,
-        })
-    }
-
-    /// The name of a thread that only this topic holds together.
-    pub fn thread(&self) -> String {
-        format!("subject-{}", spelt(self.digest))
-    }
-}
-
 /// What the replies of an import answer.
 #[derive(Debug, Default)]
 pub struct Replies {
@@ -59,8 +34,8 @@ impl Replies {
             if let Some(id) = message.message_id().filter(|&id| id != first) {
                 self.earlier.entry(id.to_owned()).or_insert(first);
             }
-        } else if let Some(topic) = topic(message).filter(|topic| topic.is_of_reply) {
-            self.topics.insert(topic.digest);
+        } else if message.subject().is_some_and(|subject| thread_name(subject) != subject.trim()) {
+            self.topics.extend(topic(message));
         }
     }
 
@@ -85,8 +60,8 @@ impl Replies {
         let is_cited = |id: &&str| self.first_messages.contains(&Digest::of(id.as_bytes()));
         let by_headers = first_message(message).or(message.message_id().filter(is_cited));
         let by_headers = by_headers.map(|id| self.earlier.get(id).map_or(id, String::as_str));
-        match topic(message).filter(|topic| by_headers.is_none() && self.topics.contains(&topic.digest)) {
-            Some(topic) => Some(topic.thread()),
+        match topic(message).filter(|topic| by_headers.is_none() && self.topics.contains(topic)) {
+            Some(topic) => Some(format!("subject-{}", spelt(topic))),
             None => {
                 by_headers.or(message.message_id()).filter(|id| id.len() <= MAX_THREAD_BYTES).map(Into::into)
             }
@@ -110,6 +85,7 @@ fn first_message<'a>(message: &'a Message) -> Option<&'a str> {
     first(message.references()).or_else(|| first(message.in_reply_to()))
 }
 
-fn topic<'a>(message: &'a Message) -> Option<Topic<'a>> {
-    Topic::of(message.subject()?)
+/// The digest of the subject, without its case and without prefixes such as `RE:` and `Fwd:`.
+fn topic(message: &Message) -> Option<Digest> {
+    digest_of_words(&thread_name(message.subject()?).to_lowercase())
 }

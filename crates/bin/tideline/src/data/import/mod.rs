@@ -18,7 +18,6 @@ mod send;
 mod standing;
 mod survey;
 mod threads;
-mod topics;
 mod totals;
 
 use std::io::Write as _;

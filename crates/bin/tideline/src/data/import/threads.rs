@@ -7,14 +7,13 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use serde_json::json;
-use tideline_api::{Attribute, HitBody};
+use tideline_api::Attribute;
 use tideline_files::Fields;
 use tideline_model::{AttributeKind, DocId, Value};
 
 use super::recognition::names_custodian;
 use super::records::{Record, family_of};
 use super::standing::{RECORDS_A_LOOKUP, documents_passing};
-use super::topics::{Topics, keyword};
 use crate::data::Remote;
 
 pub struct Threads {
@@ -29,21 +28,18 @@ pub struct Threads {
     /// The thread of the message whose family is being renamed.
     current: Option<String>,
     scope: Option<Attribute>,
-    topics: Topics,
 }
 
 impl Threads {
     pub fn new(fields: &Fields) -> Self {
         let attributes = ["message_id", "thread"].map(|name| fields.attribute_of(name).to_owned());
         let (own, held, names) = Default::default();
-        Self { attributes, own, held, names, current: None, scope: None, topics: Topics::new(fields) }
+        Self { attributes, own, held, names, current: None, scope: None }
     }
 
     pub fn observe(&mut self, record: &Record, remote: &Remote) {
-        if let Some([id, Some(thread)]) = self.of_message(record) {
-            self.own.extend(id.map(|id| (id.clone(), thread.clone())));
-            let is_first = id == Some(thread) || record.document.id.as_str() == thread;
-            self.topics.observe(record, thread, is_first, remote);
+        if let Some([Some(id), Some(thread)]) = self.of_message(record) {
+            self.own.insert(id.clone(), thread.clone());
             // A thread runs through the mail of all custodians, but stays within its matter.
             let matter = remote.schema.cluster_by.as_ref().filter(|name| !names_custodian(name));
             self.scope =
@@ -57,16 +53,22 @@ impl Threads {
         {
             return Ok(());
         }
-        let counts = |hit: &&HitBody| family_of(&hit.id) == hit.id.as_str() && counts(&hit.id);
         let own_names = HashSet::<&String>::from_iter(self.own.values());
         let sought = self.own.keys().filter(|id| !own_names.contains(id)).chain(own_names.iter().copied());
         for chunk in Vec::from_iter(sought).chunks(RECORDS_A_LOOKUP) {
             let filter = json!({"or": self.attributes.each_ref().map(|name| json!({"in": {name: chunk}}))});
             let hits =
                 documents_passing(remote, filter, self.scope.clone(), self.attributes.to_vec()).await?;
-            for hit in hits.iter().filter(counts) {
-                let value = |name: &String| keyword(hit, name);
+            for hit in hits.iter().filter(|hit| family_of(&hit.id) == hit.id.as_str()) {
+                let value = |name| match hit.attributes.as_ref()?.get(name)? {
+                    Attribute::Keyword(value) => Some(value),
+                    _ => None,
+                };
                 let [Some(id), Some(thread)] = self.attributes.each_ref().map(value) else { continue };
+                // A thread that rests on a subject may have its replies in another mailbox.
+                if !counts(&hit.id) && !thread.starts_with("subject-") {
+                    continue;
+                }
                 self.held.entry(id.clone()).or_insert_with(|| thread.clone());
                 for link in [id, thread] {
                     let Some(own) = self.own.get(link).or(own_names.get(link).copied()) else { continue };
@@ -76,7 +78,7 @@ impl Threads {
                 }
             }
         }
-        self.topics.look_up(remote, &self.scope, counts, &mut self.names).await
+        Ok(())
     }
 
     /// Has each of the import's threads get a single name, even if that parts a copy from its original.
@@ -88,7 +90,8 @@ impl Threads {
     pub fn rename(&mut self, record: &mut Record) {
         if let Some([id, thread]) = self.of_message(record) {
             self.current = id.and_then(|id| self.held.get(id)).or_else(|| self.names.get(thread?)).cloned();
-            self.current.take_if(|_| thread.is_some_and(|it| !self.topics.may_rename(it)));
+            // Later replies without headers can find their thread only by this name.
+            self.current.take_if(|_| thread.is_some_and(|it| it.starts_with("subject-")));
         }
         if let Some((value, name)) =
             record.document.attributes.get_mut(&self.attributes[1]).zip(self.current.clone())
