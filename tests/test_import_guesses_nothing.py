@@ -57,8 +57,9 @@ def western_volume(text):
     [
         "Müller rigs".encode("utf-16-le"),
         "Müller rigs für José".encode()[:-1],
+        "Müller für".encode() + b"\xff.",
     ],
-    ids=["utf16", "cut"],
+    ids=["utf16", "cut", "stray byte"],
 )
 def test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text(into, content):
     said = into.refuse(western_volume(content), None, "--encoding=windows-1252")

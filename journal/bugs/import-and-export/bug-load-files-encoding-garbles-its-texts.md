@@ -6,7 +6,7 @@
 
 **Cause.** One flag spoke for two kinds of file, and it turned off the check for zero bytes. Any bytes are valid Windows-1252.
 
-**Fix.** `--text-encoding` names the texts' own encoding. Without it, a text is a bad record if it has zero bytes, or is UTF-8 but for its last letter. These signs only refuse a file, and never choose its decoder.
+**Fix.** `--text-encoding` names the texts' own encoding. Without it, a text is a bad record if it has zero bytes, or is UTF-8 but for its last letter or a minority of bytes. These signs only refuse a file, and never choose its decoder.
 
 **Test.** `test_the_encoding_that_a_load_file_needs_garbles_no_unicode_text` and `test_texts_have_the_encoding_of_their_load_file_unless_they_get_their_own`.
 

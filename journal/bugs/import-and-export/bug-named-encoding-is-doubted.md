@@ -6,8 +6,10 @@
 
 **Cause.** That fix counted the sequences that pass for UTF-8, to tell a damaged text. The bytes of `ß“` are one.
 
-**Fix.** The count is gone. A text that is not strict UTF-8, whole or cut off, is read in the named encoding.
+**Tried.** The count was removed. A long text in UTF-8 with one stray byte was then garbled silently, which is worse.
+
+**Fix.** Such pairs end in a closing quote, whose opening one is malformed. So a tie is now read in the named encoding, and only a text that is mostly UTF-8 is refused, with the flag that decides.
 
 **Test.** `test_a_text_is_read_in_the_named_encoding_although_some_of_it_passes_for_utf8`.
 
-**Cost.** UTF-8 with a stray byte within it is read in the named encoding too, as in 0.7.0. `--text-encoding utf-8` refuses it.
+**Cost.** UTF-8 with as many stray bytes as letters beyond ASCII is read in the named encoding too, as in 0.7.0. `--text-encoding utf-8` refuses it.

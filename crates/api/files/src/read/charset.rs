@@ -96,6 +96,14 @@ fn decode_as(bytes: &[u8], encoding: &'static Encoding) -> Text {
     Text { is_damaged: is_malformed || has_zero, text: text.into_owned() }
 }
 
+/// Compares how many sequences beyond ASCII are well-formed UTF-8 with how many are not.
+pub fn utf8_against_faults(sample: &[u8]) -> std::cmp::Ordering {
+    let well_formed: usize =
+        sample.utf8_chunks().map(|it| it.valid().chars().filter(|it| !it.is_ascii()).count()).sum();
+    let malformed = sample.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
+    well_formed.cmp(&malformed)
+}
+
 /// Decides by a byte order mark, or else by the zero bytes of UTF-16, or else by whether most of what is beyond
 /// ASCII is well-formed UTF-8.
 pub fn detect_encoding(sample: &[u8]) -> &'static Encoding {
@@ -103,14 +111,11 @@ pub fn detect_encoding(sample: &[u8]) -> &'static Encoding {
         return encoding;
     }
     let zeros_from = |first| sample.iter().skip(first).step_by(2).filter(|&&byte| byte == 0).count();
-    let well_formed: usize =
-        sample.utf8_chunks().map(|it| it.valid().chars().filter(|it| !it.is_ascii()).count()).sum();
-    let malformed = sample.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
     if zeros_from(1) * 4 > sample.len() {
         UTF_16LE
     } else if zeros_from(0) * 4 > sample.len() {
         UTF_16BE
-    } else if malformed > well_formed {
+    } else if utf8_against_faults(sample).is_lt() {
         WINDOWS_1252
     } else {
         UTF_8

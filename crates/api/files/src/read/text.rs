@@ -11,7 +11,7 @@ use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 use encoding_rs::{DecoderResult, Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use super::charset::is_plainly_western;
+use super::charset::{is_plainly_western, utf8_against_faults};
 use super::line_ends::with_line_feeds;
 
 /// The detector is slow, so it sees no more than this.
@@ -43,16 +43,19 @@ pub(super) fn decode(bytes: &[u8], label: Option<&str>) -> Result<String> {
 }
 
 /// Reads a text file that a load file names. `label` may have been meant for the load file alone, and an encoding of
-/// one byte fits any bytes. So a text is refused if it has zero bytes, or is strict UTF-8 up to its last letter.
+/// one byte fits any bytes. So a text that shows signs of another encoding is refused.
 pub(super) fn decode_as_its_load_file(bytes: &[u8], label: &str) -> Result<String> {
     let (text, named) = (decode(bytes, Some(label))?, named(label)?);
     if named != UTF_8 && named.is_ascii_compatible() && Encoding::for_bom(bytes).is_none() {
         check_is_decoded(&text, "--text-encoding")?;
-        let is_cut_off = str::from_utf8(bytes)
-            .is_err_and(|fault| fault.error_len().is_none() && !bytes[..fault.valid_up_to()].is_ascii());
+        let is_damaged_utf8 = str::from_utf8(bytes).is_err_and(|fault| match fault.error_len() {
+            None => !bytes[..fault.valid_up_to()].is_ascii(),
+            // A letter and a closing quote may pass for UTF-8, but the opening quote makes that a tie.
+            Some(_) => named.is_single_byte() && utf8_against_faults(bytes).is_gt(),
+        });
         ensure!(
-            !is_cut_off,
-            "it may be UTF-8 that is cut off. Mend it, or give --text-encoding {label} if it isn't"
+            !is_damaged_utf8,
+            "it may be UTF-8 that is cut off or damaged. Mend it, or give --text-encoding {label} if it isn't"
         );
     }
     Ok(text)
