@@ -9,6 +9,7 @@ from browsing import downloaded
 from support import ROOT
 from test_console import visit  # noqa: F401
 from test_export_safety import collection_of
+from test_import_again import new_key
 from test_import_mixed_columns import exported
 from test_import_ordinary_files import Importer, jsonl, save
 from test_load_files import dat, documents
@@ -184,3 +185,34 @@ def test_the_consoles_load_file_is_known_by_its_documents_or_its_receipts(visit,
     assert documents(into.cluster, cases.name) == {"a": UNTIDY}
     receipts.value.save_as("P.receipts.jsonl")
     assert "--cells exported" in into.refuse("P.dat")
+
+
+def test_what_is_typed_in_a_spreadsheet_is_read_as_in_any_table(into):
+    content = "rank,id,score,is_attachment,text,Privileged,Date Sent\n1,b ,0,TRUE,x,Y,12/25/2001\n"
+    assert into.read("P.csv", content, "--cells=edited") == {
+        "b": {"text": "x", "is_attachment": True, "privileged": True, "date_sent": "2001-12-25T00:00:00.000Z"}
+    }
+
+
+def test_a_purged_document_does_not_come_back_with_a_guard_in_its_id(cluster):
+    cases = collection_of(cluster, {}, {"text": "x"})
+    cases.write([{"id": "-Xy1", "text": "secret"}])
+    cluster.run("export", cases.name, "-o", "P.csv")
+    cluster.run("purge", cases.name, "--yes", "--", "-Xy1")
+    assert "--cells edited" in cluster.refuse("import", cases.name, save_anew("new.csv", "rank", "score"))
+    cluster.run("import", cases.name, "new.csv", "--cells=edited")
+    assert list(documents(cluster, cases.name)) == ["a"]
+
+
+def test_an_exported_text_may_be_the_name_of_a_file(into):
+    into.cluster.run(
+        "export", collection_of(into.cluster, {}, {"text": save("notes.txt", "private")}).name, "-o", "P.csv"
+    )
+    assert into.read("alone.csv", Path("P.csv").read_bytes()) == {"a": {"text": "notes.txt"}}
+
+
+def test_a_reader_may_check_a_table_with_a_padded_text(into):
+    into.read("in.csv", "id,text\nA,hi \n")
+    assert "Read 1 record" in into.cluster.run(
+        "import", into.name, "in.csv", "--check", new_key(into.cluster, role="read")
+    )

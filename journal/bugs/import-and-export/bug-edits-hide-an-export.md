@@ -6,7 +6,9 @@
 
 **Cause.** Whether a file is an export was decided once, from its first bytes, which such edits change.
 
-**Fix.** Any table that begins with `id` is read both ways. Where the readings of an id, a text or a keyword differ, and the document has the exported one, that one is taken. Columns after the texts are never an export's. A table that begins `rank,id,score` with nothing else to show what it is gets a refusal that names both flags.
+**Fix.** Any table that begins with `id` is read both ways. Where the readings of an id, a text or a keyword differ, and the document has the exported one, that one is taken. Columns after the texts are never an export's. A table that begins `rank,id,score` with nothing else to show what it is gets a refusal that names both flags. So does an id with a possible guard and no document, since that may have been purged.
+
+**Tried.** A CSV file that was saved anew was read as an export throughout. Typed ids then kept their blanks, and new columns became keywords, so that was undone.
 
 **Test.** `test_a_csv_that_a_spreadsheet_has_saved_changes_no_document` and the two tests after it.
 

@@ -123,7 +123,11 @@ fn read(
             return read(source, options, known, false, proposal);
         }
         // Somebody may have added a column of paths to an export.
-        let may_be_edited = reader.format.is_table() && source.provenance != Provenance::UneditedExport;
+        let may_be_edited = match source.provenance {
+            Provenance::UneditedExport => false,
+            Provenance::Unknown => reader.format == Format::Dat,
+            Provenance::BesideReceipts | Provenance::Edited => true,
+        };
         evidence.paths += u64::from((!record.is_exact || may_be_edited) && looks_like_path(&record.text));
         evidence.observe(record, !reader.format.is_table());
     }

@@ -78,8 +78,8 @@ impl Rows {
         };
         let columns: Vec<String> = header.iter().zip(1..).map(name).collect();
         let is_csv = !splitter.dialect.is_load_file();
-        let is_export =
-            is_export || (is_csv && exports::is_saved_anew(&columns, source.provenance, options, schema)?);
+        let is_saved_anew =
+            !is_export && is_csv && exports::is_saved_anew(&columns, source.provenance, options, schema)?;
         let mut fields = columns::resolve(&options.fields, &columns, schema)?;
         let is_text_named = options.fields.text != "text";
         // A load file that was exported without texts shows only by the exact names of its attributes.
@@ -94,6 +94,13 @@ impl Rows {
         let is_ranked = exports::is_ranked_table(&columns);
         if is_export {
             exports::restore_names(&mut fields, &options.fields, &columns, schema);
+        } else if is_saved_anew {
+            // Its other columns may have been added, and are read as in any table.
+            let is_own = |it: &&String| {
+                ["rank", "id", "score", "score_bits"].contains(&it.as_str()) || it.starts_with("attributes.")
+            };
+            let own = Vec::from_iter(columns.iter().filter(is_own).cloned());
+            exports::restore_names(&mut fields, &options.fields, &own, schema);
         }
         ensure!(
             options.has_no_text || columns::has_text_column(&fields, &columns),
@@ -108,7 +115,7 @@ impl Rows {
             is_unedited: source.provenance == Provenance::UneditedExport,
             may_be_export: !is_export && !is_spelling_named && exports::may_be_export(&columns),
             last_cells: Vec::new(),
-            guards: (is_csv && (is_ranked || is_export)).then_some(guards),
+            guards: (is_csv && (is_ranked || is_export || is_saved_anew)).then_some(guards),
             splitter,
             header,
             width: None,

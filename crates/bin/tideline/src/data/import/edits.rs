@@ -20,6 +20,8 @@ type Attributes = BTreeMap<String, Attribute>;
 
 #[derive(Default)]
 pub struct Edits {
+    /// A mere check needs no texts, and its key may not load.
+    is_check: bool,
     /// The records with doubts, without their texts and vectors.
     waiting: Vec<(Record, Provenance)>,
     waiting_bytes: usize,
@@ -35,6 +37,10 @@ struct Correction {
 }
 
 impl Edits {
+    pub fn new(is_check: bool) -> Self {
+        Self { is_check, ..Self::default() }
+    }
+
     pub async fn add(
         &mut self,
         provenance: Provenance,
@@ -113,7 +119,7 @@ impl Edits {
             let (id, text) = (held_id(record, held)?, record.doubts.as_exported.as_ref()?.text.clone()?);
             Some((id.clone(), DocumentBody { id: id.clone(), text: Some(text), ..outline(remote, record) }))
         }));
-        if bodies.is_empty() {
+        if bodies.is_empty() || self.is_check {
             return Ok(BTreeSet::new());
         }
         let request =
@@ -150,9 +156,14 @@ fn held_id<'a>(record: &Record, held: &'a HashMap<DocId, Attributes>) -> Option<
 }
 
 /// Refuses a cell of an export that has two readings, and no document to decide between them.
-fn check_new(Record { doubts, place, .. }: &Record, provenance: Provenance) -> Result<()> {
+fn check_new(Record { document, doubts, place, .. }: &Record, provenance: Provenance) -> Result<()> {
     let untidy = doubts.untidy_cells.first().filter(|_| provenance != Provenance::Edited);
-    let exported = doubts.as_exported.as_ref().filter(|_| provenance == Provenance::BesideReceipts);
+    // Without its guard, the id may be that of a document which is purged or hidden.
+    let guards = |id: &DocId| id.as_str().matches('\'').count();
+    let exported = doubts
+        .as_exported
+        .as_ref()
+        .filter(|it| provenance == Provenance::BesideReceipts || guards(&it.id) < guards(&document.id));
     let (name, cell) = match (untidy, exported) {
         (Some(cell), _) => (cell.name.as_str(), json!(cell.exported)),
         (_, Some(exported)) => match (exported.attributes.first(), &exported.text) {
