@@ -7,10 +7,11 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
+from test_import_again import new_key
 from test_import_keeps_tags import mail, marked, texts  # noqa: F401
 from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
 from test_import_ordinary_files import save
-from test_import_removed_mail import LAY
+from test_import_removed_mail import LAY, UNMARKED
 from test_load_files import documents, kinds, rejects
 
 
@@ -273,3 +274,11 @@ def test_a_mailbox_that_was_purged_whole_stays_out_whatever_its_flags_were(clust
     cases = reviewed("ken")
     save("ken/Inbox.mbox", mailbox(b"clawback"))
     check_repeat(cluster, cases, "ken", 1, "--rejects=rejects.jsonl")
+
+
+def test_a_filtered_key_sets_aside_only_the_mail_that_may_have_been_purged(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
+    file, key = save("Old.mbox", mailbox(b"golf advice clawback lunch")), new_key(cluster, filter=UNMARKED)
+    cluster.run("import", cases.name, file, LAY, key, "--rejects=rejects.jsonl")
+    assert texts(cases, text="golf") and not texts(cases, text="clawback")
+    assert {it["place"] for it in rejects()} == {"message Old.mbox#2", "message Old.mbox#3"}

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_renamed_mailbox_brings_no_purged_mail_back` and the four tests after it. `test_a_mailbox_that_was_purged_whole_stays_out_under_another_name` is expected to fail.
 
-**Cost.** Once a collection has had a purge, each new message takes one more lookup of an id for each known mailbox or folder, up to 100 of them, and several hundred more if those have numbered ids. A key whose filter hides such a copy, purged or not, has its import refused.
+**Cost.** Once a collection has had a purge, each new message takes one more lookup of an id for each known mailbox or folder, up to 100 of them, and several hundred more if those have numbered ids. A key whose filter hides such a copy, purged or not, gets that message as a bad record.

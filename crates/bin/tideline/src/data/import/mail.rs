@@ -40,6 +40,8 @@ const MAY_BE_DELETED: &str = "a mailbox of this name was in the collection as on
                               To add its messages in any case, give --bring-back deleted";
 const MAY_BE_REMOVED: &str = "it may be a message that was purged or deleted from this mailbox, and whose flags or place \
                               have changed since. If no message with this reason is such a one, give --new-mail";
+const MAY_BE_HIDDEN: &str = "this key can't tell whether it was purged from a file of another name; import it with \
+                             a key that has no filter";
 
 /// Why a record is not sent.
 #[derive(Clone)]
@@ -205,7 +207,8 @@ impl<'a> MailCheck<'a> {
     }
 
     /// Without a custodian it may be another's copy, which is not left out unnamed.
-    fn judge_purged(&self, id: &DocId) -> Verdict {
+    fn judge_purged(&self, id: &Option<DocId>) -> Verdict {
+        let Some(id) = id else { return Verdict::Doubtful(MAY_BE_HIDDEN.into()) };
         match self.recognizer.has_custodian() {
             true => Verdict::WasRemoved,
             false => Verdict::Doubtful(format!(

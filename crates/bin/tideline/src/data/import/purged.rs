@@ -7,15 +7,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
 use tideline_api::{Attribute, Removal};
+use tideline_client::Failure;
 use tideline_files::{Fields, Identity, Place};
-use tideline_model::{AttributeKind, DocId, Value};
+use tideline_model::{AttributeKind, DocId, ErrorCode, Value};
 
 use super::recognition::{identity_of, name_and_number, same_constants};
 use super::records::{Record, family_of};
-use super::standing::{Standing, pages_passing, standings};
+use super::standing::{RECORDS_A_LOOKUP, Standing, pages_passing, standings};
 use crate::data::Remote;
 
 /// How many homes are tried for a message. Those that have most of the messages beside it come first.
@@ -48,23 +49,47 @@ impl<'a> PurgedCopies<'a> {
     }
 
     /// Returns the ids under which the new members of these families were purged, by their own. A message's purge
-    /// counts for its attachments too.
+    /// counts for its attachments too. `None` stands for a copy of which the key may not learn whether it was purged.
     pub async fn among(
         &mut self,
         families: &[&[Record]],
         is_new: impl Fn(&Record) -> bool,
-    ) -> Result<BTreeMap<DocId, DocId>> {
+    ) -> Result<BTreeMap<DocId, Option<DocId>>> {
         let mut purged = BTreeMap::new();
         if !families.iter().copied().flatten().any(&is_new) || self.remote.describe().await?.last_purge.0 == 0
         {
             return Ok(purged);
         }
         let homes = self.homes(families).await?;
-        let copies = self.ids_in(&homes, families, &is_new);
+        let mut copies = self.ids_in(&homes, families, &is_new);
+        copies.sort_by_key(|&(family, _)| family[0].number);
+        // One hidden id gets a whole request refused, so a refused part is halved until it is of one family.
+        let mut parts = Vec::from_iter(copies.chunks(RECORDS_A_LOOKUP));
+        while let Some(part) = parts.pop() {
+            match self.purged_of(part, &is_new).await {
+                Ok(found) => purged.extend(found.into_iter().map(|(own, id)| (own, Some(id)))),
+                Err(error) if error.downcast_ref().and_then(Failure::code) != Some(ErrorCode::Forbidden) => {
+                    return Err(error);
+                }
+                Err(_) if part.iter().all(|it| it.0[0].number == part[0].0[0].number) => {
+                    purged.extend(
+                        part[0].0.iter().filter(|it| is_new(it)).map(|it| (it.document.id.clone(), None)),
+                    );
+                }
+                Err(_) => parts.extend(part.chunks(part.len().div_ceil(2))),
+            }
+        }
+        Ok(purged)
+    }
+
+    async fn purged_of(
+        &self,
+        copies: &[(&[Record], DocId)],
+        is_new: impl Fn(&Record) -> bool,
+    ) -> Result<BTreeMap<DocId, DocId>> {
+        let mut purged = BTreeMap::new();
         let messages = copies.iter().map(|(family, id)| (&family[0], id.clone()));
-        let known = standings(self.remote, messages.collect(), &[])
-            .await
-            .context("can't tell whether this mail was purged from a file of another name")?;
+        let known = standings(self.remote, messages.collect(), &[]).await?;
         let mut members = Vec::new();
         for (family, copy) in copies.iter().filter(|(_, id)| known[id] != Standing::New) {
             for member in *family {
