@@ -21,6 +21,9 @@ def test_a_removed_node_can_read_no_later_write(tmp_path, removed):
             client = cluster.client()
             client._inner._transport._nodes.current = removed
             assert client.collection("mail").document("a").text == "advice"
+            for route in "replicas", "usage":
+                assert cluster.http.get(f"{url}/v1/cluster/{route}").status_code == 503
+            assert "mail" in cluster.run("status", "--url", ",".join([url, *cluster.urls]))
 
         check()
         cluster.stop(removed)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from support import eventually
 from test_archives import Case
+from test_late_requests import connect
 
 #: A sync takes 3 s while the file `slow` exists.
 SLOW_DISK = """
@@ -71,3 +72,12 @@ def test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cl
     refusals = [send(*it, 500) for it in requests]
     Path("slow").unlink()
     assert [(seconds < 2, "audit log" in it.text) for seconds, it in refusals] == [(True, True)] * 5
+
+
+def test_a_refused_search_does_not_wait_long_for_its_body(cluster):
+    key = cluster.new_key("without-a-body", role="read", collections=["other"])
+    head = ["POST /v1/collections/mail/search HTTP/1.1", "Host: localhost", f"Authorization: Bearer {key}"]
+    with connect(cluster) as connection:
+        connection.settimeout(60)
+        connection.sendall("\r\n".join([*head, "Content-Length: 9", "", "{"]).encode())
+        assert connection.recv(12)[-3:] == b"403"

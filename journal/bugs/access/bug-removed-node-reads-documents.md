@@ -8,7 +8,7 @@
 
 **Fix.** A node that knows of the removal drops that peer's search frames, and its calls about documents. The log turns it away too, also as a relay, but only while a leader is known to be working without its vote.
 That knowledge lapses after three seconds without a leader, so the rule can't hold up an election, a recovery or a force. It needs no new message, and works node by node during an upgrade.
-The removed node refuses its own clients with `no_quorum`, on which they fail over.
+The removed node refuses its own clients with `no_quorum`, on which they fail over. A model that tested this found that `status` through it called every node silent, so it also refuses the routes that ask all nodes.
 
 It may still follow the log, by which it learns of its removal and of what it must erase.
 

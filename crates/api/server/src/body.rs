@@ -23,7 +23,7 @@ use crate::weighing::{COPIES, SMALL_SHARE_BYTES, most_body_bytes, reserve_for_pa
 const RECEIVE_WITHIN: Duration = Duration::from_secs(120);
 /// How long the body of a refused request is read and thrown away. Many clients read nothing until
 /// they have sent everything, and would otherwise see a broken pipe instead of the error.
-const DISCARD_WITHIN: Duration = Duration::from_secs(10);
+pub const DISCARD_WITHIN: Duration = Duration::from_secs(10);
 /// JSON up to this size is handled on the async thread, because handing it to another thread would
 /// cost more than the work.
 const INLINE_BYTES: usize = 32 << 10;

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::App;
+use crate::body::DISCARD_WITHIN;
 
 /// A healthy log answers sooner than this, and then no body is looked at.
 const LOOK_AFTER: Duration = Duration::from_millis(20);
@@ -84,7 +85,8 @@ pub(super) async fn time_refused_search(app: &App, request: &mut Request) {
         waited.note_timeout(json, &context);
         Ok(())
     };
-    _ = app.other_bodies.allowing(MAX_LOOKED_AT_BYTES).read(take(request.body_mut()), note).await;
+    let bodies = app.other_bodies.allowing(MAX_LOOKED_AT_BYTES);
+    _ = timeout_at(Instant::now() + DISCARD_WITHIN, bodies.read(take(request.body_mut()), note)).await;
 }
 
 /// Reads the log for a search whose key is unknown, and leaves the request's body as it was.

@@ -85,5 +85,6 @@ pub fn needs_no_quorum(route: &str) -> bool {
 
 /// Whether a node still serves the route once it has been removed. Its own removal may have to be repeated.
 pub fn outlasts_removal(route: &str) -> bool {
-    needs_no_quorum(route) || route == "/v1/cluster/nodes/{node}"
+    let asks_all_nodes = matches!(route, "/v1/cluster/replicas" | "/v1/cluster/usage");
+    needs_no_quorum(route) && !asks_all_nodes || route == "/v1/cluster/nodes/{node}"
 }
