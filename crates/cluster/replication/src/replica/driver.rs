@@ -146,9 +146,20 @@ impl ReplicaDriver {
                     let _ = goals.changed().await;
                     self.replica.wait_for_batch(&self.node.settings).await;
                 }
+                Err(error) if self.must_check_files(&error) => self.close().await,
                 Err(error) => self.pause_after(error).await,
             }
         }
+    }
+
+    /// Whether a replica that lacks a write has yet to check its files, which it does when it opens them again. Only a
+    /// serving one finishes a postponed check, and meanwhile peers and archives build on them.
+    fn must_check_files(&self, error: &Error) -> bool {
+        let is_stuck = matches!(error.code, ErrorCode::ShardRejoining | ErrorCode::ShardUnavailable)
+            && self.failures > FAILURES_BEFORE_COPY
+            && self.replica.phase() != ReplicaPhase::Serving;
+        (is_stuck || error.code == ErrorCode::CorruptData)
+            && self.replica.index().is_some_and(|index| !index.is_verified())
     }
 
     /// Like [`Self::reach`], but slows the shard's writes meanwhile if they have outrun the earlier attempts.
