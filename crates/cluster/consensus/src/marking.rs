@@ -18,6 +18,7 @@ use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
 use crate::recovery::Tip;
 use crate::store::Store;
+use crate::store::stopped::was_damaged;
 use crate::types::members;
 
 /// How often a mark is written while the log grows.
@@ -31,9 +32,18 @@ const MARKED_BYSTANDERS: usize = 16;
 /// Judges the disks by what they say of themselves. If they are the node's own, it joins the cluster that they name.
 pub async fn check_disks(context: &Context, store: &Store) -> io::Result<()> {
     let Context { me, config, tail, .. } = context;
-    let data =
-        DataRecord { identity: read_identity(context, store).await?, log: store.record(), replicas: None };
+    let identity = read_identity(context, store).await?;
     let mark = store.marks().at_start.seen.as_ref();
+    // Damage may have cut the log off before its id. What is left counts as lost anyway, and nothing shows whose it is.
+    let is_nameless = identity.cluster.is_none() && store.tip() > Some(Tip::FOUNDED);
+    let is_marked = mark.is_some_and(|it| it.identity.node == *me && it.identity.cluster.is_some());
+    if is_nameless && is_marked && identity.node == *me && !store.read(|image| image.whole) {
+        let data = context.env.disk.clone();
+        if context.env.blocking(move || was_damaged(&*data)).await {
+            store.quarantine().await;
+        }
+    }
+    let data = DataRecord { identity, log: store.record(), replicas: None };
     if let Verdict::Refuse(refusal) = judge(*me, &data, mark, Heard::Nothing) {
         tail.disks.refuse(refusal);
         return Ok(());

@@ -5,7 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use tideline_consensus::disks::{Identity, Mark, MarksRecord};
 use tideline_consensus::recovery::Tip;
-use tideline_consensus::stopped::StoppedLog;
+use tideline_consensus::stopped::{StoppedLog, was_damaged};
 use tideline_model::NodeId;
 use tideline_replication::Inventory;
 use tideline_signature::PublicKey;
@@ -91,14 +91,15 @@ impl NodeFolders {
             return Ok(false);
         }
         let log = StoppedLog::read(&*self.data, &*self.marks)?;
-        if log.tip > Some(Tip::FIRST) && !log.is_damaged {
+        let is_marked = MarksRecord::read(&*self.marks)?.seen.is_some_and(|it| it.identity.cluster.is_some());
+        // An earlier start may have cut a damaged log off before its id.
+        let is_remnant = log.is_damaged || is_marked && !log.is_whole && was_damaged(&*self.data);
+        if log.tip > Some(Tip::FIRST) && !is_remnant {
             let is_named = |cluster_state: &ClusterState| cluster_state.cluster_id().is_some();
             return Ok(!is_named(log.replay(is_named)?.cluster_state()));
         }
-        Ok(match MarksRecord::read(&*self.marks)?.seen {
-            Some(mark) if mark.identity.cluster.is_some() => false,
-            // Seeds that have gone on with a first entry which has no id will found no cluster again.
-            _ => log.tip == Some(Tip::FIRST) && log.founded.is_some() || !Inventory::is_blank(&*self.data)?,
-        })
+        // Seeds that have gone on with a first entry which has no id will found no cluster again.
+        let has_gone_on = log.tip == Some(Tip::FIRST) && log.founded.is_some();
+        Ok(!is_marked && (has_gone_on || !Inventory::is_blank(&*self.data)?))
     }
 }

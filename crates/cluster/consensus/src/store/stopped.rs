@@ -89,6 +89,11 @@ impl Replayed {
     }
 }
 
+/// Whether some start has found the log damaged. It has then kept only what came before the damage.
+pub fn was_damaged(data: &dyn Disk) -> bool {
+    data.length(&format!("{JOURNAL}.damaged")).is_ok()
+}
+
 /// Drops the entries that the log's snapshot covers. Those that follow it stay.
 pub fn purge_behind_snapshot(data: &dyn Disk) -> io::Result<()> {
     let (mut image, _) = load(data)?;
