@@ -131,6 +131,30 @@ impl ClusterState {
         let mut standing = Vec::from_iter(purges.extract_if(.., |it| !is_among(it.number, &lost)));
         shorten(&mut standing);
         purges.append(&mut standing);
+        self.forget_purged_ids_besides(&collection);
+    }
+
+    /// Gives all other collections, dropped ones too, the room of one. The largest lose their ids first.
+    fn forget_purged_ids_besides(&mut self, spared: &Collection) {
+        let mut sizes = Vec::new();
+        for (name, namesakes) in self.namesakes.iter() {
+            for (&made, purges) in &namesakes.purged_ids {
+                let size: usize = purges.iter().flat_map(|it| &it.ids).map(IdHashes::count).sum();
+                if size > 0 && (name.as_str(), made) != (&*spared.name, created(spared)) {
+                    sizes.push((size, name.clone(), made));
+                }
+            }
+        }
+        sizes.sort_unstable();
+        let mut total = 0;
+        for (size, name, made) in sizes {
+            total += size;
+            if total > PURGED_IDS {
+                let namesakes = Arc::make_mut(&mut self.namesakes).get_mut(&name);
+                let purges = namesakes.and_then(|it| it.purged_ids.get_mut(&made)).expect("they were listed");
+                Arc::make_mut(purges).iter_mut().for_each(|it| it.ids = None);
+            }
+        }
     }
 
     fn namesakes_of(&mut self, collection: &Collection) -> &mut Namesakes {

@@ -391,3 +391,24 @@ fn the_numbers_that_a_later_restore_skips_are_refused() {
         assert_eq!(story.state.snapshot_for(story.cases(), Some(own)), Ok(own));
     }
 }
+
+#[test]
+fn the_purged_ids_of_dropped_collections_share_one_room_which_the_smallest_keep() {
+    let mut story = at_version_6(false);
+    let origins = [10, 200_000, 200_001, 1].map(|size| {
+        story.create(Some(1), None).unwrap();
+        let origin = story.state.origin_for(story.cases());
+        purge_ids(&mut story, 0..size);
+        story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
+        (size, origin)
+    });
+    let are_known = origins.map(|(size, origin)| {
+        let (state, follower) = (story.state.clone(), story.state.clone());
+        let mut story = Story { state, follower, length: story.length, ..Story::default() };
+        story.log(&beginning(&story, origin)).unwrap();
+        assert!(story.state.undone_purge(story.cases()).is_some());
+        purge_ids(&mut story, 0..size);
+        story.state.undone_purge(story.cases()).is_none()
+    });
+    assert_eq!(are_known, [true, true, false, true]);
+}
