@@ -16,4 +16,4 @@ Kept files from before cluster version 5, which name no collection, did the same
 **What is left.** If the files do have a purged id, the content stays and `erasing` names the node. The test's second case is expected to fail.
 Only the log knew the lost collection's name and holds. It may have been the same matter, loaded again since, or another with the same document and a hold on it.
 The files are the same in both histories. P54 wants the content erased in the first, and P13 and P56 want it kept in the second, so only the operator can decide.
-Files from before version 5 could be recognized by a write that they share with a live replica, as a salvage does. That has not been tried.
+[Files from before version 5](bug-purge-misses-old-kept-replicas.md) have an entry of their own.

@@ -386,3 +386,41 @@ async fn parts_from_before_version_5_are_kept_and_listed_until_they_are_purged_o
     until("all have let go", || disks(&cluster).iter().all(|disk| disk.list("parts").unwrap().is_empty()))
         .await;
 }
+
+/// Purges a secret that a force has lost at version 4, and returns how many nodes keep it.
+async fn purge_after_a_force_at_version_4(is_saved: bool, shares_a_write: bool) -> usize {
+    let versions = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };
+    let mut cluster = Cluster::of_versions(versions, settings(), 3).await;
+    write(&mut cluster, shares_a_write.then(|| upsert("a", "shared"))).await;
+    let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
+    let lost = Write::new(vec![upsert("a", "harmless"), upsert(other.as_str(), SECRET)]);
+    cluster.node(SPARE).replication.write("cases", lost, None).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    if is_saved {
+        cluster.await_collection_of_parts().await;
+        // A power loss would otherwise bring the deleted parts back.
+        (1..=3).for_each(|node| cluster.node(node).disk.sync_folder("parts").unwrap());
+    }
+    go_on_with_log(&cluster, old_log).await;
+    write(&mut cluster, [upsert("a", "later")]).await;
+    upgrade(&mut cluster).await;
+    assert_eq!(holders(&cluster), 3);
+    purge(&mut cluster, [other]).await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(disks(&cluster).iter().all(|disk| has(disk, "harmless")));
+    assert_eq!(erasing(&cluster).len(), holders(&cluster));
+    holders(&cluster)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_a_kept_replica_from_before_version_5_that_shares_a_write_with_its_collection() {
+    assert_eq!(purge_after_a_force_at_version_4(true, true).await, 0);
+    assert_eq!(purge_after_a_force_at_version_4(true, false).await, 3);
+}
+
+/// A known issue: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the parts keep the secret")]
+async fn a_purge_reaches_kept_parts_from_before_version_5() {
+    assert_eq!(purge_after_a_force_at_version_4(false, true).await, 0, "the parts keep the secret");
+}
