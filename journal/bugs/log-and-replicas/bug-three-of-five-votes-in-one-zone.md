@@ -12,3 +12,4 @@
 
 **Cost.** Such a cluster survives the loss of any one zone, and no longer that of any two hosts.
 That holds from ten nodes on too. Five voted there at first, but any five of them give the large zone a majority, and the loss of a zone then stopped the cluster.
+As with any three voters, one that stays down after a power cut then takes a force, where five needed only `go-on-without`. No set of voters gives both. We chose to outlast the single fault.

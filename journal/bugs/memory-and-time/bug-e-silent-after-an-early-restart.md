@@ -11,3 +11,7 @@ passed on no close, and accepted connections for a node that was down. In 40 run
 **Nothing was changed.** A proxy that stops accepting once the node behind it has refused a connection would look just like this, but that is a guess.
 
 **A later try.** Behind such proxies, we killed a node twelve times within half a second of its restart, and started it again. Each time it took a write within 6.5 s.
+
+**With stalled handshakes.** In 36 runs on three or five nodes, a seed was killed within three seconds of the first start. The proxies passed on no close, and swallowed connections to a node that was down.
+In a third of the runs they also froze each new connection of the next three seconds after its first few packets. Every node was ready and took a write within 11.8 s of the restart.
+That fits the code: the TLS handshake has a limit of 3 s, and a connection that falls silent after it is replaced within 7 s.

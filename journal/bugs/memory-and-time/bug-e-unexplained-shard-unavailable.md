@@ -20,3 +20,14 @@ mended. That any of them was the cause here is not shown.
 
 **A later try.** Seven nodes with 28 shards took single writes, while two of them were killed for 3 s each, twice. With 4 s between the faults, none of 1,207 writes failed. When the faults overlapped by a second,
 47 of 785 got `shard_unavailable`. So a few seconds of overlap would explain the 143, and such a refusal is right. That the faults did overlap is still not shown.
+
+**With relays.** Three more runs had 24 faults of 6 s each, half of them or more to the leader, beside about 40 writes a second of four documents, and a few searches. No write failed:
+
+| nodes | faults | gap | writes |
+|---|---|---|---|
+| 33, with relays | kills and pauses | 4 s | 10,094 |
+| 9, with small thresholds, and so with relays | also cuts | 4 s | 6,946 |
+| 9, without relays | also cuts | none | 5,386 |
+
+In the last two, the previous node often failed `/readyz` when the next was struck. That does no harm, since a call waits a second for a node to register, and is then made once more.
+A start must therefore outlast the gap by two seconds to fail a write. These nodes held little data, while those of the first run had 100,000 documents on two busy cores. That remains the likely cause, and is not shown.
