@@ -3,6 +3,7 @@
 import json
 import signal
 import threading
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -246,7 +247,7 @@ def test_a_collapsed_search_hands_over_no_vector_of_a_purged_document(cluster):
     assert "that of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])
 
 
-@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_an_interrupted_disclosure_leaves_no_documents_behind(cluster, stop):
     firm, has_written, has_ended = Firm(cluster).fill(), threading.Event(), threading.Event()
     firm.mark_advice()
@@ -258,10 +259,34 @@ def test_an_interrupted_disclosure_leaves_no_documents_behind(cluster, stop):
         return answer
 
     command = firm.disclosing(firm.receipts([("search", {"text": "price"})]))[1]
-    with Proxy(cluster, stall) as proxy, cluster.spawn(*command, "--url", proxy.url) as child:
+    # Any other signal finds it under `nohup`.
+    hangup = partial(
+        signal.signal, signal.SIGHUP, signal.SIG_DFL if stop == signal.SIGHUP else signal.SIG_IGN
+    )
+    with (
+        Proxy(cluster, stall) as proxy,
+        cluster.spawn(*command, "--url", proxy.url, preexec_fn=hangup) as child,
+    ):
         assert has_written.wait(TIMEOUT_S)
+        ignored = Path(f"/proc/{child.pid}/status").read_text().partition("SigIgn:")[2].split()[0]
         child.send_signal(stop)
         errors = child.communicate(timeout=TIMEOUT_S)[1]
         has_ended.set()
     assert [it.name for it in Path().iterdir()] == ["receipts.jsonl"]
     assert child.returncode == 1 and "nothing was written" in errors
+    assert int(ignored, 16) & 1 == (stop != signal.SIGHUP)
+
+
+@pytest.mark.parametrize("text, is_deleted", [("Shred the list!", False), ("hunter2", True), ("💰🔥", True)])
+def test_a_short_purged_text_is_kept_back_although_other_documents_have_its_words(cluster, text, is_deleted):
+    records = [{"text": "the list, not a shred"}]
+    records += [{"text": it, "privileged": True} for it in [text, "he wrote hunter2"]]
+    kinds = {"matter": "keyword", "privileged": "boolean"}
+    cases = collection_of(cluster, kinds, *(it | {"matter": "acme"} for it in records), cluster_by="matter")
+    firm = Firm(cluster, cases.name)
+    cases.write([records[1] | {"id": "b", "matter": "acme"}])
+    if is_deleted:
+        firm.write(delete=["b"])
+    receipts = firm.receipts([("search", {"text": text, "filter": {"not": {"eq": {"privileged": True}}}})])
+    cluster.run("purge", firm.name, "b", "--yes")
+    assert "may be text of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])

@@ -83,6 +83,19 @@ def test_a_store_that_aborts_nothing_takes_backups_until_one_has_to_erase(flawed
     assert done.returncode == 1 and "may hold purged" in done.stderr
 
 
+def test_an_upload_that_cannot_be_aborted_keeps_no_other_file_from_being_erased(flawed):
+    def aborts(request):
+        return request.command == "DELETE" and "uploadId" in request.path
+
+    flawed.backup(refuses=puts_bodies)
+    flawed.case.write("b")
+    flawed.backup(refuses=aborts).check_returncode()
+    before = flawed.bucket.runs()
+    flawed.case.purge("b")
+    assert "can't abort" in flawed.backup(refuses=aborts).stderr
+    assert before and not before & flawed.bucket.runs()
+
+
 def test_a_cancelled_upload_brings_no_warning_about_old_versions(flawed):
     versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
     flawed.bucket.send("PUT", f"/{flawed.bucket.name}?versioning", content=versioning).raise_for_status()

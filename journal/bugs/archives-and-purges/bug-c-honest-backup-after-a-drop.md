@@ -8,7 +8,10 @@ The advice was a new backup, which a dropped collection can't have, or a list fr
 
 **Fix.** At first, a snapshot that the list doesn't reach only left the matter `undecided`. That still failed, since a thief's backup looks the same, and the cluster kept nothing of a dropped collection.
 From cluster version 6 on, a drop leaves the collection's seals, last write, settings and masking key in the cluster state (`state/src/seals.rs`). The list has a history for each such drop,
-after those of the live collections, and `verify` accepts a backup that any history of its name confirms. The last write is left out if it came from an archive, since the drop may be that of a forgery.
+after those of the live collections, and `verify` accepts a backup that any history of its name confirms.
+
+Keeping the seals of restored collections too was tried, and undone. A model that tested it restored a forgery by mistake, backed it up and dropped it, and every later list confirmed it.
+The log can't tell that from an honest restore, so such a drop leaves nothing, and the backups since its restore stay `undecided` (`test_a_backup_of_a_restored_collection_verifies_after_its_drop`, expected to fail).
 
 **Test.** `an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does_not`.
 

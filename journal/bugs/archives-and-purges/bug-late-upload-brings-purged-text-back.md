@@ -14,6 +14,7 @@ It didn't keep out the first try of an upload whose repeat had succeeded, and ea
 
 So each process first tries an empty put with `If-Match` on a new name. Unless that fails its condition, every run's file is the one part of a multipart upload (`archive/src/multipart.rs`).
 Its id is noted in the archive before any content is sent, and the next backup aborts it. A store takes no request for an upload that is completed or aborted.
+An upload that could not be aborted at first kept all later files from being erased. A backup now deletes what it can, and then fails.
 
 **Test.** `test_an_upload_that_a_store_shows_late_brings_no_purged_content_back`, `test_late_repeats_of_a_backups_puts_leave_its_archive_whole`, and `tests/test_late_uploads.py`.
 The killed backup, the late first try, lost answers and Object Lock were also run against that MinIO.

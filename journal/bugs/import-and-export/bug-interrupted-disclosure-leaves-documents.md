@@ -6,7 +6,7 @@
 
 **Cause.** The checks need all documents, so they come after the draft is written. Only an ordinary end deleted it.
 
-**Fix.** SIGINT and SIGTERM delete the draft and end the command.
+**Fix.** SIGINT, SIGTERM and SIGHUP delete the draft and end the command. Every command that cleans up now takes SIGHUP like the other two, except under `nohup`.
 
 **Test.** `test_an_interrupted_disclosure_leaves_no_documents_behind`.
 

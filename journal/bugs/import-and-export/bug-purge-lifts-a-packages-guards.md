@@ -19,6 +19,8 @@ So do a vector and words that no remaining document has, unless the receipt show
 A receipt shows nothing of a version that its snapshot lacks, so after one purge a matter's later searches by meaning, for four words or more, or for words that no one shown document has, need it for good.
 Leaving those out was tried first, and leaked a search that was repeated after the purge. Letting any three words pass came next, and leaked a text as short as that.
 
-**What is left.** A purged text of up to three words passes if a shown document has all of them, so the package adds only their order, case and punctuation
+A model that tested that rule found that it overrode the statistics, and let a withheld document's word or a text without words pass (`test_a_short_purged_text_is_kept_back_although_other_documents_have_its_words`).
+
+**What is left.** A purged text of up to three words that the snapshot lacks passes if a shown document has all of them, so the package adds only their order, case and punctuation
 (`test_a_package_has_no_purged_text_that_reads_as_keywords_of_a_shown_document`). Refusing those too was written and run. It refused the plain search for two words in
 `test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore`, as it would any after one purge. To tell the two apart, a purge would have to keep a digest of the bare text, from which three words are easily guessed.

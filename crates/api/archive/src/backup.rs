@@ -408,7 +408,12 @@ impl Backup<'_> {
             (is_erasing || last_write < plan.last_purge)
                 && !manifest.files().any(|(it, _)| are_copies(name, &it))
         };
+        let mut not_erased = None;
         for name in files.keys().filter(|&name| kind_of(name).is_some() || has_plain_keys && name == KEYS) {
+            // The runs come first. The list of outdated ones must stay for as long as one of them does.
+            if not_erased.is_some() && last_write_in(name).is_none() {
+                continue;
+            }
             match (archive.delete_leftover(collection, name, noted.contains(name)).await, last_write_in(name))
             {
                 (Ok(()), run) => {
@@ -422,10 +427,13 @@ impl Backup<'_> {
                         || !manifest.recipients.is_empty()
                             && outdated::may_be_plain(archive, collection, name, files[name]).await =>
                 {
-                    return Err(error.context(NotErased(manifest.seal)));
+                    not_erased.get_or_insert(error);
                 }
                 (Err(_), _) => self.summary.undeleted += 1,
             }
+        }
+        if let Some(error) = not_erased {
+            return Err(error.context(NotErased(manifest.seal)));
         }
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,

@@ -79,16 +79,26 @@ fn abort_on_panic() {
     }));
 }
 
-/// Catches SIGINT and SIGTERM from this call on. The future ends at the first of them.
+/// Catches SIGINT, SIGTERM and SIGHUP from this call on. The future ends at the first of them.
 pub fn stop_signal() -> Result<impl Future<Output = ()> + Send + 'static> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = dies_of_a_hangup().then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {
         tokio::select! {
+            Some(()) = async { hangup.as_mut()?.recv().await } => {}
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Under `nohup` the signal is ignored, and catching it would undo that.
+fn dies_of_a_hangup() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    ignored.is_some_and(|signals| signals & 1 == 0)
 }
 
 /// Prints the error of a command, if there is one, and returns the code to exit with.

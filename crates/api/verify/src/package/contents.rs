@@ -92,7 +92,7 @@ impl Contents {
         }
         texts.retain(|(_, text)| !text.is_empty());
         let words = texts.iter().map(|(place, text)| (*place, BTreeSet::from_iter(rule.tokens(text))));
-        let keywords = words.filter(|it| it.1.len() <= MOST_KEYWORDS).collect();
+        let keywords = words.filter(|it| (1..=MOST_KEYWORDS).contains(&it.1.len())).collect();
         Self { vectors, texts, rule, keywords, facets, seen: Mutex::default() }
     }
 

@@ -54,12 +54,13 @@ pub(super) fn purged_parts(
         let is_own_nearest = schema.metric == Metric::Cosine && !contents.has_passages();
         parts.has_vector &= !(has_all && is_own_nearest && depends_on_nearest(entry, search));
         let stated = entry.receipt.statistics.clone().map(StatedStatistics::from);
+        let is_shown = contents.has_shown_keywords(*place);
         parts.words = parts.words.take().filter(|words| match (&stated, words.len() >= QUOTATION_BYTES) {
             (None, _) => true,
             // A quotation may begin and end within a word.
             (Some(stated), true) => !has_all || terms_not_in_purged(stated, &remaining) <= 2,
-            (Some(_), false) if is_common_word(&remaining) => false,
-            (Some(_), false) if !has_all => !contents.has_shown_keywords(*place),
+            (Some(_), false) if is_shown && remaining.holding.len() == 1 => false,
+            (Some(_), false) if !is_shown && !has_all => true,
             (Some(stated), false) => may_be_whole_text(search, stated, &remaining, counts[index].missing),
         });
     }
@@ -81,11 +82,6 @@ fn terms_not_in_purged(stated: &StatedStatistics, remaining: &Statistics) -> usi
     stated.holding.iter().zip(&remaining.holding).filter(|&(all, remaining)| *all == Some(*remaining)).count()
 }
 
-/// Whether the search has only one word, which remaining documents have too.
-fn is_common_word(remaining: &Statistics) -> bool {
-    remaining.holding.len() <= 1 && !remaining.holding.contains(&0)
-}
-
 fn may_be_whole_text(
     search: &Search,
     stated: &StatedStatistics,
@@ -96,5 +92,5 @@ fn may_be_whole_text(
     let tokens: u64 = terms.map(|term| u64::from(term.repeats)).sum();
     // A length of 0 is one that the receipt withholds.
     let has_length = purged > 1 || stated.tokens == 0 || stated.tokens == remaining.tokens + tokens;
-    has_length && terms_not_in_purged(stated, remaining) == 0
+    purged > 0 && has_length && terms_not_in_purged(stated, remaining) == 0
 }

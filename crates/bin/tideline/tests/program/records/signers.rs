@@ -217,32 +217,46 @@ async fn an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does
             assert!(verify(answer, archive, &list).await.unwrap().starts_with("VERIFIED: "));
         }
         assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
-        verify(&json!(forged), &invented, &list).await.unwrap_err();
+        let refusal = verify(&json!(forged), &invented, &list).await.unwrap_err();
+        assert!(refusal.contains("undecided") || refusal.contains("not a trusted one"), "{refusal}");
     };
     let drop = async || firm.ok("DELETE /v1/collections/cases", json!({})).await;
     let restore = async |archive: &Path| {
-        tideline(&format!("restore --archive {} --url {}", archive.display(), firm.url)).await.unwrap()
+        let (archive, signer) = (archive.display(), stolen.public());
+        tideline(&format!("restore --archive {archive} --signer {signer} --url {}", firm.url)).await.unwrap()
+    };
+
+    // A drop from before cluster version 6 leaves no history.
+    let assert_undecided_without_drops = async || {
+        let mut list = signers(&firm).await;
+        list["histories"].as_array_mut().unwrap().retain(|history| history["gap"][0] != 0);
+        let refusal = verify(&honest, &late, &list).await.unwrap_err();
+        assert!(refusal.contains("undecided") && !refusal.contains("not a trusted one"), "{refusal}");
+        assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
     };
 
     assert_decided().await;
     drop().await;
     assert_decided().await;
-
-    // A drop from before cluster version 6 has left no history.
-    let mut list = signers(&firm).await;
-    list["histories"] = json!([]);
-    let refusal = verify(&honest, &late, &list).await.unwrap_err();
-    assert!(refusal.contains("undecided") && !refusal.contains("not a trusted one"), "{refusal}");
-    assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
-
+    assert_undecided_without_drops().await;
     firm.ok("PUT /v1/collections/cases", json!({"dimensions": 2})).await;
     firm.client.rotate_signers().await.unwrap();
     assert_decided().await;
-    for archive in [&early, &late] {
-        drop().await;
-        restore(archive).await;
-        assert_decided().await;
-    }
+    assert_undecided_without_drops().await;
+    drop().await;
+    restore(&early).await;
+    assert_decided().await;
+    assert_undecided_without_drops().await;
+
+    // The forgery is restored by mistake, and sealed.
+    drop().await;
+    restore(&invented).await;
+    back_up(&firm, &folder.path().join("nightly")).await;
+    drop().await;
+    assert_decided().await;
+    restore(&late).await;
+    firm.client.rotate_signers().await.unwrap();
+    assert_decided().await;
 }
 
 #[tokio::test]
