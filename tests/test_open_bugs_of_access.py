@@ -1,8 +1,9 @@
-"""Known issues of what a confined key, or a removed node, can find out."""
+"""Known issues of what a confined key, or the holder of an archive, can find out."""
 
 import pytest
 from blake3 import blake3
 
+from test_archives import Case
 from test_sign_on import FIRST_LEVEL, UNMARKED, firm, make_mail, mark  # noqa: F401
 
 pytestmark = pytest.mark.xfail(
@@ -43,3 +44,12 @@ def test_scores_tell_nothing_of_a_hidden_documents_words(cluster, empty):
     empty.write([{"id": "a", "text": "settle fight"}, {"id": "b", "text": "settle", "privileged": True}])
     seen = cluster.client(key=key).collection(empty.name)
     assert seen.search(text="settle").hits[0].score == seen.search(text="fight").hits[0].score
+
+
+def test_an_archive_confirms_no_guess_at_a_purged_document(cluster):
+    case = Case(cluster)
+    case.write("a", "settle at 5")
+    case.purge("a")
+    case.backup()
+    archived = case.archived_text().encode("latin-1")
+    assert [n for n in range(10) if digest(f"settle at {n}".encode(), b"") in archived] == []

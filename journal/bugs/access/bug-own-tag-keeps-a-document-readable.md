@@ -15,7 +15,12 @@
 - Each mark changed the filter in her receipts, so her exports began again without bound.
 - An upsert that redacted the document, moved it to another matter or added the mark to the same list still left it readable.
 
-Another attempt needs each write to record its grant, and an index of patches by author.
+**Why no design answers all of these.** Take two histories in which Ada tags a document, her first group is revoked, and a colleague sets the attribute `x`. In one, that group's filter was `not x`, so the document must be hidden.
+In the other it had no filter, so it must be shown. A patch stores only its author, and a group only its last grant, so both leave the same data. Any rule thus either leaks or takes a document wrongly, for every patch that is stored already.
+
+New patches could store their grant's filter. That takes a new format of segments and archives, an index by author, and receipts whose answer depends on data that no digest covers. It has not been built, and would leave a conflict.
+With `escalated` for `hot`, the test's requests are those of a reviewer who hands a document on to a privilege review in which she also works. There the marked document must stay in her privilege log. A node can't tell the two apart.
+Only the admin can, by putting `not privileged` into the second group's filter or leaving it out.
 
 **Other cures that were weighed.**
 

@@ -1,14 +1,32 @@
 # Leaks that were weighed and left
 
-A model listed these from the documents. The first, the second and the fourth are staged in `tests/test_open_bugs_of_access.py`, whose tests are expected to fail. The first has no cure that keeps the scores. No cure of the other two has been run.
-
-| leak | why it is still there |
-|---|---|
-| Text scores tell a key with a filter how many hidden documents hold a word. | A filter never changes a score, by design. Leaving the statistics out of receipts would not help, since the scores give them. Scopes close it between matters. |
-| Without `cluster_by`, a masked hash chain confirms an exact guess at a write, for someone who has an earlier plain chain. | It can be closed without changing a score. The secret is part of the scopes' chains, so a collection without them needs a new field in the state and in seals, and a fourth key in the verifier. Writes from before that secret would stay guessable, since archives that lack it must still verify their receipts. |
-| A purged document's digest confirms an exact guess at its whole content. | A salt changes the definition of the digests that archives and receipts hold. |
-| A removed node keeps its certificate, and any node can forge a vote. | Nodes trust each other wholly, as SECURITY.md says. Refusing removed nodes on the peer port would narrow this, but a node that is being removed must still hand over its vote. Until it has, it can also write to the log, so refusing it only the documents would close nothing. |
-| The time of a `versions` request can show that there was a hidden version. | Every search's time depends on hidden documents too, so padding this one request closes little. |
-| A key can learn that some document it once saw was both hidden and deleted. | `import` needs that to keep deleted mail out. |
-
+A model listed these from the documents. The first three are staged in `tests/test_open_bugs_of_access.py`, whose tests are expected to fail.
 [What a key can infer](../../../docs/explanation/what-a-key-can-infer.md) tells users of those that concern keys.
+
+## Scores tell how many hidden documents hold a word
+
+No cure keeps the scores, since a filter never changes one. Leaving the statistics out of receipts would not help, because the scores give them. Scopes close it between matters.
+
+## Without `cluster_by`, a masked chain confirms an exact guess at a write
+
+This can be cured for later writes, and a cure was built and taken out again. From cluster version 6 on it gave every collection empty chains of scopes, only for their secret. They had a field of their own in the state,
+so that no write saw them, and went into the seal like real ones. The guess then failed, and `verify` still recognised the receipt.
+
+It changes every new archive and every creation of a collection, and eleven other tests failed:
+
+- Nine make forged or older seals from a new archive without scopes, and assume that it has no chains. They guard against forgeries, so each needs a new staging and a second reader.
+- One counts an archive's files, and one looks for the purged word `secret` in a node's files, where that is now a field's name.
+
+Those tests were not rewritten, and nothing shows the design to be wrong. Writes from before the secret would stay guessable in any design, since archives that lack it must still verify their receipts.
+
+## A purged document's digest confirms an exact guess at its whole content
+
+For stored writes there is no cure. Old receipts sign a chain that is computed from that digest, so an archive must keep it to verify them and to show that the write had no other change.
+New writes could have a salt, as a new kind of change in parts, segments and archives. That has not been tried.
+
+## Small facts about hidden versions
+
+A key can ask whether a document that it once saw was both hidden and deleted. To withhold that would close nothing. In a trial, two documents were deleted, one of them after a mark, and the key's search of the earlier snapshot
+with `skip_hidden` returned only the other. It must show the one and hide the other, or else refuse, so any correct answer tells the key more than this request does.
+
+The time of a `versions` request may show that there was a hidden version. That was neither measured nor cured. SECURITY.md lists timing as not defended, since every search's time depends on hidden documents.
