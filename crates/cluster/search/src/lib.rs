@@ -290,7 +290,7 @@ impl Searcher {
         let is_rerun = options.is_rerun;
         let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
-            self.note_cluster_size();
+            self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             // The large steps are boxed, since thousands of requests may wait before they come to them.
             let access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
@@ -311,11 +311,6 @@ impl Searcher {
         let profile = trace.into_profile();
         self.totals.add(&profile);
         answer.map(|answer| Answer { profile, ..answer })
-    }
-
-    fn note_cluster_size(&self) {
-        let has_relays = !self.log.router().grid().nodes().is_empty();
-        self.admission.set_cluster_size(self.log.cluster_state().nodes().len(), has_relays);
     }
 
     /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.

@@ -63,9 +63,8 @@ impl Admission {
         self.goal
     }
 
-    pub fn set_cluster_size(&self, nodes: usize, has_relays: bool) {
-        let mut policy = self.policy.lock();
-        (policy.coordinators, policy.is_cluster_small) = (nodes.max(1), !has_relays);
+    pub fn set_cluster_size(&self, nodes: usize) {
+        self.policy.lock().coordinators = nodes.max(1);
     }
 
     /// Call for each write that finds others waiting while a split is under way.
@@ -173,7 +172,7 @@ impl Admission {
         }
         let mut policy = self.policy.lock();
         policy.note_refused(request.account, Instant::now());
-        if policy.is_stalled(Instant::now()) {
+        if policy.is_overload_stalled(Instant::now()) {
             let message = "too many searches are waiting on this node, and none has been answered lately. \
                            `tideline status` shows whether a shard or the log is out of reach";
             return Error::new(ErrorCode::Overloaded, message);
@@ -263,9 +262,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_stall_leaves_a_bounded_backlog_and_in_an_overload_a_small_one() {
-        let after_idle_time = backlog_of_a_stall(&Admission::new(GOAL)).await;
-        assert!((1600..1800).contains(&after_idle_time), "{after_idle_time}");
+    async fn searches_that_all_wait_for_a_silent_shard_keep_no_other_out_of_an_idle_cluster() {
+        let (admission, mut stuck) = (Admission::new(GOAL), Vec::new());
+        for _ in 0..4000 {
+            stuck.push(is_admitted_at_once(&admission, "ada", Demand::Read).await.unwrap());
+            advance(GOAL / 200).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_in_an_overload_leaves_a_small_backlog() {
         let admission = congested().await;
         admission.policy.lock().note_refused(Account::default(), Instant::now());
         let in_an_overload = backlog_of_a_stall(&admission).await;

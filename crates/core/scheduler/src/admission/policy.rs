@@ -37,7 +37,7 @@ const LEAST_SEARCHES: usize = 16;
 /// hundreds of coordinators would each take in a flood before any of them had measured a wait.
 const UNPROVEN_SEARCHES: f64 = 1600.0;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
-/// long by nature. It no longer counts against the limit, except against [`UNPROVEN_SEARCHES`] while none ends.
+/// long by nature. It no longer counts against the limit.
 const LEASE_GOALS: u32 = 2;
 /// Leases last this much longer in an overload in which no search ends. Each coordinator then lets a few in for
 /// each lease, and hundreds of coordinators would pile up seconds of work.
@@ -120,17 +120,12 @@ pub(super) struct Policy<W> {
     pub small_writes: SmallWrites,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
-    /// Each node of a small cluster has all of [`LEAST_SEARCHES`], since its clients often use only one.
-    pub is_cluster_small: bool,
     goal: Duration,
     reads: Queue<W>,
     writes: Queue<W>,
     running: BTreeMap<u64, Request>,
     /// When each search stops counting as running, if it has not ended by then.
     leases: VecDeque<(Instant, u64)>,
-    /// The searches that have outlived their leases, while no other has ended. If the cluster has stalled, they
-    /// will all need it at once.
-    stuck: BTreeSet<u64>,
     last_ended: Instant,
     /// When a search last ended, or none was running.
     last_progress: Instant,
@@ -216,13 +211,11 @@ impl<W> Policy<W> {
             threads: Threads::new(goal, now),
             small_writes: SmallWrites::new(goal, now),
             coordinators: 1,
-            is_cluster_small: false,
             goal,
             reads: queue(),
             writes: queue(),
             running: BTreeMap::new(),
             leases: VecDeque::new(),
-            stuck: BTreeSet::new(),
             last_ended: now,
             last_progress: now,
             last_stall: None,
@@ -282,20 +275,19 @@ impl<W> Policy<W> {
         };
         let mean_target = target / self.load.tail_factor(now);
         // Waits are forgotten while no search ends, but an overload that has stalled is no idle time.
-        let is_stalled_overload = self.is_stalled(now) && self.is_shedding(account, now);
-        let wait = self.wait_of(account, if is_stalled_overload { self.last_ended } else { now });
+        let wait = self.wait_of(account, if self.is_overload_stalled(now) { self.last_ended } else { now });
         let concurrency = self.load.concurrency_for(wait, mean_target, deviations, now);
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
-        // A few in a row may all have met a lost shard by chance.
-        let by_chance = if is_stalled_overload { 0 } else { LEAST_SEARCHES };
-        let backlog = self.stuck.len().saturating_sub(by_chance) as f64;
-        let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64) - backlog;
+        let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
         concurrency.min(most).max(self.least_searches() as f64)
     }
 
-    /// Whether no search has ended for a whole lease, other than by failing for want of a shard.
-    pub fn is_stalled(&self, now: Instant) -> bool {
-        now >= self.last_ended + self.goal * LEASE_GOALS
+    /// Whether searches are being shed, none has ended for a whole lease, and the last ones found the cluster busy.
+    /// Refusals alone prove no overload, since searches that wait for a lost shard can cause those too.
+    pub fn is_overload_stalled(&self, now: Instant) -> bool {
+        now < self.of_ordinary.shedding_until
+            && now >= self.last_ended + self.goal * LEASE_GOALS
+            && self.is_busy(self.last_ended)
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
@@ -303,7 +295,7 @@ impl<W> Policy<W> {
     }
 
     fn least_searches(&self) -> usize {
-        if self.is_cluster_small { LEAST_SEARCHES } else { (LEAST_SEARCHES / self.coordinators).max(1) }
+        (LEAST_SEARCHES / self.coordinators).max(1)
     }
 
     fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
@@ -397,9 +389,7 @@ impl<W> Policy<W> {
     /// Takes the wait of a search that is about to end.
     pub fn note_wait(&mut self, wait: Duration, now: Instant) {
         self.look_for_stall(now);
-        self.last_progress = now;
-        self.last_ended = now;
-        self.stuck.clear();
+        (self.last_ended, self.last_progress) = (now, now);
         let is_concurrency_low = self.reads.running.total() as usize <= self.least_searches();
         self.load.note_wait(wait, is_concurrency_low, now);
     }
@@ -413,15 +403,9 @@ impl<W> Policy<W> {
     }
 
     pub fn end(&mut self, number: u64) {
-        self.stuck.remove(&number);
-        self.stop_counting(number);
-    }
-
-    /// Returns whether the request still counted as running.
-    fn stop_counting(&mut self, number: u64) -> bool {
-        let Some(request) = self.running.remove(&number) else { return false };
-        self.queue_mut(request.demand).running.remove(request.account, request.size());
-        true
+        if let Some(request) = self.running.remove(&number) {
+            self.queue_mut(request.demand).running.remove(request.account, request.size());
+        }
     }
 
     pub fn enqueue(&mut self, request: Request, waker: W, now: Instant) -> Place {
@@ -450,12 +434,9 @@ impl<W> Policy<W> {
     /// Begins a request that has been waiting, if there is room for the one whose turn it is.
     pub fn admit_next(&mut self, now: Instant) -> Option<W> {
         self.look_for_stall(now);
-        let is_stalled_overload = self.is_stalled(now) && now < self.of_ordinary.shedding_until;
-        let extension = self.goal * if is_stalled_overload { LEASE_EXTENSION_GOALS } else { 0 };
-        while let Some((end, number)) = self.leases.pop_front_if(|(end, _)| *end + extension <= now) {
-            if self.stop_counting(number) && self.is_stalled(end) {
-                self.stuck.insert(number);
-            }
+        let extension = self.goal * if self.is_overload_stalled(now) { LEASE_EXTENSION_GOALS } else { 0 };
+        while let Some((_, number)) = self.leases.pop_front_if(|(end, _)| *end + extension <= now) {
+            self.end(number);
         }
         self.reads.set_overdue_aside(self.goal.mul_f64(OVERDUE_GOALS), now);
         let passed_for = self.time_to_be_passed(now);
