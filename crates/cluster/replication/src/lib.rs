@@ -29,6 +29,7 @@
 //! shards/12-3/             the index of shard 3 of collection 12
 //! followed                 which log these come from, so that no other can have them deleted (`quarantine`)
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
+//! large-copies             those that were copied and may not fit in it (`lowered_limit`)
 //! ```
 
 mod erasure_reports;

@@ -4,10 +4,12 @@
 //! never restart. So the file `memory-limit` says, in decimal bytes, under which limit it has held its replicas.
 //! With a lower one it opens only those that fit. The others stay closed and untouched, and keep trying.
 //!
-//! The copy of a shard was accepted under a peer's limit. If it may not fit, the node acts as if its own had been lowered.
+//! The copy of a shard was accepted under a peer's limit. If it may not fit, it too is opened only if it does.
+//! The file `large-copies` lists those that have not yet been.
 //!
 //! A folder without the file counts as having had the present limit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,19 +17,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tideline_model::Result;
 use tideline_runtime::{Charge, Disk, Memory, Purpose};
-use tideline_state::Size;
+use tideline_state::{ShardRef, Size};
+use tideline_transport::{decode, encode};
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::replica::Replica;
 use crate::{ReplicaPhase, Replication};
 
 const FILE: &str = "memory-limit";
+const LARGE_COPIES_FILE: &str = "large-copies";
 /// A limit counts as the same unless it has fallen by more than this part. A machine's memory, which is the
 /// default, differs a little from one kernel to the next.
 const TOLERANCE_DIVISOR: u64 = 64;
 /// Replicas may take this much, however low the limit is.
 const LEAST_BYTES: u64 = 256 << 10;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that can't be opened holds a large copy up for no longer than this.
+const LONGEST_WAIT_FOR_OTHERS: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct LoweredLimit {
@@ -35,6 +42,7 @@ pub(crate) struct LoweredLimit {
     applies: AtomicBool,
     /// Replicas that opened side by side could each take half of the room, and all fail.
     turn: AsyncMutex<()>,
+    pub large_copies: AsyncMutex<BTreeSet<ShardRef>>,
 }
 
 impl LoweredLimit {
@@ -104,6 +112,11 @@ pub(crate) fn is_lowered(disk: &dyn Disk, limit_bytes: u64) -> bool {
     limit_bytes < recorded_bytes - recorded_bytes / TOLERANCE_DIVISOR
 }
 
+pub(crate) fn large_copies(disk: &dyn Disk) -> BTreeSet<ShardRef> {
+    let read = || decode(&disk.read(LARGE_COPIES_FILE).ok()??);
+    read().unwrap_or_default()
+}
+
 /// Returns whether it could. A full disk must not keep the node from starting.
 fn record(disk: &dyn Disk, limit_bytes: u64) -> bool {
     let written = disk.replace(FILE, format!("{limit_bytes}\n").as_bytes());
@@ -111,22 +124,51 @@ fn record(disk: &dyn Disk, limit_bytes: u64) -> bool {
 }
 
 impl Replication {
-    /// Reserves the memory for a copy of `disk_bytes`, by the `size` that its shard's replicas last reported. Without
-    /// room for that, replicas open only if they fit from now on, also after a restart.
-    pub(crate) async fn reserve_for_copy(self: &Arc<Self>, disk_bytes: u64, size: Size) -> Option<Charge> {
-        if self.lowered_limit.applies() {
-            return None;
-        }
+    /// Reserves the memory for a copy of `disk_bytes`, by what its shard's replicas last reported. Without room for
+    /// that, the replica opens only if it fits, also after a restart.
+    pub(crate) async fn reserve_for_copy(
+        &self,
+        shard: ShardRef,
+        disk_bytes: u64,
+        size: Size,
+    ) -> Option<Charge> {
         let bytes = size.memory_bytes + disk_bytes.saturating_sub(size.disk_bytes);
-        if let Ok(charge) = self.env.memory.reserve_for_copy(bytes) {
-            return Some(charge);
+        let charge = self.env.memory.reserve_for_copy(bytes).ok();
+        self.mark_as_large_copy(shard, charge.is_none()).await;
+        charge
+    }
+
+    pub(crate) async fn mark_as_large_copy(&self, shard: ShardRef, is_large: bool) {
+        let mut copies = self.lowered_limit.large_copies.lock().await;
+        let has_changed = if is_large { copies.insert(shard) } else { copies.remove(&shard) };
+        if has_changed {
+            let (disk, bytes) = (self.env.disk.clone(), encode(&*copies));
+            if let Err(error) = self.env.blocking(move || disk.replace(LARGE_COPIES_FILE, &bytes)).await {
+                tracing::debug!(%error, "can't record the large copies");
+            }
         }
-        let disk = self.env.disk.clone();
-        self.env.blocking(move || record(&*disk, u64::MAX)).await;
-        if !self.lowered_limit.applies.swap(true, Relaxed) {
-            tokio::spawn(self.clone().adopt_lowered_limit());
+    }
+
+    /// Waits for a replica's turn to open. It returns `None` if the replica may open without one, and need not fit.
+    pub(crate) async fn turn_to_open(&self, shard: ShardRef) -> Option<MutexGuard<'_, ()>> {
+        let limit = &self.lowered_limit;
+        if limit.large_copies.lock().await.contains(&shard) {
+            _ = timeout(LONGEST_WAIT_FOR_OTHERS, self.await_accepted_replicas()).await;
+            return Some(limit.turn.lock().await);
         }
-        None
+        limit.turn().await
+    }
+
+    /// Waits until the replicas that need not fit are open, since a large copy may have only what they leave.
+    async fn await_accepted_replicas(&self) {
+        loop {
+            let copies = self.lowered_limit.large_copies.lock().await.clone();
+            let is_awaited = |it: &Arc<Replica>| !copies.contains(&it.shard_ref) && it.is_yet_to_open();
+            if self.has_started_replicas() && !self.replicas().iter().any(is_awaited) {
+                return;
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
     }
 
     /// Makes a lowered limit the node's own, once all of its replicas serve within it.

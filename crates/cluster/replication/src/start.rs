@@ -74,13 +74,14 @@ impl Replication {
         let limit_bytes = self.env.memory.limit_bytes();
         let survey = move || {
             let on_disk = quarantine::with_damaged(&*disk, replica::on_disk(&*disk)?)?;
-            let is_lowered = lowered_limit::is_lowered(&*disk, limit_bytes);
+            let limit = (lowered_limit::is_lowered(&*disk, limit_bytes), lowered_limit::large_copies(&*disk));
             let followed = followed::read(&*disk)?;
-            io::Result::Ok((quarantine::marked(&*disk, on_disk.clone())?, on_disk, is_lowered, followed))
+            io::Result::Ok((quarantine::marked(&*disk, on_disk.clone())?, on_disk, limit, followed))
         };
-        let (marked, on_disk, is_lowered, followed) = self.env.blocking(survey).await?;
+        let (marked, on_disk, (is_lowered, large_copies), followed) = self.env.blocking(survey).await?;
         self.followed.set(followed);
         self.lowered_limit.set(is_lowered);
+        *self.lowered_limit.large_copies.lock().await = large_copies;
         self.quarantine.resume(marked);
         let parts = PartStore::open(self.env.clone(), &self.settings).await?;
         assert!(self.parts.set(parts).is_ok(), "the log of parts has two writers");

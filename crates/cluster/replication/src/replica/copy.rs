@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::driver::{FAILURES_BEFORE_DISCARDING, Files, ReplicaDriver};
-use super::{Goal, ReplicaPhase};
+use super::{Goal, Replica, ReplicaPhase};
 use crate::Replication;
 use crate::messages::{Request, Supply};
 use crate::peers::first_to_supply;
@@ -240,8 +240,18 @@ impl ReplicaDriver {
             space.resize(space.bytes().saturating_sub(chunk_bytes));
         }
         let size = self.replica.goal().and_then(|goal| goal.shard.size).unwrap_or_default();
-        let memory = self.node.reserve_for_copy(total_bytes, size).await;
+        let memory = self.node.reserve_for_copy(self.replica.shard_ref, total_bytes, size).await;
         env.blocking(move || import.install()).await.map(|()| memory)
+    }
+}
+
+impl Replica {
+    /// Whether it is closed, and will be opened from the files that it has.
+    pub(crate) fn is_yet_to_open(&self) -> bool {
+        let is_wanted = self.goal().is_some_and(|goal| !goal.shard.role.is_unchained());
+        let state = self.state.borrow();
+        let is_on_its_way = matches!(state.phase, ReplicaPhase::Starting | ReplicaPhase::Rejoining);
+        is_wanted && is_on_its_way && state.index.is_none() && !state.is_damaged
     }
 }
 

@@ -260,14 +260,19 @@ impl ReplicaDriver {
             return Ok(self.replica.index());
         }
         let node = self.node.clone();
-        let Some(_turn) = node.lowered_limit.turn().await else { return self.load(goal, files, None).await };
+        let Some(_turn) = node.turn_to_open(self.replica.shard_ref).await else {
+            return self.load(goal, files, None).await;
+        };
         let room = Arc::new(OpeningRoom::new(node.env.memory.clone()));
         let opened = self.load(goal, files, Some(room.clone())).await;
-        let opened = opened
-            .map_err(|error| error.within("opening under a lowered memory limit, or beside a large copy"));
+        let opened =
+            opened.map_err(|error| error.within("opening a large copy, or under a lowered memory limit"));
         let shortage = opened.as_ref().err().filter(|error| error.code == ErrorCode::MemoryFull).cloned();
         self.refused_bytes = shortage.is_some().then(|| room.wanted_bytes());
         self.replica.state.send_modify(|state| state.shortage = shortage);
+        if matches!(opened, Ok(Some(_))) {
+            node.mark_as_large_copy(self.replica.shard_ref, false).await;
+        }
         opened
     }
 

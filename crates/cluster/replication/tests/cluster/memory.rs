@@ -248,6 +248,33 @@ async fn a_node_opens_no_copy_that_only_its_larger_peers_have_room_for() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_that_does_not_fit_keeps_no_other_replica_closed_after_a_restart() {
+    let mut cluster = cluster().await;
+    cluster.memory_limit_bytes = LIMIT_BYTES;
+    cluster.replace_disk(1, MemoryDisk::default()).await;
+    cluster.create("other", 1, 3).await;
+    for number in 0..5 {
+        cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
+    }
+    cluster.await_collection_of_parts().await;
+    sleep(Duration::from_secs(5)).await;
+    let mut disk = cluster.kill(1);
+    for number in 0..30 {
+        cluster.try_write(batch(number, upsert), None).await.unwrap();
+    }
+    sleep(Duration::from_secs(30)).await;
+    // At the second start its own replica takes it past 90%, where a lowered limit would keep that closed.
+    for percent_full in [80, 89] {
+        cluster.start(1, disk);
+        let _full = cluster.node(1).env.memory.charge(LIMIT_BYTES / 100 * percent_full);
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.copied_bytes() > 0 && cluster.node(1).env.memory.used_bytes() <= LIMIT_BYTES);
+        assert_eq!(phases(&cluster, 1).last(), Some(&ReplicaPhase::Serving));
+        disk = cluster.kill(1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_node_gets_its_replicas_back_from_peers_with_the_same_limit() {
     let mut cluster = with_little_memory().await;
     fill(&mut cluster, upsert).await;
@@ -457,6 +484,10 @@ async fn full_with_a_large_file_of_patches() -> (Cluster, [Charge; 3]) {
 }
 
 async fn full_with(patches: Write) -> (Cluster, [Charge; 3]) {
+    filled(patched_with(patches).await)
+}
+
+async fn patched_with(patches: Write) -> Cluster {
     let cluster = cluster().await;
     let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
     cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
@@ -465,11 +496,10 @@ async fn full_with(patches: Write) -> (Cluster, [Charge; 3]) {
         cluster.node(SPARE).replication.write("wide", write, None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
-    let is_saved_everywhere = || {
-        let wide = cluster.collection("wide");
-        wide.shards[0].replicas.iter().all(|it| it.durable >= Some(wide.last_write))
-    };
-    until("every replica has saved the patches", is_saved_everywhere).await;
+    cluster
+}
+
+fn filled(cluster: Cluster) -> (Cluster, [Charge; 3]) {
     let memories = [1, 2, 3].map(|node| cluster.node(node).env.memory.clone());
     memories.iter().for_each(|memory| memory.set_limit(4 << 20));
     let charges = memories.map(|memory| memory.charge((4 << 20) / 20 * 17 - memory.used_bytes()));
@@ -504,17 +534,44 @@ async fn require_room_to_read_patches(cluster: &Cluster) {
 }
 
 async fn full_with_one_large_write_of_patches() -> (Cluster, [Charge; 3]) {
+    full_with(one_large_write_of_patches()).await
+}
+
+fn one_large_write_of_patches() -> Write {
     let patch = |id: u32| {
         let set = Operation::Set(Value::Keyword(id.to_string().repeat(256 << 10)));
         Change::Patch(Patch::new(id.to_string().into(), Edit::new([("note".to_owned(), set)].into())))
     };
-    full_with(Write::new((0..4).map(patch).collect())).await
+    Write::new((0..4).map(patch).collect())
+}
+
+/// The second node is filled before it has applied the patches. It then needs a copy, which doesn't fit.
+#[tokio::test(start_paused = true)]
+async fn a_purge_on_full_nodes_waits_only_for_the_one_that_has_no_room_for_its_replica() {
+    let (cluster, _full) = full_with_one_large_write_of_patches().await;
+    let purge = Write::new(vec![Change::Purge("0".into())]);
+    cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let erasing =
+        || Vec::from_iter(cluster.node(SPARE).log.cluster_state().erasing(&cluster.collection("wide")));
+    assert_eq!(erasing(), [NodeId(2)]);
+    let memory = cluster.node(2).env.memory.clone();
+    let limit_bytes = memory.limit_bytes();
+    memory.set_limit(u64::MAX);
+    until("the purge ends", || erasing().is_empty()).await;
+    assert!(memory.used_bytes() > limit_bytes, "the replica would have fitted");
 }
 
 /// With more memory the erasure ends, so nothing else holds it up.
 #[tokio::test(start_paused = true)]
 async fn a_full_node_erases_a_purged_document_from_a_large_file_of_patches() {
-    let (cluster, _full) = full_with_one_large_write_of_patches().await;
+    let cluster = patched_with(one_large_write_of_patches()).await;
+    let is_saved_everywhere = || {
+        let wide = cluster.collection("wide");
+        wide.shards[0].replicas.iter().all(|it| it.durable >= Some(wide.last_write))
+    };
+    until("every replica has saved the patches", is_saved_everywhere).await;
+    let (cluster, _full) = filled(cluster);
     let purge = Write::new(vec![Change::Purge("0".into())]);
     cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
     let is_erased_in_time = async || {
