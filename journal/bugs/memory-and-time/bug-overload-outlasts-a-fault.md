@@ -13,7 +13,8 @@ But after all replicas of one shard had been paused for 15 s, no search was in t
 3. The bound of 1,600 searches for a whole cluster was divided by the size of the grid of relays. A cluster of up to 32 nodes has none, so each of its nodes took 1,600.
 
 **Fix.** If a node is shedding, no search has ended for two goals, and the last ones found the cluster busy, it goes by their waits, and leases last eight goals.
-RESULTS
+In the admission model, stalled for half of the run, 45 to 62% of the highest rate is now served in time, against 19 to 26%.
+On five real nodes on two busy cores, with a shard's only replica paused for 15 s, answers were in time again at once, against over 6 s later (one run each).
 Our first form forgot the overload once the waiting searches had failed. It passed the models, and gained nothing on the real nodes.
 
 **An attempt that was undone.** That doesn't help a flood that begins during a stall, or a coordinator that has restarted. So we also divided the bound by the number of nodes, and counted searches past their lease against it while none ended.
