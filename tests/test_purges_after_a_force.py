@@ -4,6 +4,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from support import Cluster, eventually
 from test_archives import Case
 from test_runbook import force_recovery, replace_disks
@@ -40,7 +42,10 @@ def test_a_node_that_is_down_since_a_force_is_erasing_until_it_has_looked_at_its
         assert not has_the_text()
 
 
-def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_at_its_disk(tmp_path):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_at_its_disk(
+    tmp_path, is_removed
+):
     def has_the_text():
         return subprocess.run(["grep", "-rqs", "zzsecret", home / "data"]).returncode == 0
 
@@ -75,6 +80,9 @@ def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_a
         eventually("the purge", lambda: cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).is_success)
         eventually("the other nodes", lambda: set(erasing()) <= {"n4"})
         assert erasing() == ["n4"] and has_the_text()
-        cluster.start(3)
+        if is_removed:
+            cluster.run("cluster", "remove", "n4")
+        else:
+            cluster.start(3)
         eventually("the end of the purge", lambda: cluster.http.get(url).json().get("erasing") == [])
-        assert not has_the_text()
+        assert has_the_text() == is_removed

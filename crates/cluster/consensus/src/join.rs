@@ -40,6 +40,14 @@ impl Log {
         config.seeds.keys().chain(config.peers.keys()).chain([&self.context.me]).copied().collect()
     }
 
+    /// The configured nodes that may have joined in a stretch which a force has lost, with the names that `cluster add` gave them.
+    pub fn forgotten_nodes(&self, state: &ClusterState) -> Vec<(NodeId, String)> {
+        let is_forgotten = |&id: &NodeId| {
+            state.first_forced_at().is_some() && state.node(id).is_none() && !state.has_removed(id)
+        };
+        self.configured_nodes().into_iter().filter(is_forgotten).map(|id| (id, format!("n{id}"))).collect()
+    }
+
     pub(crate) fn has_joined(&self) -> bool {
         self.cluster_state().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
     }

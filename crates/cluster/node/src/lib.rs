@@ -260,6 +260,11 @@ impl Node {
             // This may repeat a removal that has not ended, and a removed node's name is forgotten.
             Err(error) if error.code == ErrorCode::NotFound => {
                 let cluster_state = self.log.cluster_state();
+                if let Some((node, _)) =
+                    self.log.forgotten_nodes(&cluster_state).into_iter().find(|it| it.1 == name)
+                {
+                    return self.commit(Command::RemoveNode(node)).await.map(drop);
+                }
                 let doubt = format!("{}, but a removed node may still vote", error.message);
                 self.await_leaving(|id| cluster_state.has_removed(id), doubt).await?;
                 return Err(error);

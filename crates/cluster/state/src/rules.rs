@@ -160,7 +160,10 @@ impl ClusterState {
         if self.removed_nodes.contains(&node) {
             return Ok(self.position);
         }
-        self.require_removable(node)?;
+        // An unknown node may have joined in a stretch that a force has lost.
+        if self.node(node).is_some() || self.first_forced_at().is_none() {
+            self.require_removable(node)?;
+        }
         Arc::make_mut(&mut self.nodes).remove(&node);
         Arc::make_mut(&mut self.removed_nodes).insert(node);
         self.forget_holder(at, node, at, &self.shards_lost_by(node, at));

@@ -189,10 +189,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         .extend(silent.filter(|node| cluster_state.may_keep_namesake(collection, node)).map(|it| it.spec.id));
     let mut erasing = Vec::from_iter(erasing.into_iter().filter_map(name_of));
     if cluster_state.first_forced_at().is_some_and(|it| it <= collection.last_purge()) {
-        let is_unknown = |&id: &_| cluster_state.node(id).is_none() && !cluster_state.has_removed(id);
-        erasing.extend(
-            app.node.log.configured_nodes().into_iter().filter(is_unknown).map(|id| format!("n{id}")),
-        );
+        erasing.extend(app.node.log.forgotten_nodes(&cluster_state).into_iter().map(|(_, name)| name));
     }
     CollectionBody {
         name: collection.name.to_string(),
