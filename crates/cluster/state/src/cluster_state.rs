@@ -89,8 +89,7 @@ pub struct DroppedSeals {
     pub keys: Option<Arc<ScopeKeys>>,
     /// The sealed writes, oldest first.
     pub sealed: Arc<Vec<ChainLink>>,
-    /// Its last write, unless that came from an archive. The drop may be that of a forgery, restored by mistake.
-    pub last: Option<ChainLink>,
+    pub last: ChainLink,
     /// The last snapshot before the drop.
     pub through: Snapshot,
     pub lost: Vec<SnapshotRange>,

@@ -49,18 +49,19 @@ impl ClusterState {
 
     /// Keeps the seals of a collection that is being dropped, if it may have had any.
     pub(crate) fn remember_seals(&mut self, at: Snapshot, collection: &Collection) {
-        if collection.sealed.is_empty() && collection.upgraded_after.is_none() {
+        // A restored one may be a forgery that is dropped for that very reason.
+        if collection.origin.is_some() || collection.sealed.is_empty() && collection.upgraded_after.is_none()
+        {
             return;
         }
         let sealed = &collection.sealed;
-        let is_own = collection.origin.as_ref().is_none_or(|origin| origin.chain != collection.chain);
         let dropped = DroppedSeals {
             id: collection.id,
             name: collection.name.clone(),
             schema: collection.schema.clone(),
             keys: collection.scope_chains.as_ref().map(|chains| chains.keys.clone()),
             sealed: sealed[sealed.len().saturating_sub(MAX_SEALS_OF_A_DROP)..].to_vec().into(),
-            last: is_own.then_some(ChainLink { number: collection.last_write, chain: collection.chain }),
+            last: ChainLink { number: collection.last_write, chain: collection.chain },
             through: Snapshot(at.0 - 1),
             lost: self.lost_snapshots(collection),
         };

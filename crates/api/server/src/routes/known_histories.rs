@@ -68,10 +68,10 @@ pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &Cluster
 
 fn history_of_dropped(dropped: &DroppedSeals) -> KnownHistory {
     let DroppedSeals { name, schema, keys, sealed, last, through, lost, .. } = dropped;
-    let chains = BTreeMap::from_iter(sealed.iter().chain(last).map(|link| (link.number, link.chain)));
+    let chains = BTreeMap::from_iter(sealed.iter().chain([last]).map(|link| (link.number, link.chain)));
     let mask = dropped.chain_mask().anchored(chains.clone());
     let history = KnownHistory::new((name, schema, keys.as_deref()), *through, chains, mask);
-    let gap = Some((Snapshot(0), last.map_or(*through, |link| link.number)));
+    let gap = Some((Snapshot(0), last.number));
     KnownHistory { gap, lost: lost.clone(), ..history }
 }
 
