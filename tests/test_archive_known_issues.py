@@ -1,7 +1,13 @@
 """The open bugs of archives and receipts."""
 
+import json
+from pathlib import Path
+
 import pytest
 
+from support import Cluster
+from test_archives import Case
+from test_disclose import assert_verdict
 from test_disclose_keeps_back import searched_and_purged
 
 pytestmark = pytest.mark.xfail(
@@ -9,5 +15,30 @@ pytestmark = pytest.mark.xfail(
 )
 
 
+def test_a_scope_beyond_the_limit_on_chains_has_a_root_in_its_receipts(tmp_path):
+    with Cluster(tmp_path / "lone", nodes=1) as cluster:
+        case = Case(cluster, shards=1, attributes={"matter": "keyword"}, cluster_by="matter")
+        for first in range(0, 140_000, 10_000):
+            names = map(str, range(first, first + 10_000))
+            cluster.client().collection(case.name).write(
+                [{"id": it, "attributes": {"matter": it}} for it in names]
+            )
+        assert "scope_root" in case.ok("POST", "/search", {"scope": "139999"})["receipt"]
+
+
 def test_a_package_has_no_purged_text_that_reads_as_keywords_of_a_shown_document(cluster):
     cluster.refuse(*searched_and_purged(cluster, "list price", "list price", is_deleted=True)[1])
+
+
+def test_a_backup_of_a_restored_collection_verifies_after_its_drop(tmp_path):
+    with Cluster(tmp_path / "lone", nodes=1) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        case.backup()
+        case.drop_and_restore()
+        case.write("b")
+        Path("answer.json").write_text(json.dumps(case.ok("POST", "/search", {})))
+        case.backup()
+        case.ok("DELETE", "")
+        Path("signers.json").write_text(cluster.run("signers", "--rotate"))
+    assert_verdict("answer.json", 0, flags=["--archive=archive"])

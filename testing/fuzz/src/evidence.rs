@@ -56,8 +56,7 @@ pub fn archive(input: &[u8]) {
     in_place_of(&ARCHIVE, [MANIFEST, ANSWERS, SIGNERS], input, verify_archive);
     if let Ok(mut chains) = ScopeChains::from_bytes(input) {
         chains.add_attributes(Snapshot(99), &sample::schema());
-        let scope = tideline_model::scope_chain::ScopeId::of(&tideline_model::Value::Keyword("m1".into()));
-        chains.root(scope, Snapshot(99), chains.of_scope(scope));
+        chains.root(&tideline_model::Value::Keyword("m1".into()), Snapshot(99), Snapshot(99));
     }
 }
 

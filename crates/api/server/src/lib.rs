@@ -20,7 +20,6 @@ mod oidc;
 mod reply;
 mod responses;
 mod routes;
-mod scope_roots;
 mod shedding;
 mod stalls;
 mod weighing;
@@ -57,7 +56,6 @@ struct App {
     name: String,
     node: Arc<Node>,
     archiving: Arc<Archiving>,
-    scope_roots: scope_roots::ScopeRoots,
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
     key_history: KeyHistory,
@@ -127,7 +125,6 @@ pub async fn serve(
     let env = node.env.clone();
     let scheduler = node.engine.scheduler().clone();
     let app = Arc::new(App {
-        scope_roots: scope_roots::ScopeRoots::new(node.clone()),
         archiving: Archiving::start(node.clone(), name.clone(), archives),
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tideline_consensus::Log;
-use tideline_model::scope_chain::{BaseSum, ChainId, Link, ScopeId, ScopeKeys};
+use tideline_model::scope_chain::{
+    BaseSum, ChainId, Link, ScopeId, ScopeKeys, ScopePage, Tracer, events_of_document,
+};
 use tideline_model::{CollectionId, Digest, NodeId, Result, Value};
 use tideline_replication::{Replication, ScopeQuestion};
 use tideline_runtime::Env;
@@ -121,17 +123,28 @@ impl ScopeChainer {
         keys: &Arc<ScopeKeys>,
         scope: &Value,
     ) -> Result<Sums> {
-        let add = |mut sums: Sums, events: Vec<(_, _, _)>| {
-            self.env.compute_in(Lane::Long, move || {
-                events
-                    .iter()
-                    .for_each(|(number, chain, event)| sums.entry(*chain).or_default().add(*number, event));
-                Ok(sums)
-            })
-        };
-        self.replication
-            .events_of_scope(collection, (shard, keys.since), keys, scope)
-            .try_fold(Sums::new(), add)
-            .await
+        let (mut sums, mut after) = (Sums::new(), None);
+        loop {
+            let question =
+                ScopeQuestion::Page { scope: scope.clone(), after, erased_with: Some(keys.clone()) };
+            let ScopePage { histories, through_id } =
+                self.replication.ask_about_scopes(collection, (shard, keys.since), question).await?;
+            let (keys, schema, scope) = (keys.clone(), collection.schema.clone(), ScopeId::of(scope));
+            let add = move || {
+                let (tracer, cluster_by) =
+                    (&mut Tracer::new(&keys), schema.cluster_by.as_deref().unwrap_or_default());
+                for history in &histories {
+                    for (index, chain, event) in events_of_document(tracer, (cluster_by, scope), history) {
+                        sums.entry(chain).or_default().add(history[index].0, &event);
+                    }
+                }
+                sums
+            };
+            sums = self.env.compute_in(Lane::Long, add).await;
+            after = through_id;
+            if after.is_none() {
+                return Ok(sums);
+            }
+        }
     }
 }

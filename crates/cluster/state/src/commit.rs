@@ -58,10 +58,6 @@ pub struct Commit {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScopeLinks {
     pub links: Vec<Link>,
-    /// The links of the scopes that have no room for chains, unless there are no such scopes or too many links.
-    /// Older programs drop this, so nodes may differ in it, and no rule may read it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub spilled: Option<Vec<Link>>,
     /// How many attributes the collection had. A version's digest has a field for each.
     pub attributes: usize,
     /// The snapshot at which the ids' homes were looked up.

@@ -129,10 +129,7 @@ impl Collection {
 
     pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit) {
         if let Some((chains, scopes)) = self.scope_chains.as_mut().zip(commit.scopes.as_ref()) {
-            let chains = Arc::make_mut(chains);
-            chains.extend(at, &scopes.links);
-            let all = scopes.spilled.as_ref().map(|spilled| scopes.links.iter().chain(spilled).copied());
-            chains.spill(at, self.chain, all);
+            Arc::make_mut(chains).extend(at, &scopes.links);
         }
     }
 }

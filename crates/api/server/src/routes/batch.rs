@@ -6,7 +6,6 @@ use std::time::SystemTime;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use futures::future::try_join_all;
 use tideline_api::{BatchRequest, BatchResponse, SearchRequest, Sentence, parse};
 use tideline_model::{Answer, Error, ErrorCode, Held, Result, Snapshot};
 use tideline_scheduler::RequestContext;
@@ -23,7 +22,6 @@ use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, with_audited_snapshot};
 use crate::responses::answer_bytes;
-use crate::scope_roots::SCOPES_AT_ONCE;
 use crate::weighing::check_could_rerun;
 
 /// The limit on all answers together, on a large machine. It is that of one search's documents.
@@ -101,10 +99,7 @@ pub async fn search_all(
     let take = |place, answer, context: &RequestContext| answers.take(place, answer, context);
     let snapshot = app.node.searcher.search_all(&name, snapshot, searches, options, take).await?;
     let key = deadline.cover(app.node.signer.key()).await?;
-    let Answers { mut forms, answers, bytes, held, .. } = answers;
-    for some in forms.chunks_mut(SCOPES_AT_ONCE) {
-        try_join_all(some.iter_mut().map(|form| form.add_root(&app, &name, snapshot, deadline))).await?;
-    }
+    let Answers { forms, answers, bytes, held, .. } = answers;
     // The response's own share takes over. On a full node, both would not fit.
     drop(held);
     let (collection, bytes) = (name.clone(), bytes + request_bytes);

@@ -1,23 +1,17 @@
 //! Completes a receipt with what depends on its caller and its scope.
 
 use tideline_api::Receipt;
-use tideline_model::Version;
-use tideline_model::scope_chain::ScopeRoot;
+use tideline_model::{Value, Version};
 use tideline_node::Node;
 
 use crate::auth::Caller;
 
 /// Names the caller. If the answer is of only a part of the collection, this also masks the hash chain, which covers the
 /// other parts too, and adds the root of the scope. Nodes of cluster version 4 could rerun neither.
-pub(super) fn issued_to(
-    caller: &Caller,
-    node: &Node,
-    (has_scope, root): (bool, Option<ScopeRoot>),
-    receipt: Receipt,
-) -> Receipt {
+pub(super) fn issued_to(caller: &Caller, node: &Node, scope: Option<Value>, receipt: Receipt) -> Receipt {
     let receipt = Receipt { asked_by: caller.name().map(str::to_owned), ..receipt };
     let cluster_state = node.log.cluster_state();
-    let is_of_a_part = has_scope || caller.grant().is_confined();
+    let is_of_a_part = scope.is_some() || caller.grant().is_confined();
     if !is_of_a_part || cluster_state.version() < Version::V5 {
         return receipt;
     }
@@ -25,5 +19,8 @@ pub(super) fn issued_to(
     else {
         return receipt.masked(Default::default(), Default::default(), None);
     };
+    let chains = collection.scope_chains.as_ref().zip(scope);
+    let root =
+        chains.and_then(|(chains, scope)| chains.root(&scope, receipt.snapshot, collection.last_write));
     receipt.masked(collection.chain_mask(), collection.last_write, root)
 }

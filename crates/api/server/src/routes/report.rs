@@ -96,9 +96,7 @@ async fn report(
     let reported = app.node.searcher.report(name, report.clone(), options).await?;
     let key = deadline.cover(app.node.signer.key()).await?;
     let receipt = Receipt::for_report(name, &request, &reported, asked_at);
-    let scope = report.scope.clone().map(|scope| scope.value);
-    let root = app.scope_roots.root(name, scope, receipt.snapshot, deadline.time_left()).await?;
-    let receipt = issued_to(&caller, &app.node, (report.scope.is_some(), root), receipt);
+    let receipt = issued_to(&caller, &app.node, report.scope.clone().map(|scope| scope.value), receipt);
     let findings = request.findings(&report.read_under(reported.token_rule)?, reported.figures);
     send(app, findings, receipt, move |receipt, findings| {
         Receipt { digest: findings.digest().to_string(), ..receipt }.signed(&key)

@@ -9,8 +9,7 @@ use axum::response::Response;
 use tideline_api::{
     Done, HiddenBody, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse,
 };
-use tideline_model::scope_chain::ScopeRoot;
-use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search, Snapshot, Version};
+use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search, Version};
 use tideline_node::Node;
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
@@ -20,8 +19,7 @@ use super::Shared;
 use super::embed::{Parsed, embed_sentences};
 use super::receipts::issued_to;
 use super::second_snapshot::SecondSnapshot;
-use crate::App;
-use crate::auth::{Caller, Deadline, KeyWait};
+use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::observe::milliseconds_by_phase;
@@ -45,7 +43,6 @@ pub(super) struct ReplyForm {
     has_profile: bool,
     pub skips_hidden: bool,
     pub hidden: Option<HiddenBody>,
-    root: Option<Box<ScopeRoot>>,
 }
 
 impl SearchParts {
@@ -60,7 +57,6 @@ impl SearchParts {
             has_profile: asked.profile,
             skips_hidden,
             hidden: None,
-            root: None,
         };
         Ok(Self { form, is_watched, search, asked })
     }
@@ -72,19 +68,6 @@ impl ReplyForm {
             answer.profile.disk_reads = RequestContext::current().disk_reads();
             answer.profile.ms = milliseconds_by_phase(context);
         }
-    }
-
-    /// Gets the root of the search's scope, for its receipt.
-    pub async fn add_root(
-        &mut self,
-        app: &App,
-        name: &str,
-        snapshot: Snapshot,
-        deadline: Deadline,
-    ) -> tideline_model::Result<()> {
-        let scope = self.request.scope.clone().map(Into::into);
-        self.root = app.scope_roots.root(name, scope, snapshot, deadline.time_left()).await?.map(Box::new);
-        Ok(())
     }
 
     /// The JSON of the reply, with a signed receipt.
@@ -100,7 +83,7 @@ impl ReplyForm {
         let request = if may_go_back { self.request.for_version_4() } else { self.request };
         let receipt =
             Receipt { hidden: self.hidden, ..Receipt::new(collection, &request, &answer, asked_at) };
-        let receipt = issued_to(caller, node, (request.scope.is_some(), self.root.map(|it| *it)), receipt);
+        let receipt = issued_to(caller, node, request.scope.map(Into::into), receipt);
         SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile)
     }
 }
@@ -157,7 +140,6 @@ pub async fn search(
     let candidates = app.responses.reserve(&search)?;
     // This future is large. Boxed, it isn't copied by each layer above, and costs a refusal nothing.
     let mut answer = Box::pin(app.node.searcher.search(&name, search, options)).await?;
-    Box::pin(form.add_root(&app, &name, answer.snapshot, deadline)).await?;
     form.add_times(&mut answer, &RequestContext::current());
     let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();

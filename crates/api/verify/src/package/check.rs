@@ -6,9 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tideline_api::SignerList;
-use tideline_model::scope_chain::{Chains, Ledger, ScopeId, root, settings_digest, sha256};
+use tideline_model::scope_chain::{ScopeId, root, settings_digest, sha256};
 use tideline_model::{Digest, Salt, Snapshot};
 
+use super::ledger::{Chains, Ledger};
 use super::manifest::{Entry, ListedAttribute, ListedChain, MANIFEST, Manifest};
 use super::record::Record;
 use super::unpack::Unpacker;

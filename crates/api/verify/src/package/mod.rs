@@ -7,6 +7,7 @@ mod check;
 mod contents;
 mod fusion;
 mod history;
+mod ledger;
 mod manifest;
 mod pack;
 mod policy;

@@ -10,14 +10,15 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tideline_api::Receipt;
 use tideline_model::scope_chain::{
-    ChainId, Chains, Event, EventKind, Ledger, ScopeId, ScopeKeys, Tracer, events_of_document,
-    operation_bytes, salted, sha256,
+    ChainId, Event, EventKind, ScopeId, ScopeKeys, Tracer, events_of_document, operation_bytes, salted,
+    sha256,
 };
 use tideline_model::{Change, DocId, Query, Schema, Scope, Snapshot, Value};
 
 use super::contents::Contents;
 use super::fusion;
 use super::history::{Histories, History, changes_by_version, versions_of};
+use super::ledger::{Chains, Ledger};
 use super::manifest::{Entry, ListedAttribute, ListedChain, Manifest, Settings, VERSION};
 use super::policy::{Policy, Screen, States};
 use super::purged::{PurgedParts, purged_parts};

@@ -7,15 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tideline_model::scope_chain::{
-    ChainId, Event, Homes, ScopeChains, ScopeId, ScopeKeys, ScopePage, Tracer, WriteEvents,
-    events_of_document,
-};
-use tideline_model::{Change, CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot, Value};
+use tideline_model::scope_chain::{Homes, ScopeChains, WriteEvents};
+use tideline_model::{Change, CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_scheduler::{Lane, charged};
 use tideline_state::{Collection, Concern, IdHashes, ScopeLinks, ShardRef, ShardState};
@@ -207,35 +203,6 @@ impl Replication {
         self.transcode(answer.len() as u64, move || decode(&answer)).await.ok_or_else(|| unanswered(shard.0))
     }
 
-    /// The events of a scope in one shard up to a snapshot, page by page, each with its write's number.
-    pub fn events_of_scope<'a>(
-        &'a self,
-        collection: &'a Collection,
-        shard: (ShardRef, Snapshot),
-        keys: &'a Arc<ScopeKeys>,
-        scope: &'a Value,
-    ) -> impl Stream<Item = Result<Vec<(Snapshot, ChainId, Event)>>> + Send + 'a {
-        futures::stream::try_unfold(Some(None), move |next| async move {
-            let Some(after) = next else { return Ok(None) };
-            let question =
-                ScopeQuestion::Page { scope: scope.clone(), after, erased_with: Some(keys.clone()) };
-            let ScopePage { histories, through_id } =
-                self.ask_about_scopes(collection, shard, question).await?;
-            let (keys, schema, scope) = (keys.clone(), collection.schema.clone(), ScopeId::of(scope));
-            let trace = move || {
-                let (tracer, cluster_by) =
-                    (&mut Tracer::new(&keys), schema.cluster_by.as_deref().unwrap_or_default());
-                let mut all = Vec::new();
-                for history in &histories {
-                    let events = events_of_document(tracer, (cluster_by, scope), history).into_iter();
-                    all.extend(events.map(|(index, chain, event)| (history[index].0, chain, event)));
-                }
-                all
-            };
-            Ok(Some((self.env.compute_in(Lane::Long, trace).await, through_id.map(Some))))
-        })
-    }
-
     /// Like [`Self::ask_about_scopes`], for an answer that is only passed on.
     pub async fn encoded_answer_about_scopes(
         &self,
@@ -284,9 +251,6 @@ impl Replication {
     }
 }
 
-/// A commit leaves out more links than these of scopes without chains. The nodes then read such scopes again.
-const MAX_SPILLED_LINKS: usize = 4096;
-
 /// `ids` are those that the commit has.
 fn links_of(
     chains: &ScopeChains,
@@ -305,7 +269,7 @@ fn links_of(
             moves |= home.is_some() && step.next_home(home) != home;
         }
     }
-    let (links, spilled): (Vec<_>, Vec<_>) = events.into_links().partition(|link| chains.covers(link.0));
+    let links = Vec::from_iter(events.into_links().filter(|link| chains.covers(link.0)));
     if links.len() > ScopeChains::MAX_CHAINS {
         let most = ScopeChains::MAX_CHAINS;
         let message = format!(
@@ -318,7 +282,6 @@ fn links_of(
     let ids = ids.unwrap_or_else(|| IdHashes::of_all(all));
     let links = Arc::new(ScopeLinks {
         links,
-        spilled: Some(spilled).filter(|it| chains.has_overflowed() && it.len() <= MAX_SPILLED_LINKS),
         attributes: steps.keys.attribute_count(),
         homes_at: homes.iter().map(|homes| homes.at).min().unwrap_or(Snapshot(u64::MAX)),
         rehomed: (rehomed.len() < ids.count()).then(|| IdHashes::of(rehomed.into_iter())).flatten(),

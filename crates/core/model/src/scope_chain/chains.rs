@@ -5,13 +5,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::keys::ScopeKeys;
-use super::ledger::Chains;
-use super::spill::Spill;
-use super::{Chain, ChainId, Link, ScopeId, attribute_digest, root, settings_digest};
-use crate::{Digest, Error, Result, Salt, Schema, Snapshot};
+use super::{Chain, ChainId, ScopeId, attribute_digest, root, settings_digest};
+use crate::{Digest, Error, Result, Salt, Schema, Snapshot, Value};
 
 /// Every command copies the cluster state. A copy shares all the buckets that the command leaves alone.
 const BUCKETS: usize = 128;
+
+/// A digest for one chain: that of a write's events, or of the chain's base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link(pub ScopeId, pub ChainId, pub Digest);
 
 /// What a scoped receipt says of its scope's chains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +35,6 @@ pub struct ScopeChains {
     /// Whether a chain has been refused for lack of room. From then on, a scope that has no chains may have had writes.
     has_overflowed: bool,
     table: Table,
-    #[serde(skip)]
-    spill: Spill,
 }
 
 type Entry = (ScopeId, ChainId, Chain);
@@ -74,8 +74,7 @@ impl ScopeChains {
     pub fn new(secret: Digest, since: Snapshot, schema: &Schema) -> Self {
         let keys = Arc::new(ScopeKeys { secret, since, attributes: Vec::new() });
         let (settings, table) = (Digest::default(), Table::from(Vec::new()));
-        let mut chains =
-            Self { keys, settings, has_bases: false, has_overflowed: false, table, spill: Spill::default() };
+        let mut chains = Self { keys, settings, has_bases: false, has_overflowed: false, table };
         chains.add_attributes(Snapshot(0), schema);
         chains
     }
@@ -110,27 +109,6 @@ impl ScopeChains {
         links.iter().for_each(|link| self.update(link, |chain| chain.extend(number, link.2)));
     }
 
-    /// Whether some scopes have no room for their chains.
-    pub fn has_overflowed(&self) -> bool {
-        self.has_overflowed
-    }
-
-    /// Notes a write for [`Self::advance`], once it has extended the chains. `chain` is the collection's after it, and
-    /// `links` are all that it has, if those are known.
-    pub fn spill(&mut self, number: Snapshot, chain: Digest, links: Option<impl Iterator<Item = Link>>) {
-        let mut spill = std::mem::take(&mut self.spill);
-        if let Some(links) = links {
-            spill.push(number, chain, links.filter(|link| !self.covers(link.0)));
-            self.spill = spill;
-        }
-    }
-
-    /// Takes the chains of a scope that was not covered when the collection's chain was `from`, and adds the writes
-    /// since. Returns `false` if those are no longer known.
-    pub fn advance(&self, scope: ScopeId, from: Digest, chains: &mut Chains) -> bool {
-        self.spill.advance(scope, from, chains)
-    }
-
     pub fn set_bases(&mut self, bases: &[Link]) {
         bases.iter().for_each(|link| self.update(link, |chain| chain.base = link.2));
     }
@@ -156,25 +134,18 @@ impl ScopeChains {
         self.table.count = others + bucket.len();
     }
 
-    /// Whether receipts at this snapshot get roots.
-    pub fn have_roots_at(&self, snapshot: Snapshot) -> bool {
-        self.has_bases && self.keys.since <= snapshot
-    }
-
-    /// The root of a scope that has these `chains` now. `at` is the later of its receipt's snapshot and the last write.
+    /// The root for a receipt at `snapshot`, unless the chains don't cover that. `last_write` is the collection's.
     ///
     /// The root is that of the present even for an old snapshot, so no past state of a chain has to be kept. It changes
     /// with every write to the collection, and so doesn't tell which scopes exist, or which one was written to.
-    pub fn root(
-        &self,
-        scope: ScopeId,
-        at: Snapshot,
-        chains: impl Iterator<Item = (ChainId, Chain)> + Clone,
-    ) -> ScopeRoot {
-        let as_of = at.max(self.keys.attributes.last().map(|(_, added)| *added).unwrap_or_default());
+    pub fn root(&self, scope: &Value, snapshot: Snapshot, last_write: Snapshot) -> Option<ScopeRoot> {
+        let scope = ScopeId::of(scope);
+        (self.has_bases && self.keys.since <= snapshot && self.covers(scope)).then_some(())?;
+        let last_added = self.keys.attributes.last().map(|(_, added)| *added).unwrap_or_default();
+        let (as_of, chains) = (snapshot.max(last_write).max(last_added), self.of_scope(scope));
         let (salt, salts) = self.keys.root_salts(scope, as_of, chains.clone().count());
         let salted = chains.zip(salts).map(|((id, chain), salt)| (id, chain.salted(salt)));
-        ScopeRoot { root: root(self.settings, scope, as_of, salted), as_of, salt }
+        Some(ScopeRoot { root: root(self.settings, scope, as_of, salted), as_of, salt })
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use sha2::{Digest as _, Sha256};
 
+use super::chains::Link;
 use super::keys::{ScopeKeys, Tracer};
-use super::{ChainId, Link, ScopeId, salted};
+use super::{ChainId, ScopeId, salted};
 use crate::{Change, Digest, DocId, ErasedScope, Snapshot, Traces};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,18 +11,15 @@ mod base;
 mod chains;
 mod event;
 mod keys;
-mod ledger;
 mod mask;
-mod spill;
 
 use std::cmp::Ordering;
 
 pub use answers::{Homes, ScopePage};
 pub use base::BaseSum;
-pub use chains::{ScopeChains, ScopeRoot};
+pub use chains::{Link, ScopeChains, ScopeRoot};
 pub use event::{Event, EventKind, Step, WriteEvents, events_of_document};
 pub use keys::{ScopeKeys, Tracer, operation_bytes};
-pub use ledger::{Chains, Ledger};
 pub use mask::ChainMask;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -69,10 +66,6 @@ impl ChainId {
         usize::from(self.0).checked_sub(1)
     }
 }
-
-/// A digest for one chain: that of a write's events, or of the chain's base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Link(pub ScopeId, pub ChainId, pub Digest);
 
 /// One chain at some moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::base::BaseSum;
-use super::event::Event;
-use super::{Chain, ChainId};
-use crate::Snapshot;
+use rayon::prelude::*;
+use tideline_model::Snapshot;
+use tideline_model::scope_chain::{BaseSum, Chain, ChainId, Event};
 
-pub type Chains = BTreeMap<ChainId, Chain>;
+pub(super) type Chains = BTreeMap<ChainId, Chain>;
 
-pub struct Ledger {
+pub(super) struct Ledger {
     /// Events up to this write count in the chains' bases.
     since: Snapshot,
     bases: BTreeMap<ChainId, BaseSum>,
@@ -35,7 +34,8 @@ impl Ledger {
 
     /// For each of these snapshots, the chains that had any event by then.
     pub fn chains_as_of(mut self, snapshots: BTreeSet<Snapshot>) -> BTreeMap<Snapshot, Chains> {
-        self.later.sort_unstable_by(|a, b| (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| a.2.quick_order(&b.2)));
+        self.later
+            .par_sort_unstable_by(|a, b| (a.0, a.1).cmp(&(b.0, b.1)).then_with(|| a.2.quick_order(&b.2)));
         let based = |(&id, sum): (&ChainId, &BaseSum)| (id, Chain { base: sum.digest(), ..Chain::default() });
         let mut chains: Chains = self.bases.iter().map(based).collect();
         let mut writes = self.later.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).peekable();
