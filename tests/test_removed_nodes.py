@@ -15,6 +15,7 @@ def test_a_removed_node_can_read_no_later_write(tmp_path, removed):
         others.create_collection("mail").write([{"id": "a", "text": "advice"}])
 
         def check():
+            eventually("it to follow the log", lambda: "mail" in cluster.http.get(f"{url}/v1/cluster").text)
             for request in "GET /v1/collections/mail/documents/a", "DELETE /v1/collections/mail":
                 refusal = send(cluster, cluster.key, request, node=removed)
                 assert refusal.status_code == 503 and "has been removed" in refusal.text
