@@ -177,6 +177,21 @@ def test_a_purge_that_is_repeated_for_each_of_several_archives_ends_their_failur
     assert repeat("vault", "ac") == ["archive", "offsite"]
 
 
+def test_a_purge_of_unknown_ids_hides_no_later_one(cluster, lone_node):  # noqa: F811
+    elsewhere = Case(cluster, shards=1)
+    elsewhere.write("a", "secret")
+    elsewhere.purge("old")
+    elsewhere.backup()
+    lone_node.run("restore", "--archive=archive")
+    case = Case(lone_node, elsewhere.name)
+    case.purge("a")
+    case.backup("fresh")
+    for archive in ["archive", "fresh", "archive"]:
+        case.drop_and_restore(archive)
+        case.purge("b")
+    assert "has undone the purge" in lone_node.spawn("backup", "--archive=archive").communicate()[1]
+
+
 @pytest.mark.parametrize("was_encrypted", [False, True])
 def test_backups_fail_until_the_files_that_an_encryption_replaced_are_deleted(
     cluster,

@@ -129,6 +129,8 @@ impl ClusterState {
         purges.retain(|it| it.ids.as_ref().is_none_or(|ids| ids.count() > 0));
         // Those that a restore has undone stay until they have been repeated.
         let mut standing = Vec::from_iter(purges.extract_if(.., |it| !is_among(it.number, &lost)));
+        // A purge that was undone and stands again is out of its place.
+        standing.sort_by_key(|it| it.number);
         shorten(&mut standing);
         purges.append(&mut standing);
         self.forget_purged_ids_besides(&collection);
