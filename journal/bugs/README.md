@@ -184,6 +184,15 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Seeds on copies from before their first start founded a second cluster](log-and-replicas/bug-seeds-found-a-second-cluster.md)
 - [Five hosts in three zones stopped when the zone with three of them was lost](log-and-replicas/bug-three-of-five-votes-in-one-zone.md)
 - [Checks that no longer ran, and showed no bug once they did](log-and-replicas/checks-that-showed-no-bug.md)
+- [An interrupted salvage left a cut file under its final name](log-and-replicas/bug-cut-salvage-looks-whole.md)
+- [A client's first request could undo a later change](log-and-replicas/bug-first-request-is-undated.md)
+- [A force carried out a drop or a purge that only the surviving voter had](log-and-replicas/bug-force-commits-a-lone-drop.md)
+- [A late cancellation ended a split that had been asked for again](log-and-replicas/bug-late-cancellation-ends-a-repeated-split.md)
+- [A damaged voter asked for a migration](log-and-replicas/bug-log-cut-off-before-its-id.md)
+- [A request that waited inside a node undid what came after it](log-and-replicas/bug-request-waits-inside-a-node.md)
+- [A client applied a write again, to a new collection of the same name](log-and-replicas/bug-retry-reaches-a-namesake.md)
+- [A damaged replica that was behind kept a lost shard from being restored](log-and-replicas/bug-unchecked-replica-hides-a-loss.md)
+- [`status` said that any zone can be lost beside a failing disk](log-and-replicas/bug-zone-verdict-beside-a-failing-disk.md)
 
 ## Import and export
 
@@ -363,6 +372,16 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Mail with a malformed date silently got none](import-and-export/bug-malformed-date-is-dropped-silently.md)
 - [A renamed mailbox brought purged mail back](import-and-export/bug-renamed-mailbox-brings-purged-mail-back.md)
 - [An upload stopped when the main thread ended](import-and-export/bug-upload-after-the-main-thread.md)
+- [What was added to an export was read as if it had been exported](import-and-export/bug-columns-added-to-an-export.md)
+- [An edit of an export changed its untouched cells](import-and-export/bug-edits-hide-an-export.md)
+- [Importing an unedited export erased the names of recipients](import-and-export/bug-export-erases-names.md)
+- [Ctrl-C in `disclose` left documents beside the output](import-and-export/bug-interrupted-disclosure-leaves-documents.md)
+- [A link to a search showed the hits of a rerun](import-and-export/bug-link-shows-a-reruns-hits.md)
+- [A valid text was refused although its encoding was named](import-and-export/bug-named-encoding-is-doubted.md)
+- [Python took a DataFrame's column for a whole table](import-and-export/bug-series-taken-for-a-table.md)
+- [A first message stays out of the thread of its subject (open in part)](import-and-export/bug-subjects-thread-is-split.md)
+- [The console exported a document with a value that its user had withheld](import-and-export/bug-withheld-value-is-added-later.md)
+- [“Withhold them” brought other documents and fields into an export](import-and-export/bug-withholding-replaces-the-result.md)
 
 ## Archives, receipts and purges
 
@@ -480,6 +499,10 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The kept files of a lost collection kept every purge from ending](archives-and-purges/bug-lost-collection-stops-all-purges.md)
 - [For a shard that served, `restore --lost-shard` said to drop the collection](archives-and-purges/bug-lost-shard-advises-a-drop.md)
 - [A restore that went on with a fork's archive swallowed a write](archives-and-purges/bug-restore-goes-on-with-a-fork.md)
+- [A purge from before the upgrade was forgotten once a restore had undone it](archives-and-purges/bug-earlier-purge-is-not-owed.md)
+- [A purge didn't reach the files that a force had kept before cluster version 5](archives-and-purges/bug-purge-misses-old-kept-replicas.md)
+- [With two archives, repeating a purge for one made the other's backups fail](archives-and-purges/bug-two-archives-owe-each-others-purge.md)
+- [An undone purge counted as repeated although some of its documents were back](archives-and-purges/bug-undone-purge-is-sampled.md)
 
 ## Access and connections
 
@@ -552,6 +575,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A confined key overrode a patch that was made while it could not see the document](access/bug-override-after-a-lifted-mark.md)
 - [A repeated change could undo a colleague's](access/bug-repeated-change-undoes-a-colleagues.md)
 - [Restarts on a full disk used up the root key's room in the audit log](access/bug-restarts-shrink-the-audit-reserve.md)
+- [A search that was refused early waited past its deadline for the audit log](access/bug-early-refusal-waits-for-the-audit-disk.md)
+- [A removed node could still read and write documents](access/bug-removed-node-reads-documents.md)
 
 ## Memory and time
 
@@ -666,3 +691,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The tests of the memory limit were changed after they had failed (no bug)](memory-and-time/bug-memory-tests-were-loosened.md)
 - [A search failed if its node was paused across a split's switch](memory-and-time/bug-search-paused-across-a-split.md)
 - [Tests gave up a port before their server had bound it](memory-and-time/bug-tests-gave-up-their-ports.md)
+- [The columns that searches had read got writes refused](memory-and-time/bug-columns-stop-writes.md)
+- [A node that copied a shard passed its memory limit, and again at each start](memory-and-time/bug-copy-passes-the-limit.md)
+- [Idempotency keys that had filled a voter never expired](memory-and-time/bug-keys-stop-writes-for-good.md)
+- [A small cluster's node doesn't reach a replica behind a broken link (open)](memory-and-time/bug-no-relay-round-a-broken-link.md)
+- [An overload during faults left very little served (partly open)](memory-and-time/bug-overload-outlasts-a-fault.md)
