@@ -3,6 +3,23 @@
 The promises are checked from outside, by someone who wrote none of the code. [The list of promises](../docs/reference/promises.md#the-fixed-list-and-its-latest-verdicts) keeps only the latest verdicts.
 This entry keeps the runs behind them. The latest come first.
 
+## The check of `6326346a`
+
+A model that tested the core judged 254 promises: those of the fixed list, and more from the guides. In eleven recorded runs, no write was lost and no search was answered wrongly.
+They had late requests, holds that raced purges, full disks and memory, slow links, and partitions during splits and moves. One collection of one run went unjudged, since its restore was refused for memory.
+
+| verdict | promises |
+|---|---|
+| Held in a record | 107 |
+| Held in a direct trial, mostly of one small case | 101 |
+| Only the project's own tests | 14 |
+| Broken by a known issue | 20 |
+| Broken by one of its own finds, mostly in the guard against late requests | 11 |
+| Not tried, since it needs about 400 machines (P14) | 1 |
+
+It relaxed the checker in three places to match the manual: a resent load may list records as `pending`, a package may fail with a list of signers from before a rotation,
+and a later page of `related` is compared without the hidden documents. The checker still caught all 23 planted lies.
+
 ## The check of 0.7.0
 
 No run lost a write or gave a wrong answer. The worst find was a false alarm that stopped a healthy cluster under load, which is cured. One of their breaches stays: a purge can't finish on a disk with less than about 40 MiB free.
