@@ -22,7 +22,6 @@ use tideline_transport::{decode, encode};
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 use tokio::time::{sleep, timeout};
 
-use crate::replica::Replica;
 use crate::{ReplicaPhase, Replication};
 
 const FILE: &str = "memory-limit";
@@ -163,8 +162,9 @@ impl Replication {
     async fn await_accepted_replicas(&self) {
         loop {
             let copies = self.lowered_limit.large_copies.lock().await.clone();
-            let is_awaited = |it: &Arc<Replica>| !copies.contains(&it.shard_ref) && it.is_yet_to_open();
-            if self.has_started_replicas() && !self.replicas().iter().any(is_awaited) {
+            if self.has_started_replicas()
+                && self.replicas().iter().all(|it| copies.contains(&it.shard_ref) || !it.is_yet_to_open())
+            {
                 return;
             }
             sleep(CHECK_INTERVAL).await;
