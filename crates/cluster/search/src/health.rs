@@ -29,6 +29,9 @@ const NODES_PER_OPEN_CIRCUIT: usize = 3;
 const LATEST_SHARE: f32 = 0.25;
 /// A node's lateness fades at this pace, or it would never be tried again.
 const LATENESS_HALVES_IN: Duration = Duration::from_secs(2);
+/// Lateness in a longer round is scaled down to one of this length. A heavy user's rounds take seconds, and
+/// differ by far more than anybody else would wait, so they would drive all other searches to one node.
+const LONGEST_ROUND: Duration = Duration::from_millis(100);
 /// Load scores are in milliseconds of delay, plus one for each shard in flight. This is what the
 /// frames to and from one more node are worth.
 const FRAMES_SCORE: f32 = 10.0;
@@ -214,10 +217,11 @@ impl Peers {
         drop(usual);
         let mut peers = self.known.lock();
         let now = Instant::now();
+        let scale = LONGEST_ROUND.div_duration_f32(median).min(1.0);
         for (node, took) in times {
             let peer = peers.entry(node).or_default();
             peer.weight.note_answer(took > median * LATE_FACTOR + GRACE, now);
-            let late_ms = took.saturating_sub(median).as_secs_f32() * 1e3;
+            let late_ms = took.saturating_sub(median).as_secs_f32() * 1e3 * scale;
             peer.lateness = Some((peer.lateness(now) * (1.0 - LATEST_SHARE) + late_ms * LATEST_SHARE, now));
         }
     }
