@@ -78,24 +78,52 @@ int fsync(int file) { return fdatasync(file); }
 """
 
 
-@pytest.mark.parametrize("files, hangs", [("/log", 0), ("/log", 1), ("/parts", 0)])
-def test_only_its_own_zone_can_be_lost_while_a_disk_fails(zoned, monkeypatch, files, hangs):
-    compile = [
-        "cc",
-        "-shared",
-        "-fPIC",
-        f'-DFILES="{files}"',
-        f"-DHANGS={hangs}",
-        "-xc",
-        "-",
-        "-o",
-        "disk.so",
-    ]
-    subprocess.run(compile, input=BAD_DISK, text=True, check=True)
+#: Once the file `bad` exists, each question about free space hangs. The program asks the kernel directly.
+HUNG_VOLUME = """
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void *hang(void *unused) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_statfs, 0, 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    int flags = SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+        | SECCOMP_FILTER_FLAG_NEW_LISTENER;
+    while (access("bad", F_OK)) usleep(100000);
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &(struct sock_fprog){4, steps});
+    return unused;
+}
+__attribute__((constructor)) static void begin(void) { pthread_create(&(pthread_t){0}, 0, hang, 0); }
+"""
+
+
+def restart_with_library(zoned, monkeypatch, source, *flags):
+    compile = ["cc", "-shared", "-fPIC", *flags, "-xc", "-", "-o", "disk.so"]
+    subprocess.run(compile, input=source, text=True, check=True)
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(Path("disk.so").resolve()))
         zoned.install(2, PROGRAM)
     zoned.wait_until_ready()
+
+
+def test_only_its_own_zone_can_be_lost_while_a_volume_hangs(zoned, monkeypatch):
+    restart_with_library(zoned, monkeypatch, HUNG_VOLUME)
+    eventually("the all-clear", lambda: dispensable(zoned) == ["a", "b", "c"])
+    Path("bad").touch()
+    eventually("the verdict", lambda: dispensable(zoned) == ["c"] and indispensable(zoned) == 2)
+    zoned.stop(2)
+
+
+@pytest.mark.parametrize("files, hangs", [("/log", 0), ("/log", 1), ("/parts", 0)])
+def test_only_its_own_zone_can_be_lost_while_a_disk_fails(zoned, monkeypatch, files, hangs):
+    restart_with_library(zoned, monkeypatch, BAD_DISK, f'-DFILES="{files}"', f"-DHANGS={hangs}")
 
     def after_a_write():
         zoned.http.post(zoned.urls[0] + "/v1/collections/cases/write", json={"upsert": [{"id": "a"}]})

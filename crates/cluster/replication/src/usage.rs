@@ -1,6 +1,7 @@
 //! What each node says of its load and its resources. It is only shown to operators, and decides nothing.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_consensus::LocalReplicas;
 use tideline_model::{CollectionId, NodeId};
 use tideline_runtime::Purpose;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Replication;
 use crate::messages::Request;
@@ -47,8 +48,19 @@ impl Replication {
             // Columns would give way to a write, but searches may keep them until one comes.
             let lacks_memory = !self.is_beyond_by_columns(self.env.memory.most_for_growth())
                 && self.env.memory.reserve(1, Purpose::Growth).is_err();
-            if lacks_memory || !self.has_room_for(shard).await {
+            if lacks_memory || !self.watch_disk(self.has_room_for(shard)).await {
                 self.log.note_full();
+            }
+        }
+    }
+
+    /// Waits for the disk's answer, and tells the log if it hangs. On a network volume, any call can.
+    async fn watch_disk<T>(&self, question: impl Future<Output = T>) -> T {
+        let (asked, mut question) = (Instant::now(), pin!(question));
+        loop {
+            match timeout(ROOM_INTERVAL, &mut question).await {
+                Ok(answer) => return answer,
+                Err(_) => self.log.check_disk(asked.elapsed()),
             }
         }
     }
