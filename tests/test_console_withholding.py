@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import pytest
 from playwright.sync_api import expect
 
 from browsing import clear_the_coding, downloaded, search, settled, shown
@@ -78,6 +79,31 @@ def test_withholding_from_a_coded_sample_draws_no_other(visit, cluster):  # noqa
     page.click("#export")
     withhold(page)
     assert exported_ids(page) == rest
+    cases.write([{"id": "new", "text": "lunch"}])
+    search(page, words="lunch")
+    assert shown(page) == ["new"]
+
+
+def test_withholding_ignores_words_that_were_typed_and_not_searched_for(visit, cluster):  # noqa: F811
+    documents = {"text": "price", "privileged": True}, {"text": "price"}, {"text": "lunch"}
+    page = visit(cluster, collection_of(cluster, {"privileged": "boolean"}, *documents))
+    search(page, words="price")
+    page.fill("#words", "lunch")
+    page.click("#export")
+    withhold(page)
+    assert exported_ids(page) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_withholding_brings_in_no_other_document_of_a_thread(visit, cluster):  # noqa: F811
+    documents = {"thread": "1", "privileged": True}, {"thread": "1"}, {"thread": "2"}
+    cases = collection_of(cluster, {"privileged": "boolean", "thread": "keyword"}, *documents)
+    page, snapshot = visit(cluster, cases), cases.describe()["snapshot"]
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&snapshot={snapshot}&collapse=thread")
+    expect(page.locator("#count")).to_contain_text("one for each")
+    page.click("#export")
+    withhold(page)
+    assert exported_ids(page) == ["c"]
 
 
 def test_a_link_to_the_earlier_search_shows_its_hits_after_a_rerun(visit, cluster):  # noqa: F811

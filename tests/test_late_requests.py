@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import time
+from contextlib import suppress
 from itertools import takewhile
 from urllib.parse import urlsplit
 
@@ -264,3 +265,51 @@ def test_a_first_write_fails_over_although_its_name_was_once_dropped(own_cluster
         client.collection("cases").write([{"id": "a", "text": "x"}])
         own_cluster.run("patch", "cases", "--match", "x", "--set", "hot=true", "--url", urls)
     assert cases.document("a").attributes == {"hot": True}
+
+
+def test_a_later_purge_of_another_document_lets_no_late_write_in(own_cluster):
+    # A paused leader would take too long to catch up.
+    if own_cluster.http.get(f"{own_cluster.urls[0]}/v1/cluster").json()["leader"] == "n1":
+        own_cluster.nodes.reverse()
+        own_cluster.urls.reverse()
+    others, url = (
+        own_cluster.client(own_cluster.urls[1:]),
+        f"{own_cluster.urls[1]}/v1/collections/written/purge",
+    )
+    [request], connection = given_up(own_cluster, [REQUESTS["write"]], is_dated=True), connect(own_cluster)
+    os.kill(own_cluster.nodes[0]["pid"], signal.SIGSTOP)
+    try:
+        deliver(connection, request[:-1])
+        time.sleep(1.1)
+        others.collection("written").write([{"id": "once there is a leader"}])
+        own_cluster.http.post(url, json={"ids": ["a"]}).raise_for_status()
+        others.collection("written").write([{"id": "a", "text": "redacted"}])
+    finally:
+        os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
+    # By then the node has usually found out where its stall ended.
+    time.sleep(0.5)
+    own_cluster.http.post(url, json={"ids": ["other"]}).raise_for_status()
+    with deliver(connection, request[-1:]):
+        connection.recv(12)
+    assert others.collection("written").document("a").text == "redacted"
+
+
+@KNOWN_ISSUE
+def test_a_first_write_outlasts_a_restart_although_its_name_was_once_dropped(own_cluster):
+    others = own_cluster.client()
+    others.create_collection("cases")
+    others.drop_collection("cases")
+    others.create_collection("cases")
+    time.sleep(1)
+
+    def restart_and_hang_up(*_):
+        own_cluster.stop(1)
+        own_cluster.start(1)
+        own_cluster.wait_until_ready()
+
+    number = None
+    with Proxy(own_cluster, restart_and_hang_up) as proxy, suppress(tideline.OutcomeUnknown):
+        client = own_cluster.client([proxy.url, own_cluster.urls[1]])
+        client._inner._transport._nodes.current = 0
+        number = client.collection("cases").write([{"id": "a"}])
+    assert number is not None

@@ -11,3 +11,6 @@
 **Test.** `test_withholding_keeps_the_snapshot_that_the_user_named`, `test_withholding_from_a_coded_sample_draws_no_other` and `test_an_unticked_field_stays_out_after_withholding`.
 
 **Cost.** The receipts of such an export name the ids that were marked later.
+
+**Later finds,** by a model that tested this fix. A sample's snapshot outlived it, and now lasts only until the next search. Words that were typed and not searched for replaced the result, and are now ignored.
+With one hit for each thread, the thread's next document still moves up. No cure has been tried, and `test_withholding_brings_in_no_other_document_of_a_thread` is expected to fail.

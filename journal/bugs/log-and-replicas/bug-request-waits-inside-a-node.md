@@ -11,3 +11,6 @@
 **Test.** `test_requests_that_waited_inside_a_running_node_undo_nothing`.
 
 **Cost.** A write that takes over a second is `overloaded` if one of its documents is purged meanwhile.
+
+**Two later finds,** by a model that tested this fix. After a stall the node asked only whether the *last* purge fell into it, so any later purge hid the others. A stall now remembers whether it had any: see
+`test_a_later_purge_of_another_document_lets_no_late_write_in`. And at cluster version 4 the log knows no ids, so unrelated purges refused slow writes. The rule now begins at version 5.

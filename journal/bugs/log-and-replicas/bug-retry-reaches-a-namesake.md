@@ -11,3 +11,5 @@
 **Test.** `test_a_write_whose_answer_is_lost_is_not_applied_again_to_a_namesake` and `test_a_command_whose_answer_is_lost_is_not_applied_again_to_a_namesake`. `test_a_first_write_fails_over_although_its_name_was_once_dropped` has the other side.
 
 **Cost.** A client that hadn't heard of a drop just before its try also gives up after a lost answer.
+
+**What is left.** A node that has restarted since the try can't tell the drop's age, so the client gives up needlessly. No cure has been tried. `test_a_first_write_outlasts_a_restart_although_its_name_was_once_dropped` is expected to fail.

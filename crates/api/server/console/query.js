@@ -31,7 +31,8 @@ const allOf = (conditions) => (conditions.length > 1 ? { and: conditions } : con
 // Gives the request, and how the box was read: in a sentence (`said`), and as an `expression` if it was one.
 export async function plan(query, layout, signal) {
   const collection = layout.name;
-  const where = { scope: scopeOf(query.get("scope"), layout), snapshot: query.has("snapshot") ? readInteger(query.get("snapshot")) : undefined };
+  const pinned = query.get("snapshot") ?? query.get("drawn_at");
+  const where = { scope: scopeOf(query.get("scope"), layout), snapshot: pinned === null ? undefined : readInteger(pinned) };
   const { ranking, near = ranking?.vector && [ranking.vector], ...reading } = await readBox(query, collection, where, signal);
   const conditions = [
     ...(reading.expression ? [{ match: reading.expression }] : []),

@@ -388,11 +388,11 @@ async function runExport(action) {
 }
 
 // The marks may be newer than the result, so the search is made again at the newest snapshot.
-const withholdAnew = (field, name) =>
-  revise((fields) => {
-    drop(fields, "snapshot");
-    if (!fields.has(field, name)) fields.append(field, name);
-  });
+function withholdAnew(field, name) {
+  const fields = new URLSearchParams(query);
+  if (!fields.has(field, name)) fields.append(field, name);
+  return go(fields);
+}
 
 // A sample, or the result at a snapshot that the user has named, may only lose documents. Those that were marked later
 // than its snapshot go by their ids.
@@ -406,7 +406,8 @@ async function withholdInPlace(field, name) {
     const later = (await idsThatPass(result, hits, filter.not, undefined, signal)).filter((id) => !then.has(id));
     const left = hits.length - then.size - later.length;
     if (left === 0) throw new Error("That would withhold every document, so there is nothing to export.");
-    fields.set("snapshot", result.request.snapshot);
+    // Unlike a named snapshot, this lasts only until the next search.
+    if (!fields.has("snapshot")) fields.set("drawn_at", result.request.snapshot);
     if (result.sample) fields.set("size", left);
     if (!fields.has(field, name)) fields.append(field, name);
     if (later.length > 0) fields.append("withhold", toJson(["_id", ...later]));

@@ -32,6 +32,7 @@ struct Stall {
     before: Snapshot,
     /// It is `None` until the node has read the log again.
     after: Option<Snapshot>,
+    may_hide_a_purge: bool,
 }
 
 impl Stalls {
@@ -52,6 +53,15 @@ impl Stalls {
             .filter(|stall| stall.before < position && stall.after.is_none_or(|after| position <= after))
             .map(|stall| stall.before)
             .min()
+    }
+
+    /// The position before the first stall that may have had a purge, and through which a request may have waited.
+    pub fn before_purges(&self, request_read_at: Instant) -> Option<Snapshot> {
+        let state = &mut *self.0.lock();
+        state.beat(state.beat.1);
+        let stalls =
+            state.stalls.iter().filter(|it| it.may_hide_a_purge && request_read_at < it.ended + READ_WITHIN);
+        stalls.map(|stall| stall.before).min()
     }
 
     /// For how long the node has surely had the command at `position`.
@@ -84,6 +94,8 @@ impl Stalls {
             if is_due && let Ok(cluster_state) = node.log.read_index().await {
                 for stall in self.0.lock().stalls.iter_mut().filter(|stall| is_open(stall)) {
                     stall.after = Some(cluster_state.position());
+                    stall.may_hide_a_purge =
+                        cluster_state.collections().any(|it| it.last_purge() > stall.before);
                 }
             }
         }
@@ -99,7 +111,7 @@ impl State {
             self.advances.truncate(ADVANCES_KEPT);
         }
         if now - last > SHORTEST_STALL {
-            self.stalls.push_front(Stall { ended: now, before, after: None });
+            self.stalls.push_front(Stall { ended: now, before, after: None, may_hide_a_purge: true });
             self.stalls.truncate(STALLS_KEPT);
         }
     }

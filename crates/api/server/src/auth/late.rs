@@ -114,8 +114,11 @@ impl ChangeCondition for Change {
     fn unpurged_at(&self, state: &ClusterState) -> Option<Snapshot> {
         let is_concerned =
             matches!(self.route.as_str().strip_prefix(COLLECTION)?, "/purge" | "/load" | "/write");
-        let collection = state.collection(self.parameters.first().filter(|_| is_concerned)?).ok()?;
-        let before_stall = self.app.stalls.hiding(collection.last_purge(), self.read_at);
+        // An earlier log knows no ids, and would refuse a write for any purge in its shards.
+        if !is_concerned || state.version() < tideline_model::Version::V5 {
+            return None;
+        }
+        let before_stall = self.app.stalls.before_purges(self.read_at);
         let own = before_stall.into_iter().chain([self.prompt_position(state)]).min();
         own.max(self.stated.map(|it| it.min(state.position())))
     }
