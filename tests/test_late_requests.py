@@ -286,6 +286,7 @@ def test_a_later_purge_of_another_document_lets_no_late_write_in(own_cluster):
         others.collection("written").write([{"id": "a", "text": "redacted"}])
     finally:
         os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
+    own_cluster.http.get(f"{own_cluster.urls[0]}/v1/collections")
     # By then the node has usually found out where its stall ended.
     time.sleep(0.5)
     own_cluster.http.post(url, json={"ids": ["other"]}).raise_for_status()
