@@ -1,6 +1,8 @@
 """A package shows nothing that its receipts kept back, and no part of a withheld document unasked."""
 
 import json
+import os
+import pty
 import signal
 import threading
 from functools import partial
@@ -275,6 +277,13 @@ def test_an_interrupted_disclosure_leaves_no_documents_behind(cluster, stop):
     assert [it.name for it in Path().iterdir()] == ["receipts.jsonl"]
     assert child.returncode == 1 and "nothing was written" in errors
     assert int(ignored, 16) & 1 == (stop != signal.SIGHUP)
+
+
+def test_a_command_whose_terminal_has_closed_dumps_no_core(cluster):
+    window, terminal = pty.openpty()
+    os.close(window)
+    with open(terminal), cluster.spawn("disclose", "absent.json", "-o", "package", stderr=terminal) as child:
+        assert child.wait(TIMEOUT_S) == 1
 
 
 @pytest.mark.parametrize("text, is_deleted", [("Shred the list!", False), ("hunter2", True), ("💰🔥", True)])

@@ -11,3 +11,5 @@
 **Test.** `test_an_interrupted_disclosure_leaves_no_documents_behind`.
 
 **Cost.** None. A command that is killed outright still leaves the folder, which ends in `.partial` and which only its owner can read.
+
+A model that tested the fix closed a real terminal. The command cleaned up, and then aborted as it printed its error. That print may now fail: `test_a_command_whose_terminal_has_closed_dumps_no_core`.

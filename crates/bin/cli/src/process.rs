@@ -101,12 +101,17 @@ fn dies_of_a_hangup() -> bool {
     ignored.is_some_and(|signals| signals & 1 == 0)
 }
 
+/// Once the terminal has closed, `eprintln!` would abort, and a core dump may hold documents.
+fn report(line: impl std::fmt::Display) {
+    io::Write::write_fmt(&mut io::stderr(), format_args!("{line}\n")).ok();
+}
+
 /// Prints the error of a command, if there is one, and returns the code to exit with.
 pub fn exit_code(outcome: Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<Qualified>() => {
-            eprintln!("{error}");
+            report(&error);
             ExitCode::from(error.downcast_ref().map_or(1, Qualified::exit_code))
         }
         // The reader of the output has seen enough, as `head` does, so there is nothing to report.
@@ -114,9 +119,9 @@ pub fn exit_code(outcome: Result<()>) -> ExitCode {
             ExitCode::FAILURE
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            report(format_args!("error: {error:#}"));
             if let Some(Failure::NotSent(_)) = error.downcast_ref() {
-                eprintln!("{HOW_TO_REACH}");
+                report(HOW_TO_REACH);
             }
             ExitCode::FAILURE
         }
