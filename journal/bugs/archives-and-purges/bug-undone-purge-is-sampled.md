@@ -15,5 +15,6 @@ A purge whose ids are forgotten never counts as repeated.
 **Cost.** Five bytes of every node's memory for each purged id, up to about 1.5 MiB for a collection, also after its drop. An undone purge beyond that limit is named by every backup, repeated or not.
 After a drop, that collection's folder must be moved out of the archive.
 
-**The sum had no bound at first.** A model that tested this fix filled nodes of 128 MiB for good with 23 dropped collections. At each purge, all other collections now share another 262,144 hashes, and the largest forget theirs first.
+**The sum had no bound at first.** A model that tested this fix filled nodes of 128 MiB for good with 23 dropped collections. At each purge, all other collections now share another 262,144 hashes, and the largest forget their largest purges until the rest fits.
+Forgetting all of theirs made even a purge of one id unrepeatable, as another model showed (`a_small_purge_stays_known_when_a_large_one_of_its_collection_makes_room`).
 The test is `the_purged_ids_of_dropped_collections_share_one_room_which_the_smallest_keep`.

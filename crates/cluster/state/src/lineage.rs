@@ -136,7 +136,7 @@ impl ClusterState {
         self.forget_purged_ids_besides(&collection);
     }
 
-    /// Gives all other collections, dropped ones too, the room of one. The largest lose their ids first.
+    /// Gives all other collections, dropped ones too, the room of one. The largest forget their largest purges first.
     fn forget_purged_ids_besides(&mut self, spared: &Collection) {
         let mut sizes = Vec::new();
         for (name, namesakes) in self.namesakes.iter() {
@@ -154,7 +154,11 @@ impl ClusterState {
             if total > PURGED_IDS {
                 let namesakes = Arc::make_mut(&mut self.namesakes).get_mut(&name);
                 let purges = namesakes.and_then(|it| it.purged_ids.get_mut(&made)).expect("they were listed");
-                Arc::make_mut(purges).iter_mut().for_each(|it| it.ids = None);
+                let mut known = Vec::from_iter(Arc::make_mut(purges).iter_mut().map(|it| &mut it.ids));
+                known.sort_by_key(|ids| std::cmp::Reverse(ids.as_ref().map(IdHashes::count)));
+                for ids in known {
+                    total -= ids.take_if(|_| total > PURGED_IDS).map_or(0, |it| it.count());
+                }
             }
         }
     }

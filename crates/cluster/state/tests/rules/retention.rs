@@ -412,3 +412,20 @@ fn the_purged_ids_of_dropped_collections_share_one_room_which_the_smallest_keep(
     });
     assert_eq!(are_known, [true, true, false, true]);
 }
+
+#[test]
+fn a_small_purge_stays_known_when_a_large_one_of_its_collection_makes_room() {
+    let mut story = at_version_6(false);
+    let [origin, ..] = [140_000, 130_000, 2].map(|size| {
+        story.create(Some(1), None).unwrap();
+        purge_ids(&mut story, 1..size);
+        let origin = story.state.origin_for(story.cases());
+        purge_ids(&mut story, 0..1);
+        story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
+        origin
+    });
+    story.log(&beginning(&story, origin)).unwrap();
+    assert!(story.state.undone_purge(story.cases()).is_some());
+    purge_ids(&mut story, 0..1);
+    assert_eq!(story.state.undone_purge(story.cases()), None);
+}
