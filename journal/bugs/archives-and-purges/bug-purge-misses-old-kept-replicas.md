@@ -6,12 +6,10 @@
 
 **Cause.** The files have their collection's number but no uid, and a forced log may have given that number to another collection.
 
-**Fix.** A replica has the collection's hash chain after each write. If the living collection has the same chain after the replica's first write, the node erases from it as from any other.
+**Not fixed.** We built a cure: a replica counted as the living collection's if both had the same hash chain after its first write. That reached such replicas, but no kept parts, which have no number and no chain.
 
-**Test.** `a_purge_reaches_a_kept_replica_from_before_version_5_that_shares_a_write_with_its_collection`.
+A model that tested it then gave a new collection the number of [a lost one](bug-lost-collection-stops-all-purges.md), and the same first write at the same position. A purge in the new one erased a document
+from the lost one's last copy, so we undid the cure. Comparing more writes would not be sure either: the files have no name, and are the same in both histories.
+Only the operator can decide, and `erasing` names the node if the files have a purged id.
 
-**Cost.** A node with such a replica reads it, and asks each shard one question, after each purge.
-
-**What is left.** The cure was also run on kept parts, and on a replica whose every write is lost, and reaches neither. A part of that time has no number and no chain, and a lost write is in no living replica.
-Such files are the same whether they are of this collection or of [a lost one](bug-lost-collection-stops-all-purges.md) with its number, whose last copy they would be. After a drop no chain is left to compare.
-`erasing` names the node if they have a purged id. `a_purge_reaches_kept_parts_from_before_version_5` is expected to fail.
+**Test.** `a_purge_reaches_a_kept_replica_from_before_version_5_that_shares_a_write_with_its_collection` and `a_purge_reaches_kept_parts_from_before_version_5` are expected to fail.

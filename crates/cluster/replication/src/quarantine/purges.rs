@@ -4,21 +4,20 @@
 //! shard's replicas which ids have been purged, and erases their content from its kept replicas and parts. All else
 //! stays as it was, hash chains included. A purge that the lost history had too spares what was written after it.
 //!
-//! A drop deletes the data with its collection's uid. A replica from before cluster version 5 has none, so purges know
-//! it by the hash chain after its first write.
+//! A drop deletes the data with its collection's uid.
 //!
-//! No purge reaches data of a collection that the log has never had, or whose collection is unknown. If it has an id that any
+//! No purge reaches data of a collection that the log has never had, or that names none. If it has an id that any
 //! collection has purged, it may be a copy, so its node is named in `erasing` until an operator has deleted it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_index::{ShardStore as Index, View};
+use tideline_index::ShardStore as Index;
 use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_runtime::{Charge, Env, Purpose};
 use tideline_scheduler::Lane;
-use tideline_state::{ClusterState, Collection, ShardRef};
+use tideline_state::{ClusterState, ShardRef};
 
 use crate::messages::{PurgeRange, Request};
 use crate::parts::Purges;
@@ -167,13 +166,7 @@ impl Replication {
                     .map(|()| true)
                     .map_err(|error| Error::disk("deleting a dropped replica", &error));
             }
-            let collection = match state.collection_by_id(shard.collection) {
-                Ok(it) if it.uid == listing.uid => Some(it),
-                Ok(it) if listing.uid.is_none() && !listing.files.is_empty() => {
-                    self.shares_first_write(it, folder.to_owned()).await?.then_some(it)
-                }
-                _ => None,
-            };
+            let collection = state.collection_by_id(shard.collection).ok().filter(|it| it.uid == listing.uid);
             if let Some((collection, purges)) = collection.zip(purges.get(&shard)) {
                 let (index, _memory) =
                     self.open_quarantined(folder.to_owned(), collection.schema.clone()).await?;
@@ -181,31 +174,18 @@ impl Replication {
             }
             match purged {
                 _ if collection.is_some() || listing.files.is_empty() => Ok(true),
-                Some(ids) => {
-                    Ok(!self.read_folder(folder.to_owned(), move |it| it.has_written_any(&*ids)).await?)
-                }
+                Some(ids) => Ok(!self.has_any_of(ids, folder.to_owned()).await?),
                 None => Ok(false),
             }
         };
         erase.await.or_else(|error| if error.code == ErrorCode::CorruptData { Ok(false) } else { Err(error) })
     }
 
-    async fn shares_first_write(&self, collection: &Collection, folder: String) -> Result<bool> {
-        let first = self.read_folder(folder, |view| view.chains(Snapshot(0), 1)).await?;
-        let [(number, _)] = first[..] else { return Ok(false) };
-        Ok(number <= collection.last_write
-            && self.chains(collection, [Snapshot(number.0 - 1), number]).await?.0 == first)
-    }
-
-    async fn read_folder<T: Send + 'static>(
-        &self,
-        folder: String,
-        read: impl FnOnce(View) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    async fn has_any_of(&self, ids: Arc<BTreeSet<DocId>>, folder: String) -> Result<bool> {
         let env = self.env.clone();
         let look = move || {
             let fits = |needs| require_memory(&env, needs);
-            read(Index::view_of_files_within(env.disk.clone(), &folder, Some(&fits))?)
+            Index::view_of_files_within(env.disk.clone(), &folder, Some(&fits))?.has_written_any(&*ids)
         };
         self.run_limited(&self.work_limits.checking, 0, look).await
     }
