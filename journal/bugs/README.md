@@ -696,3 +696,4 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Idempotency keys that had filled a voter never expired](memory-and-time/bug-keys-stop-writes-for-good.md)
 - [A small cluster's node doesn't reach a replica behind a broken link (open)](memory-and-time/bug-no-relay-round-a-broken-link.md)
 - [An overload during faults left very little served (partly open)](memory-and-time/bug-overload-outlasts-a-fault.md)
+- [A heavy user's rounds steered other users' searches](memory-and-time/bug-heavy-users-rounds-steer-others.md)
