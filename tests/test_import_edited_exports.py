@@ -216,3 +216,57 @@ def test_a_reader_may_check_a_table_with_a_padded_text(into):
     assert "Read 1 record" in into.cluster.run(
         "import", into.name, "in.csv", "--check", new_key(into.cluster, role="read")
     )
+
+
+BESIDE_FULL_TEXT = [
+    {"id": "b", "text": "Yes", "full_text": "held"},
+    {"id": "c", "text": "", "full_text": "lost"},
+]
+LIKE_IDS = [{"id": id, "text": f"number {place}"} for place, id in enumerate(["b", "b ", "7", '="7"'])]
+
+
+@pytest.mark.parametrize(
+    "written, dropped",
+    [
+        (BESIDE_FULL_TEXT, []),
+        pytest.param(BESIDE_FULL_TEXT, ["rank", "score"], marks=KNOWN_ISSUE),
+        (LIKE_IDS, []),
+        (LIKE_IDS, ["rank", "score"]),
+    ],
+)
+def test_an_export_that_was_only_saved_anew_overwrites_no_text(cluster, written, dropped):
+    cases = collection_of(cluster, {"full_text": "keyword"}, {"text": "x"})
+    cases.write(written)
+    before = documents(cluster, cases.name)
+    cluster.run("export", cases.name, "--all-attributes", "-o", "P.csv")
+    cluster.run("import", cases.name, save_anew("new.csv" if dropped else "P.csv", *dropped), "--replace")
+    assert documents(cluster, cases.name) == before
+
+
+@pytest.mark.parametrize(
+    "column, path",
+    [
+        ("text", "TEXT\\a.txt"),
+        ("text", "a.txt"),
+        ("Extracted Text", "scan.txt"),
+        pytest.param("text", "scan.txt", marks=KNOWN_ISSUE),
+    ],
+)
+def test_paths_in_a_lone_csv_export_are_refused_until_a_flag_decides(into, column, path):
+    into.read("in.csv", "id,text\na,rig the b1ds\n", "--kind=custodian=keyword")
+    into.cluster.run("export", into.name, "--no-text", "-o", "P.csv")
+    save(path.replace("\\", "/"), "rig the bids")
+    header, row = Path("P.csv").read_text().splitlines()
+    save("alone.csv", f'{header},"{column}"\n{row},"{path}"\n')
+    assert "--texts paths" in into.cluster.refuse("import", into.name, "alone.csv", "--replace")
+    assert into.read("alone.csv", None, "--replace", "--texts=paths") == {"a": {"text": "rig the bids"}}
+    assert into.read("alone.csv", None, "--replace", "--texts=inline") == {"a": {"text": path}}
+
+
+@pytest.mark.parametrize("flags", [["--cells=edited"], pytest.param([], marks=KNOWN_ISSUE)])
+def test_an_edited_cell_of_an_export_without_ranks_loses_its_guard(cluster, flags):
+    cases = collection_of(cluster, {}, {"text": "-rig the b1ds"})
+    cluster.run("export", cases.name, "-o", "P.csv")
+    table = Path(save_anew("new.csv", "rank", "score")).read_text().replace("b1ds", "bids")
+    cluster.run("import", cases.name, save("new.csv", table), "--replace", *flags)
+    assert documents(cluster, cases.name) == {"a": {"text": "-rig the bids"}}

@@ -6,7 +6,7 @@
 
 **Cause.** A file that began as an export skipped the matching of names, the search for paths and the check of ids, even if it had been edited.
 
-**Fix.** A column that is no attribute by its exact name is matched as in any table. Rounded ids are looked for unless the file is known to be unedited. So are paths, except in a CSV file with nothing beside it.
+**Fix.** A column that is no attribute by its exact name is matched as in any table. Rounded ids are looked for unless the file is known to be unedited. So are paths, which are refused in a CSV file with nothing beside it.
 
 **Test.** `test_a_column_of_marks_may_be_added_anywhere` and the two tests after it.
 

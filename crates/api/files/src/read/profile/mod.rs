@@ -19,6 +19,7 @@ use super::text_files::looks_like_path;
 use super::threads::Replies;
 use super::{Options, Provenance, Reader, Source, family};
 use crate::Format;
+use crate::load_file::TEXT_PATH;
 
 /// What the sources need that a collection lacks.
 pub struct ProposedSchema {
@@ -32,6 +33,8 @@ struct FileEvidence {
     columns: BTreeMap<String, (KindEvidence, SpellingEvidence)>,
     texts: u64,
     paths: u64,
+    /// Those that may also be the texts of an export.
+    doubtful_paths: u64,
 }
 
 /// Notes in each source how it is spelt, and proposes what `known` lacks. Bad records are passed over here,
@@ -125,12 +128,29 @@ fn read(
         // Somebody may have added a column of paths to an export.
         let may_be_edited = match source.provenance {
             Provenance::UneditedExport => false,
-            Provenance::Unknown => reader.format == Format::Dat,
+            Provenance::Unknown => {
+                reader.format == Format::Dat || reader.text_field == TEXT_PATH || options.texts.is_some()
+            }
             Provenance::BesideReceipts | Provenance::Edited => true,
         };
-        evidence.paths += u64::from((!record.is_exact || may_be_edited) && looks_like_path(&record.text));
+        if looks_like_path(&record.text) {
+            if !record.is_exact || may_be_edited {
+                evidence.paths += 1;
+            } else if reader.format == Format::Csv {
+                let has_folder_or_id =
+                    record.text.contains(['\\', '/']) || record.text.starts_with(&format!("{}.", record.id));
+                evidence.doubtful_paths += u64::from(has_folder_or_id || reader.text_field != "text");
+            }
+        }
         evidence.observe(record, !reader.format.is_table());
     }
+    ensure!(
+        evidence.doubtful_paths == 0 || evidence.doubtful_paths * 2 < evidence.texts,
+        "{}: {}: its cells may be exported texts, or paths that were added since; give --texts paths to read those \
+         files, or --texts inline to take the cells as they stand",
+        source.path.display(),
+        reader.text_field
+    );
     Ok((evidence, reader.records.separator() == Some(',')))
 }
 

@@ -110,6 +110,7 @@ impl Rows {
         let Spelling { list_separator, backslashes, .. } = options.spelling;
         let is_spelling_named = list_separator.is_some_and(|it| it != LIST_SEPARATOR)
             || backslashes == Some(Backslashes::Escapes);
+        let has_one_text = is_text_named || is_export || is_saved_anew;
         let rows = Self {
             is_export,
             is_unedited: source.provenance == Provenance::UneditedExport,
@@ -122,7 +123,7 @@ impl Rows {
             id_column: fields.id.clone(),
             is_header_named: options.form.header_line.is_some() || !options.columns.is_empty(),
             text_column: fields.text.clone(),
-            other_text_columns: if is_text_named || is_export || !columns.contains(&fields.text) {
+            other_text_columns: if has_one_text || !columns.contains(&fields.text) {
                 vec![]
             } else {
                 columns::other_text_columns(&fields, &columns)

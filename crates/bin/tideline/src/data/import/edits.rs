@@ -73,7 +73,7 @@ impl Edits {
         }
         self.waiting_bytes = 0;
         for (record, provenance) in self.waiting.drain(..) {
-            let (number, id) = (record.number, held_id(&record, &held));
+            let (number, id) = (record.number, held_id(&record, provenance, &held));
             if id.is_none() {
                 check_new(&record, provenance)?;
             }
@@ -115,8 +115,9 @@ impl Edits {
         remote: &Remote,
         held: &HashMap<DocId, Attributes>,
     ) -> Result<BTreeSet<DocId>> {
-        let bodies = BTreeMap::from_iter(self.waiting.iter().filter_map(|(record, _)| {
-            let (id, text) = (held_id(record, held)?, record.doubts.as_exported.as_ref()?.text.clone()?);
+        let bodies = BTreeMap::from_iter(self.waiting.iter().filter_map(|(record, provenance)| {
+            let (id, text) =
+                (held_id(record, *provenance, held)?, record.doubts.as_exported.as_ref()?.text.clone()?);
             Some((id.clone(), DocumentBody { id: id.clone(), text: Some(text), ..outline(remote, record) }))
         }));
         if bodies.is_empty() || self.is_check {
@@ -149,17 +150,26 @@ impl Edits {
     }
 }
 
-/// If both readings of an id have a document, the table is taken for no export.
-fn held_id<'a>(record: &Record, held: &'a HashMap<DocId, Attributes>) -> Option<&'a DocId> {
-    let exported = record.doubts.as_exported.iter().map(|it| &it.id);
-    [&record.document.id].into_iter().chain(exported).find_map(|id| Some(held.get_key_value(id)?.0))
+/// If both readings of an id have a document, the exported one is taken. But an apostrophe stays in a table that
+/// nothing shows to be an export.
+fn held_id<'a>(
+    record: &Record,
+    provenance: Provenance,
+    held: &'a HashMap<DocId, Attributes>,
+) -> Option<&'a DocId> {
+    let (tidied, exported) = (&record.document.id, record.doubts.as_exported.as_ref().map(|it| &it.id));
+    let preferred = exported.filter(|id| provenance != Provenance::Unknown || guards(id) >= guards(tidied));
+    [preferred, Some(tidied), exported].into_iter().flatten().find_map(|id| Some(held.get_key_value(id)?.0))
+}
+
+fn guards(id: &DocId) -> usize {
+    id.as_str().matches('\'').count()
 }
 
 /// Refuses a cell of an export that has two readings, and no document to decide between them.
 fn check_new(Record { document, doubts, place, .. }: &Record, provenance: Provenance) -> Result<()> {
     let untidy = doubts.untidy_cells.first().filter(|_| provenance != Provenance::Edited);
     // Without its guard, the id may be that of a document which is purged or hidden.
-    let guards = |id: &DocId| id.as_str().matches('\'').count();
     let exported = doubts
         .as_exported
         .as_ref()
