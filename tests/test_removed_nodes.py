@@ -25,6 +25,8 @@ def test_a_removed_node_can_read_no_later_write(tmp_path, removed):
             for route in "replicas", "usage":
                 assert cluster.http.get(f"{url}/v1/cluster/{route}").status_code == 503
             assert "mail" in cluster.run("status", "--url", ",".join([url, *cluster.urls]))
+            (refusal,) = cluster.refuse("status", "--url", url).splitlines()
+            assert "has been removed" in refusal
 
         check()
         cluster.stop(removed)

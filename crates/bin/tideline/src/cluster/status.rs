@@ -37,8 +37,8 @@ pub async fn run(Arguments { all, json, connection }: Arguments) -> Result<()> {
         return Ok(print_json(&cluster)?);
     }
     let (replicas, usage) = tokio::try_join!(
-        nodes.with_retries(|node| async move { node.replicas().await }),
-        nodes.with_retries(|node| async move { node.usage().await }),
+        nodes.ask_each(|node| async move { node.replicas().await }),
+        nodes.ask_each(|node| async move { node.usage().await }),
     )?;
     match cluster.position {
         // An empty cluster state is at version 1, which would look like a cluster that needs the migration.
