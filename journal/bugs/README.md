@@ -382,6 +382,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A first message stays out of the thread of its subject (open in part)](import-and-export/bug-subjects-thread-is-split.md)
 - [The console exported a document with a value that its user had withheld](import-and-export/bug-withheld-value-is-added-later.md)
 - [“Withhold them” brought other documents and fields into an export](import-and-export/bug-withholding-replaces-the-result.md)
+- [An export that was saved anew overwrote texts](import-and-export/bug-export-saved-anew-overwrites-texts.md)
 
 ## Archives, receipts and purges
 
