@@ -116,3 +116,21 @@ def test_a_link_to_the_earlier_search_shows_its_hits_after_a_rerun(visit, cluste
     page.click("#search-link")
     expect(page.locator("#basis")).to_contain_text("Exact")
     assert shown(page) == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_tag_all_shows_its_coding_after_withholding_from_a_sample(visit, cluster):
+    kinds = {"privileged": "boolean", "tags": "keywords"}
+    cases = collection_of(cluster, kinds, {"privileged": True}, {"text": "price"})
+    page = visit(cluster, cases)
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&seed=s&size=2")
+    page.reload()
+    page.click("#export")
+    withhold(page)
+    page.click("#export-dialog .cancel")
+    before = page.text_content("#basis").split()[-1]
+    page.click("#tag-all")
+    page.fill("#tag-value", "produce")
+    page.keyboard.press("Enter")
+    page.locator("#notice", has_text="coded").wait_for()
+    assert page.text_content("#basis").split()[-1] != before or "snapshot" in page.text_content("#chips")

@@ -314,3 +314,27 @@ def test_a_first_write_outlasts_a_restart_although_its_name_was_once_dropped(own
         client._inner._transport._nodes.current = 0
         number = client.collection("cases").write([{"id": "a"}])
     assert number is not None
+
+
+# It isn't strict, since the bug shows only if the purge takes under half a second.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_write_that_waited_through_a_stall_undoes_no_purge_just_after_it(own_cluster):
+    if own_cluster.http.get(f"{own_cluster.urls[0]}/v1/cluster").json()["leader"] == "n1":
+        own_cluster.nodes.reverse()
+        own_cluster.urls.reverse()
+    written = own_cluster.client(own_cluster.urls[1:]).collection("written")
+    [request], connection = given_up(own_cluster, [REQUESTS["write"]], is_dated=True), connect(own_cluster)
+    os.kill(own_cluster.nodes[0]["pid"], signal.SIGSTOP)
+    try:
+        time.sleep(0.1)
+        deliver(connection, request[:-1])
+        time.sleep(2)
+    finally:
+        os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
+    time.sleep(0.5)
+    purge = f"{own_cluster.urls[1]}/v1/collections/written/purge"
+    own_cluster.http.post(purge, json={"ids": ["a"]}).raise_for_status()
+    written.write([{"id": "a", "text": "redacted"}])
+    with deliver(connection, request[-1:]):
+        connection.recv(12)
+    assert written.document("a").text == "redacted"

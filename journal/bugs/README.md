@@ -193,6 +193,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A client applied a write again, to a new collection of the same name](log-and-replicas/bug-retry-reaches-a-namesake.md)
 - [A damaged replica that was behind kept a lost shard from being restored](log-and-replicas/bug-unchecked-replica-hides-a-loss.md)
 - [`status` said that any zone can be lost beside a failing disk](log-and-replicas/bug-zone-verdict-beside-a-failing-disk.md)
+- [A write that waited through a stall undoes a purge just after it (open)](log-and-replicas/bug-purge-just-after-a-stall.md)
 
 ## Import and export
 
@@ -383,6 +384,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The console exported a document with a value that its user had withheld](import-and-export/bug-withheld-value-is-added-later.md)
 - [“Withhold them” brought other documents and fields into an export](import-and-export/bug-withholding-replaces-the-result.md)
 - [An export that was saved anew overwrote texts](import-and-export/bug-export-saved-anew-overwrites-texts.md)
+- [Tag all leaves the page at a sample's snapshot (open)](import-and-export/bug-tag-all-stays-at-a-samples-snapshot.md)
 
 ## Archives, receipts and purges
 
