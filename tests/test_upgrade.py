@@ -4,7 +4,9 @@ import hashlib
 import json
 import os
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ import tideline
 from support import PROGRAM, ROOT, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
 from test_archives import Case
 from test_disclose import REQUESTS, Firm, assert_verdict, document
+from test_late_requests import connect
 
 NO_HISTORY = 3
 RELEASES = {"0.6.0": "c7f73982", "0.7.0": "c8e6a4d2"}
@@ -364,3 +367,26 @@ def test_a_node_of_0_7_refuses_this_programs_backup_and_takes_its_restore(tmp_pa
         subprocess.run(backup, env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
         cluster.http.delete(f"{cluster.urls[0]}/v1/collections/cases").raise_for_status()
         cluster.run("restore", "--archive=archive")
+
+
+def test_a_write_that_waited_in_a_paused_node_undoes_no_purge_during_an_upgrade(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", program=previous) as cluster:
+        secret = {"id": "a", "text": "secret"}
+        cluster.client().create_collection("cases", shards=1).write([secret])
+        install(cluster, 0, PROGRAM)
+        cases = cluster.client(cluster.urls[1:]).collection("cases")
+        request = cluster.http.build_request("POST", cluster.urls[0], json={"upsert": [secret]})
+        head = [b"POST /v1/collections/cases/write HTTP/1.1", *map(b": ".join, request.headers.raw)]
+        with connect(cluster) as late:
+            os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
+            try:
+                time.sleep(2)
+                late.sendall(b"\r\n".join([*head, b"", request.content]))
+                cases.write([{"id": "once there is a leader"}])
+                purge = f"{cluster.urls[1]}/v1/collections/cases/purge"
+                cluster.http.post(purge, json={"ids": ["a"]}).raise_for_status()
+                cases.write([{"id": "a", "text": "redacted"}])
+            finally:
+                os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
+            late.recv(12)
+        assert cases.document("a").text == "redacted"

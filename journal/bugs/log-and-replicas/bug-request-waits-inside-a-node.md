@@ -14,3 +14,6 @@
 
 **Two later finds,** by a model that tested this fix. After a stall the node asked only whether the *last* purge fell into it, so any later purge hid the others. A stall now remembers whether it had any: see
 `test_a_later_purge_of_another_document_lets_no_late_write_in`. And at cluster version 4 the log knows no ids, so unrelated purges refused slow writes. The rule now begins at version 5.
+
+A model that tested the fix found the guard off during an upgrade from 0.6.0. A stall now counts there too: `test_a_write_that_waited_in_a_paused_node_undoes_no_purge_during_an_upgrade`.
+Other waits don't, since that log knows no ids and would refuse slow writes for unrelated purges.

@@ -114,13 +114,13 @@ impl ChangeCondition for Change {
     fn unpurged_at(&self, state: &ClusterState) -> Option<Snapshot> {
         let is_concerned =
             matches!(self.route.as_str().strip_prefix(COLLECTION)?, "/purge" | "/load" | "/write");
-        // An earlier log knows no ids, and would refuse a write for any purge in its shards.
-        if !is_concerned || state.version() < tideline_model::Version::V5 {
+        if !is_concerned {
             return None;
         }
-        let before_stall = self.app.stalls.before_purges(self.read_at);
-        let own = before_stall.into_iter().chain([self.prompt_position(state)]).min();
-        own.max(self.stated.map(|it| it.min(state.position())))
+        // An earlier log knows no ids, and refuses a write for any purge in its shards, so only a stall counts there.
+        let prompt = (state.version() >= tideline_model::Version::V5).then(|| self.prompt_position(state));
+        let own = self.app.stalls.before_purges(self.read_at).into_iter().chain(prompt).min()?;
+        Some(own).max(self.stated.map(|it| it.min(state.position())))
     }
 }
 
