@@ -119,7 +119,7 @@ def test_a_link_to_the_earlier_search_shows_its_hits_after_a_rerun(visit, cluste
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_tag_all_shows_its_coding_after_withholding_from_a_sample(visit, cluster):
+def test_tag_all_shows_its_coding_after_withholding_from_a_sample(visit, cluster):  # noqa: F811
     kinds = {"privileged": "boolean", "tags": "keywords"}
     cases = collection_of(cluster, kinds, {"privileged": True}, {"text": "price"})
     page = visit(cluster, cases)
