@@ -42,7 +42,7 @@ from .results import (
     Uploaded,
 )
 
-__version__ = "0.7.0"
+__version__ = "0.8.0"
 
 __all__ = [
     "Answer",
