@@ -10,6 +10,7 @@ from browsing import clear_the_coding, downloaded, search, settled, shown
 from test_console import visit  # noqa: F401
 from test_console_reruns_and_waits import exported, rerun
 from test_export_safety import collection_of
+from test_meaning import endpoint, node  # noqa: F401
 from test_sign_on import mark
 
 
@@ -94,7 +95,6 @@ def test_withholding_ignores_words_that_were_typed_and_not_searched_for(visit, c
     assert exported_ids(page) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_withholding_brings_in_no_other_document_of_a_thread(visit, cluster):  # noqa: F811
     documents = {"thread": "1", "privileged": True}, {"thread": "1"}, {"thread": "2"}
     cases = collection_of(cluster, {"privileged": "boolean", "thread": "keyword"}, *documents)
@@ -118,7 +118,6 @@ def test_a_link_to_the_earlier_search_shows_its_hits_after_a_rerun(visit, cluste
     assert shown(page) == ["a"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_tag_all_shows_its_coding_after_withholding_from_a_sample(visit, cluster):  # noqa: F811
     kinds = {"privileged": "boolean", "tags": "keywords"}
     cases = collection_of(cluster, kinds, {"privileged": True}, {"text": "price"})
@@ -133,4 +132,109 @@ def test_tag_all_shows_its_coding_after_withholding_from_a_sample(visit, cluster
     page.fill("#tag-value", "produce")
     page.keyboard.press("Enter")
     page.locator("#notice", has_text="coded").wait_for()
-    assert page.text_content("#basis").split()[-1] != before or "snapshot" in page.text_content("#chips")
+    assert page.text_content("#basis").split()[-1] != before
+    assert shown(page) == ["b"] and "produce" in page.text_content(".hit")
+
+
+@pytest.mark.parametrize("label", ["Withhold them", "Withhold their whole families"])
+@pytest.mark.parametrize("is_marked_later", [False, True])
+def test_a_withheld_hits_copy_stays_out_of_the_next_search_too(visit, cluster, label, is_marked_later):  # noqa: F811
+    kinds = {"privileged": "boolean", "thread": "keyword", "family": "keyword"}
+    threads = [{"thread": it} for it in "1122"]
+    cases = collection_of(cluster, kinds, *threads, {"text": "alone"}, {"privileged": True})
+    mark(cases, "d")
+    if not is_marked_later:
+        mark(cases, "a")
+    page = visit(cluster, cases)
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&collapse=thread")
+    expect(page.locator("#count")).to_contain_text("one for each")
+    mark(cases, "a")
+    page.click("#export")
+    withhold(page, label)
+    assert exported_ids(page) == ["c", "e"]
+    search(page)
+    assert shown(page) == ["c", "e"]
+
+
+def test_withholding_brings_nothing_into_the_window_of_rank_fusion(visit, node):  # noqa: F811
+    mail = node.client().collection("mail")
+    mail.add_attributes({"privileged": "boolean"})
+    mail.upload({"id": f"D{n:04}", "text": "toxic river", "privileged": n < 3} for n in range(1100))
+    found = {hit.id for hit in mail.search(text="toxic river", sentence="toxic river", k=1000)}
+    page = visit(node, mail)
+    page.check("#hybrid")
+    search(page, words="toxic river")
+    expect(page.locator("#count")).to_contain_text("1,000 documents in rank fusion's window")
+    page.click("#export")
+    withhold(page)
+    assert set(exported_ids(page)) == found - {"D0000", "D0001", "D0002"}
+
+
+@pytest.mark.parametrize("families", ["", "family"])
+def test_withholding_brings_in_no_document_that_came_after_the_search(visit, cluster, families):  # noqa: F811
+    documents = [{"text": "price", "family": it} for it in "123"]
+    cases = collection_of(cluster, {"privileged": "boolean", "family": "keyword"}, *documents)
+    page = visit(cluster, cases)
+    page.select_option("#families", families)
+    search(page, words="price")
+    mark(cases, "a")
+    cases.write([{"id": "new", "text": "unseen" if families else "price", "family": "2"}])
+    page.click("#export")
+    withhold(page)
+    assert exported_ids(page) == ["b", "c"]
+    page.get_by_role("button", name="Until the next search").click()
+    expect(page.locator(".hit .id")).to_have_text(["b", "c", "new"])
+
+
+def test_withholding_brings_in_no_text_that_came_after_the_search(visit, cluster):  # noqa: F811
+    cases = collection_of(cluster, {"privileged": "boolean"}, {"privileged": True}, {"text": "redacted"})
+    page = visit(cluster, cases)
+    search(page)
+    cases.write([{"id": "b", "text": "unseen"}])
+    page.click("#export")
+    withhold(page)
+    assert "unseen" not in page.text_content("#hits")
+    page.click("#export-csv")
+    expect(page.locator("#search-error")).to_contain_text("b has gone or been replaced")
+
+
+def test_the_receipts_name_no_withheld_document_needlessly(visit, cluster):  # noqa: F811
+    cases = collection_of(cluster, {"privileged": "boolean"}, {"text": "price"})
+    cases.write([{"id": "advice", "text": "price"}])
+    page = visit(cluster, cases)
+    search(page, words="price")
+    mark(cases, "advice")
+    cases.write([{"id": "new", "text": "lunch"}])
+    page.click("#export")
+    withhold(page)
+    assert "advice" not in Path(downloaded(page, "#export-csv", ".receipts.jsonl")).read_text()
+
+
+@pytest.mark.parametrize("maker", ["console", "command"])
+def test_the_export_of_a_rerun_stops_at_a_withheld_value_that_was_added_since(visit, cluster, maker):  # noqa: F811
+    cases = collection_of(cluster, {"tags": "keywords"}, {"tags": ["legal"]}, {"text": "x"}, {"text": "y"})
+    page, file = visit(cluster, cases), "out.jsonl.receipts.jsonl"
+    if maker == "console":
+        page.click("#export")
+        withhold(page, "Withhold “legal”")
+        file = downloaded(page, "#save-receipt", ".receipt.json")
+    else:
+        cluster.run("export", cases.name, "--withhold=tags=legal", "-o", "out.jsonl")
+    cases.write(patch=[{"id": "b", "add": {"tags": ["legal"]}}])
+    rerun(page, file)
+
+    def open_dialog(waives):
+        page.click("#export")
+        clear_the_coding(page)
+        if waives:
+            page.get_by_label("not meant to withhold").check()
+
+    open_dialog(waives=False)
+    page.click("#export-csv")
+    expect(page.locator("#search-error")).to_contain_text("would now leave b out")
+    open_dialog(waives=True)
+    cases.write(patch=[{"id": "c", "add": {"tags": ["legal"]}}])
+    page.click("#export-csv")
+    expect(page.locator("#search-error")).to_contain_text("would now leave c out")
+    open_dialog(waives=True)
+    assert exported_ids(page) == ["b", "c"]

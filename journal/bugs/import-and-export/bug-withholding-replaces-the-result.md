@@ -13,4 +13,4 @@
 **Cost.** The receipts of such an export name the ids that were marked later.
 
 **Later finds,** by a model that tested this fix. A sample's snapshot outlived it, and now lasts only until the next search. Words that were typed and not searched for replaced the result, and are now ignored.
-With one hit for each thread, the thread's next document still moves up. No cure has been tried, and `test_withholding_brings_in_no_other_document_of_a_thread` is expected to fail.
+With one hit for each thread, [the thread's next document moved up](bug-withholding-lets-the-next-move-up.md).

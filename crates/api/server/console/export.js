@@ -61,12 +61,19 @@ async function warnOfPrivilege(result, onWithhold) {
   const warned = new Map();
   try {
     const fields = await privilegeFieldsNow(result);
-    const { hits } = fields.length > 0 ? await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS) : { hits: [] };
+    const negations = result.withholdings.filter(({ mayWaive }) => mayWaive);
+    const { hits } = fields.length + negations.length > 0 ? await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS) : { hits: [] };
     for (const [key, marks] of marksIn([...hits, ...(await statesOf(result, hits, fields))], fields)) {
       const consent = element("input", { type: "checkbox" });
       const withhold = (label, how, values) => (result.isRerun ? [] : [remedy(label, () => onWithhold(how, keyOfMarks(marks.field, values)))]);
       box.append((marks.verdict === "privileged" ? warningOfMarks : warningOfUnknown)(marks, consent, withhold, result.layout));
       warned.set(key, { ...marks, consent });
+    }
+    for (const negation of negations) {
+      const ids = new Set(await idsThatPass(result, hits, negation.filter.not));
+      const consent = element("input", { type: "checkbox" });
+      if (ids.size > 0) box.append(warningOfNegation(negation, ids, consent));
+      warned.set(negation, { ids, consent });
     }
   } catch (error) {
     box.append(warning(`Documents marked as privileged could not be looked for: ${error.message}`, []));
@@ -98,6 +105,11 @@ function warningOfUnknown({ field, ids, values }, consent, withhold) {
   if (others.length > 0) choices.push(element("details", {}, element("summary", {}, plural(others.length, "more value")), others.join(", ")));
   const among = `${examples.join(", ")}${values.size > LISTED_VALUES ? ", …" : ""}`;
   return warning(`Only you can tell whether ${field.name} marks ${plural(ids.size, "document")} as privileged: ${among}. An export stops unless you choose:`, choices);
+}
+
+function warningOfNegation({ filter }, ids, consent) {
+  const text = `This search leaves out ${toJson(filter.not).slice(0, 200)}, which now holds for ${plural(ids.size, "document")} that it found.`;
+  return warning(`${text} An export stops unless you choose:`, [element("label", { className: "inline" }, consent, "That condition is not meant to withhold")]);
 }
 
 // The schema is read again, because a colleague may have added an attribute since the page was opened.
@@ -152,11 +164,14 @@ async function refuseMarked(result, hits, warned, signal) {
 }
 
 // A hit may have got a withheld value since the search, and so may a relative that is no hit.
-async function refuseWithheld(result, hits, signal) {
-  for (const { filter, familiesOf, marked } of result.withholdings ?? []) {
+async function refuseWithheld(result, hits, warned, signal) {
+  for (const withholding of result.withholdings) {
+    const { filter, familiesOf, marked } = withholding;
+    const { ids, consent } = warned.get(withholding) ?? {};
     if (familiesOf && (await isFiltered(result.collection, result.request.scope, signal))) throw new Error("Nothing was exported, because a filter can hide a document from you, and its family would not be withheld. Ask someone who sees all documents to export.");
-    const [id] = await idsThatPass(result, hits, filter.not, undefined, signal);
+    const id = (await idsThatPass(result, hits, filter.not, undefined, signal)).find((it) => !(consent?.checked && ids.has(it)));
     if (id === undefined) continue;
+    if (!familiesOf && !marked) throw new Error(`Nothing was exported, because this search would now leave ${id} out. Search again.`);
     const cause = familiesOf ? `the family of ${id} now has a document marked ${familiesOf}` : `${id} is now marked ${marked}, which you have withheld`;
     throw new Error(`Nothing was exported, because ${cause}. Search again.`);
   }
@@ -204,7 +219,7 @@ async function exportAll(result, format, content, warned, signal) {
     throw new Error(`the receipts would hold values of ${sortedBy}; tick that field, or sort by another`);
   }
   await refuseMarked(result, hits, warned, signal);
-  await refuseWithheld(result, hits, signal);
+  await refuseWithheld(result, hits, warned, signal);
   await refuseHidden(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy }));

@@ -1,7 +1,7 @@
 // The filters: a control for each attribute, and the conditions that a query's fields stand for.
 
 import { fromJson, toJson } from "./api.js";
-import { element } from "./dom.js";
+import { element, plural } from "./dom.js";
 import { caption, display } from "./layout.js";
 import { readMarks } from "./privilege.js";
 
@@ -50,15 +50,22 @@ export function withholdingsOf(query, { family }) {
     fields,
     familiesOf: label,
   }));
-  return [...documents, ...families];
+  const groups = query.getAll("withhold_groups").map((key) => {
+    const [by, ...ids] = fromJson(key);
+    const label = `Withheld: documents with the same ${caption(by).toLowerCase()} as ${plural(ids.length, "withheld hit")}`;
+    return { filter: { not: { related: { by, to: { in: { _id: ids } } } } }, label, fields: [["withhold_groups", key]] };
+  });
+  return [...documents, ...families, ...groups];
 }
 
-// The families that a receipt's filter withholds, in the same form. A key's own filter is the last part of the whole, and
+// What a receipt's filter withholds, in the same form. A key's own filter is the last part of the whole, and
 // of each `related`. It is taken out, since it would hide the very relative whose mark withholds a family.
-export function familiesWithheldBy(filter = {}, forced = toJson(filter.and?.at(-1))) {
-  if (filter.and) return filter.and.flatMap((part) => familiesWithheldBy(part, forced));
-  if (filter.not?.or) return filter.not.or.flatMap((not) => familiesWithheldBy({ not }, forced));
-  if (!filter.not?.related) return [];
+export function withheldBy(filter = {}, forced = toJson(filter.and?.at(-1))) {
+  if (filter.and) return filter.and.flatMap((part) => withheldBy(part, forced));
+  if (filter.not?.or) return filter.not.or.flatMap((not) => withheldBy({ not }, forced));
+  if (!filter.not) return [];
+  // A withheld value reads like any other negation, such as "not yet reviewed". Only the user can tell them apart.
+  if (!filter.not.related) return [{ filter: unconfined(filter, forced), mayWaive: true }];
   return [{ filter: unconfined(filter, forced), familiesOf: "in a way that this search withholds" }];
 }
 

@@ -1,6 +1,6 @@
 // Turns a query, which is the fields of the address after "#search?", into a request for the API.
 
-import { fetchDocument, pageAfter, post } from "./api.js";
+import { fetchDocument, fromJson, pageAfter, post } from "./api.js";
 import { conditionsOf, readInteger, scopeOf, withholdingsOf } from "./filters.js";
 import { neededBy } from "./layout.js";
 import { looksLikeExpression } from "./reading.js";
@@ -29,10 +29,11 @@ function lowercaseOperatorHint(typed) {
 const allOf = (conditions) => (conditions.length > 1 ? { and: conditions } : conditions[0]);
 
 // Gives the request, and how the box was read: in a sentence (`said`), and as an `expression` if it was one.
-export async function plan(query, layout, signal) {
+// `newest` may give the snapshot to read if the query names none.
+export async function plan(query, layout, newest, signal) {
   const collection = layout.name;
   const pinned = query.get("snapshot") ?? query.get("drawn_at");
-  const where = { scope: scopeOf(query.get("scope"), layout), snapshot: pinned === null ? undefined : readInteger(pinned) };
+  const where = { scope: scopeOf(query.get("scope"), layout), snapshot: pinned === null ? newest : readInteger(pinned) };
   const { ranking, near = ranking?.vector && [ranking.vector], ...reading } = await readBox(query, collection, where, signal);
   const conditions = [
     ...(reading.expression ? [{ match: reading.expression }] : []),
@@ -40,6 +41,7 @@ export async function plan(query, layout, signal) {
     ...(query.has("match") ? [{ match: query.get("match") }] : []),
     newSince(query.get("new_since"), layout),
     atLeast(query.get("at_least"), near),
+    query.has("among") && { in: { _id: fromJson(query.get("among")) } },
   ].filter(Boolean);
   let request = { ...ranking, ...where, filter: allOf(conditions) };
   // The search must read the snapshot whose expansions are shown.

@@ -5,18 +5,18 @@ import { showCost } from "./cost.js";
 import { button, byId, element, hint, number, oneAtATime, openDialog, plural } from "./dom.js";
 import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
-import { conditionsOf, familiesWithheldBy, withholdingsOf } from "./filters.js";
+import { conditionsOf, withheldBy, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
-import { doubtsAboutValues, hasSetOfHits, PAGE_OF_IDS, plan, windowOf } from "./query.js";
+import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
 import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
-import { fetchAll, idsThatPass } from "./reread.js";
 import { hasFieldsToCode, loadRights, mayCode } from "./rights.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
 import { hideViewer, scrollText, showDocument, stepMark } from "./viewer.js";
+import { planWithholding } from "./withholding.js";
 
 // These fields of a query are set by clicks, and have no control in the form.
-const CLICKED_FIELDS = ["pick", "sort", "descending", "seed", "size", "like", "withhold", "withhold_families"];
+const CLICKED_FIELDS = ["pick", "sort", "descending", "seed", "size", "like", "withhold", "withhold_families", "withhold_groups"];
 const PLACEHOLDERS = {
   standard: 'Words, or a Boolean search such as "price fixing" OR (bid W/5 rig*)',
   dtsearch: "A dtSearch expression, such as price fixing or bid w/5 rig*",
@@ -81,7 +81,7 @@ export function openSearch(fields) {
   follow(fields);
 }
 
-function follow(fields) {
+function follow(fields, snapshot) {
   query = fields;
   byId("search-link").hash = `search?${query}`;
   return attempt(async (signal) => {
@@ -90,13 +90,13 @@ function follow(fields) {
     chooseCollection(query.get("collection") ?? layouts[0].name);
     fillForm();
     showChips();
-    await search(signal);
+    await search(snapshot, signal);
   });
 }
 
-function go(fields) {
+function go(fields, snapshot) {
   if (location.hash !== `#search?${fields}`) history.pushState(null, "", `#search?${fields}`);
-  return follow(fields);
+  return follow(fields, snapshot);
 }
 
 // Searches for what the form says now, after `change` has been made to it.
@@ -141,6 +141,8 @@ function showChips() {
     own("collapse", "Only the first hit for each"),
     own("new_since", "New since snapshot"),
     own("snapshot", "As of snapshot"),
+    own("drawn_at", "Until the next search, as of snapshot"),
+    query.has("among") && { label: "Until the next search, only the hits that withholding has left", fields: [["among"]] },
     own("seed", `A sample of ${query.get("size")} with the seed:`, "size"),
   ];
   byId("chips").replaceChildren(...chips.filter(Boolean).map(chip));
@@ -161,9 +163,9 @@ export function clearResult() {
   hideViewer();
 }
 
-async function search(signal) {
+async function search(snapshot, signal) {
   const began = performance.now();
-  const planned = await plan(query, layout, signal);
+  const planned = await plan(query, layout, snapshot, signal);
   const answering = pageAfter(planned.collection, planned.request, undefined, signal);
   const answer = await (planned.expression && !planned.explained ? answering.catch(explainSearchBoxError) : answering);
   show(planned, answer, `Exact, in ${number(Math.round(performance.now() - began))} ms`);
@@ -197,7 +199,7 @@ export async function showRerun(receipts, answer, pages, signal) {
   const isFirstSyntax = !receipt.syntax && receipt.request.includes('"match":');
   const others = receipts.length > 1 ? `. All ${number(receipts.length)} receipts hold, and this is the first` : "";
   const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores${others}`;
-  show({ collection: receipt.collection, request, sample, withholdings: familiesWithheldBy(request.filter), isRerun: true, isFirstSyntax }, answer, basis);
+  show({ collection: receipt.collection, request, sample, withholdings: withheldBy(request.filter), isRerun: true, isFirstSyntax }, answer, basis);
   // The form still shows another search, so this line says what the receipt's search was.
   const { text, vector, filter } = request;
   const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
@@ -345,7 +347,9 @@ function addField() {
 function tagAll() {
   if (!hasFieldsToCode(shown)) return addField();
   return askToTagAll(shown, async (count) => {
-    await follow(query);
+    const fields = new URLSearchParams(query);
+    drop(fields, "drawn_at");
+    await (query.has("drawn_at") ? go : follow)(fields);
     notify(`${plural(count, "document")} ${count === 1 ? "was" : "were"} coded.`);
   });
 }
@@ -387,39 +391,18 @@ async function runExport(action) {
   byId("export").disabled = false;
 }
 
-// The marks may be newer than the result, so the search is made again at the newest snapshot.
-function withholdAnew(field, name) {
-  const fields = new URLSearchParams(query);
-  if (!fields.has(field, name)) fields.append(field, name);
-  return go(fields);
-}
-
-// A sample, or the result at a snapshot that the user has named, may only lose documents. Those that were marked later
-// than its snapshot go by their ids.
-async function withholdInPlace(field, name) {
-  const [result, fields] = [shown, new URLSearchParams(query)];
-  let isPlanned = false;
+async function withhold(field, name) {
+  let planned;
   await attempt(async (signal) => {
-    const [{ filter }] = withholdingsOf(new URLSearchParams([[field, name]]), result.layout);
-    const { hits } = await fetchAll(result, { attributes: [] }, PAGE_OF_IDS, undefined, signal);
-    const then = new Set(await idsThatPass(result, hits, filter.not, result.request.snapshot, signal));
-    const later = (await idsThatPass(result, hits, filter.not, undefined, signal)).filter((id) => !then.has(id));
-    const left = hits.length - then.size - later.length;
-    if (left === 0) throw new Error("That would withhold every document, so there is nothing to export.");
-    // Unlike a named snapshot, this lasts only until the next search.
-    if (!fields.has("snapshot")) fields.set("drawn_at", result.request.snapshot);
-    if (result.sample) fields.set("size", left);
-    if (!fields.has(field, name)) fields.append(field, name);
-    if (later.length > 0) fields.append("withhold", toJson(["_id", ...later]));
-    isPlanned = true;
+    planned = await planWithholding(shown, query, field, name, signal);
   });
-  if (isPlanned) await go(fields);
+  if (planned) await go(planned.fields, planned.snapshot);
 }
 
 function openExport(keepsChoices) {
   const onWithhold = async (field, name) => {
     const before = shown;
-    await (shown.sample || query.has("snapshot") ? withholdInPlace : withholdAnew)(field, name);
+    await withhold(field, name);
     if (shown && shown !== before) openExport(true);
   };
   askToExport(shown, { run: runExport, onWithhold, keepsChoices });

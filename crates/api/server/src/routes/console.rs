@@ -51,6 +51,7 @@ const FILES: &[(&str, &str, &str)] = &[
         SCRIPT,
         concat!("export default ", include_str!("../../console/vocabulary.json")),
     ),
+    ("/console/withholding.js", SCRIPT, include_str!("../../console/withholding.js")),
 ];
 
 /// A route for each of the console's files.
