@@ -4,6 +4,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from support import eventually
 from test_archives import Case
 from test_late_requests import connect
@@ -52,7 +54,8 @@ def test_a_search_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, m
     eventually("the line of the refusal", lambda: statuses()[-2:] == [refusal.status_code, 200])
 
 
-def test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, monkeypatch):
+@pytest.mark.parametrize("length", [1, 100_000])
+def test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, monkeypatch, length):
     outsider = own_cluster.new_key("outsider", role="read", collections=["other"])
     own_cluster.stop(2, signal.SIGTERM)
     use_slow_disks(monkeypatch)
@@ -60,7 +63,7 @@ def test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cl
     own_cluster.wait_until_ready()
 
     def send(key, route, timeout_ms):
-        began, body = time.monotonic(), {"misspelt": 1, "timeout_ms": timeout_ms}
+        began, body = time.monotonic(), {"misspelt": "x" * length, "timeout_ms": timeout_ms}
         headers = {"Authorization": f"Bearer {key}"}
         response = own_cluster.http.post(f"{own_cluster.urls[2]}/v1/{route}", json=body, headers=headers)
         return time.monotonic() - began, response

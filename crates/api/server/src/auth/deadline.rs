@@ -85,7 +85,7 @@ pub(super) async fn time_refused_search(app: &App, request: &mut Request) {
         waited.note_timeout(json, &context);
         Ok(())
     };
-    let bodies = app.other_bodies.allowing(MAX_LOOKED_AT_BYTES);
+    let bodies = app.other_bodies.for_binary(tideline_api::MAX_BODY_BYTES);
     _ = timeout_at(Instant::now() + DISCARD_WITHIN, bodies.read(take(request.body_mut()), note)).await;
 }
 
