@@ -18,7 +18,7 @@ def test_a_resent_load_outlasts_the_hiding_of_a_document_that_it_skipped(cluster
     empty.write([OLD])
     assert load(cluster, empty.name, key) == {"inserted": ["new"], "unchanged": ["old"]}
     mark(empty, "old")
-    assert load(cluster, empty.name, key) == {"inserted": ["new"], "pending": ["old"]}
+    assert load(cluster, empty.name, key) == {"inserted": ["new"], "unchanged": ["old"]}
 
 
 def test_a_resent_load_lists_each_id_once(cluster, empty):
@@ -26,14 +26,14 @@ def test_a_resent_load_lists_each_id_once(cluster, empty):
     load(cluster, empty.name, cluster.key)
     empty.write([OLD | {"text": "corrected minutes"}])
     mark(empty, "old")
-    assert load(cluster, empty.name, cluster.key) == {"inserted": ["new"], "pending": ["old"]}
+    assert load(cluster, empty.name, cluster.key) == {"inserted": ["new"], "unchanged": ["old"]}
 
 
 def test_a_late_copy_of_a_load_that_wrote_nothing_overwrites_no_later_write(cluster, empty):
     empty.write(LOAD["documents"])
     assert load(cluster, empty.name, cluster.key) == {"unchanged": ["old", "new"]}
     empty.write([OLD | {"text": "redacted"}])
-    assert load(cluster, empty.name, cluster.key) == {"unchanged": ["new"], "pending": ["old"]}
+    assert load(cluster, empty.name, cluster.key) == {"unchanged": ["old", "new"]}
     assert empty.document("old").text == "redacted"
 
 
@@ -59,3 +59,16 @@ def test_a_resent_load_gives_the_number_of_its_write(cluster, empty):
     first = send(cluster, cluster.key, route, LOAD).json()
     mark(empty, "new")
     assert send(cluster, cluster.key, route, LOAD).json() == first
+
+
+def test_a_resent_load_asks_for_no_record_again_whose_document_has_been_removed_since(cluster, empty):
+    documents = [{"id": id, "text": "minutes"} for id in ("deleted", "purged", "new")]
+    body = {"documents": documents, "bring_back": ["deleted", "purged"], "idempotency_key": "1"}
+    route = f"POST /v1/collections/{empty.name}"
+    empty.write(documents[:2])
+    first = send(cluster, cluster.key, f"{route}/load", body).json()
+    send(cluster, cluster.key, f"{route}/write", {"delete": ["deleted"]}).raise_for_status()
+    assert send(cluster, cluster.key, f"{route}/load", body).json() == first
+    send(cluster, cluster.key, f"{route}/purge", {"ids": ["purged", "new"]}).raise_for_status()
+    second = send(cluster, cluster.key, f"{route}/load", body).json()
+    assert second == first | {"unchanged": ["deleted"], "purged": ["purged"]}

@@ -6,6 +6,6 @@
 
 **Cause.** The first try's write corrected only the verdicts of the records that it had written. Any failure of the plan or the model also came before the look-up of the key.
 
-**Fix.** Once a write is found under the key, every record that it didn't write and that can't be judged is `pending`. A failure to prepare a load looks the key up first.
+**Fix.** Once a write is found under the key, no record can make the load fail: see [how the skipped ones are judged](bug-resent-load-asks-for-skipped-records.md). A failure to prepare a load looks the key up first.
 
 **Test.** `test_a_resent_load_outlasts_the_hiding_of_a_document_that_it_skipped` and `test_a_resent_load_needs_no_model`.

@@ -345,7 +345,7 @@ impl<'a> Loader<'a> {
             ));
         }
         let cluster_state = self.node.log.read_index().await?;
-        let mut plan = self.plan_in(&cluster_state).await.map_err(as_write_error)?;
+        let mut plan = self.plan_in(&cluster_state, None).await.map_err(as_write_error)?;
         if plan.verdicts.iter().any(|(_, verdict)| verdict.is_err()) {
             plan.postpone(|_| true);
         }
@@ -377,17 +377,25 @@ impl<'a> Loader<'a> {
                 self.contention = (self.plans > 1).then_some(Contention { planned: count, changed });
                 return Ok(None);
             }
-            Some(number) => self.note_write(&mut plan, number?).await?,
+            Some(number) => {
+                let number = number?;
+                let is_of_earlier_try = number <= plan.snapshot;
+                self.note_write(&mut plan, number).await?;
+                if is_of_earlier_try {
+                    self.recall_skipped(&mut plan, number).await?;
+                }
+            }
             None => {}
         }
         plan.into_answer().map(Some)
     }
 
-    /// The answer of an earlier try that has written something, or else `error`. Its other records are pending.
+    /// The answer of an earlier try that has written something, or else `error`.
     pub async fn first_answer_or(&self, error: Error) -> Result<Loaded> {
         let number = self.node.first_answer_or(error, self.target, self.request).await?;
         let mut plan = self.blank_plan(number);
         self.note_write(&mut plan, number).await?;
+        self.recall_skipped(&mut plan, number).await?;
         plan.into_answer()
     }
 
@@ -399,16 +407,17 @@ impl<'a> Loader<'a> {
         LoadPlan { snapshot, verdicts, documents, overruled, memory, for_fields }
     }
 
-    async fn plan_in(&self, cluster_state: &ClusterState) -> Result<LoadPlan> {
+    async fn plan_in(&self, cluster_state: &ClusterState, earlier: Option<Snapshot>) -> Result<LoadPlan> {
         let Collection { name, schema, id, .. } = &*self.collection;
         let presumed = self.target.filter_made_for.into_iter().chain([*id]);
-        let snapshot = require_same(cluster_state, name, presumed)?.last_write;
+        let snapshot = earlier.unwrap_or(require_same(cluster_state, name, presumed)?.last_write);
         let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
         let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
         let mut plan = self.blank_plan(snapshot);
         let past =
             PastQuery { access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())) };
-        let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
+        let mut pages =
+            self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past).up_to(earlier);
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
             let mut bytes = 0;
@@ -548,6 +557,37 @@ impl<'a> Loader<'a> {
             })?);
             if !plan.verdicts.iter().any(|(_, it)| matches!(it, Ok(Verdict::Inserted | Verdict::Replaced))) {
                 plan.snapshot = planned_at;
+            }
+        }
+        Ok(())
+    }
+
+    /// A record that an earlier try skipped must not be pending because its document has changed since. So the pending
+    /// ones are judged as of that try's write.
+    async fn recall_skipped(&self, plan: &mut LoadPlan, number: Snapshot) -> Result<()> {
+        let is_pending = |verdict: &Result<Verdict>| matches!(verdict, Ok(Verdict::Pending));
+        if !plan.verdicts.iter().any(|(_, it)| is_pending(it)) {
+            return Ok(());
+        }
+        plan.memory.clear();
+        let cluster_state = self.node.log.cluster_state();
+        let look_back = async {
+            let collection = cluster_state.collection_by_id(self.collection.id)?;
+            let purged = self.node.replication.purged_after(collection, number).await?;
+            Ok((self.plan_in(&cluster_state, Some(number)).await?, purged))
+        };
+        let (mut then, purged) = Box::pin(look_back).await.map_err(|error: Error| {
+            let message =
+                format!("the load is write {number}, but what it skipped could not be listed: {error}");
+            Error::new(ErrorCode::OutcomeUnknown, message)
+        })?;
+        for (place, (id, verdict)) in then.verdicts.into_iter().enumerate() {
+            // A later purge has left nothing to compare with.
+            let verdict = verdict.map(|verdict| if purged.contains(&id) { Verdict::Purged } else { verdict });
+            let was_skipped = !matches!(verdict, Ok(Verdict::Inserted | Verdict::Replaced) | Err(_));
+            if was_skipped && is_pending(&plan.verdicts[place].1) {
+                (plan.verdicts[place].1, plan.snapshot) = (verdict, number);
+                plan.overruled.extend(then.overruled.remove_entry(&place));
             }
         }
         Ok(())
