@@ -4,7 +4,7 @@ import os
 import signal
 import socket
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import takewhile
 from urllib.parse import urlsplit
 
@@ -141,11 +141,11 @@ def test_a_client_that_has_missed_the_changes_of_others_needs_no_retry(tmp_path)
 def test_a_clients_first_request_undoes_nothing(own_cluster):
     given_up(own_cluster, [], is_dated=True)
     detour = Detour()
+    client = own_cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
+    # It has no position, as after an answer that lost its headers. A new client would ask for one.
+    client._inner._transport._nodes.has_answered = True
     with detour.listener:
-        requests = [
-            detour.bytes_of(request, own_cluster.client(detour.url, timeout_s=0.2, retry_for_s=0))
-            for request in REQUESTS.values()
-        ]
+        requests = [detour.bytes_of(request, client) for request in REQUESTS.values()]
         requests.append(detour.bytes_of_command(own_cluster, "hold", "--release", "held", "trial"))
     take_back(own_cluster)
     assert_no_effect(own_cluster, (deliver(connect(own_cluster), request) for request in requests))
@@ -268,10 +268,7 @@ def test_a_first_write_fails_over_although_its_name_was_once_dropped(own_cluster
 
 
 def test_a_later_purge_of_another_document_lets_no_late_write_in(own_cluster):
-    # A paused leader would take too long to catch up.
-    if own_cluster.http.get(f"{own_cluster.urls[0]}/v1/cluster").json()["leader"] == "n1":
-        own_cluster.nodes.reverse()
-        own_cluster.urls.reverse()
+    put_a_follower_first(own_cluster)
     others, url = (
         own_cluster.client(own_cluster.urls[1:]),
         f"{own_cluster.urls[1]}/v1/collections/written/purge",
@@ -295,46 +292,155 @@ def test_a_later_purge_of_another_document_lets_no_late_write_in(own_cluster):
     assert others.collection("written").document("a").text == "redacted"
 
 
-@KNOWN_ISSUE
-def test_a_first_write_outlasts_a_restart_although_its_name_was_once_dropped(own_cluster):
-    others = own_cluster.client()
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_first_write_outlasts_a_lost_answer_although_its_name_was_just_dropped(
+    own_cluster, monkeypatch, restarts
+):
+    exchange, others = BlockingIo.request, own_cluster.client()
+
+    async def lose_an_answer(io, method, url, *rest):
+        answer = await exchange(io, method, url, *rest)
+        if not url.endswith("/write"):
+            return answer
+        monkeypatch.setattr(BlockingIo, "request", exchange)
+        if restarts:
+            own_cluster.stop(1)
+            own_cluster.start(1)
+            own_cluster.wait_until_ready()
+        raise tideline.NoAnswer("staged")
+
+    client = own_cluster.client(own_cluster.urls[1])
     others.create_collection("cases")
     others.drop_collection("cases")
-    others.create_collection("cases")
-    time.sleep(1)
-
-    def restart_and_hang_up(*_):
-        own_cluster.stop(1)
-        own_cluster.start(1)
-        own_cluster.wait_until_ready()
-
-    number = None
-    with Proxy(own_cluster, restart_and_hang_up) as proxy, suppress(tideline.OutcomeUnknown):
-        client = own_cluster.client([proxy.url, own_cluster.urls[1]])
-        client._inner._transport._nodes.current = 0
-        number = client.collection("cases").write([{"id": "a"}])
-    assert number is not None
+    cases = others.create_collection("cases")
+    monkeypatch.setattr(BlockingIo, "request", lose_an_answer)
+    assert client.collection("cases").write([{"id": "a"}]) == cases.describe()["snapshot"]
+    assert BlockingIo.request is exchange
 
 
-# It isn't strict, since the bug shows only if the purge takes under half a second.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_a_write_that_waited_through_a_stall_undoes_no_purge_just_after_it(own_cluster):
-    if own_cluster.http.get(f"{own_cluster.urls[0]}/v1/cluster").json()["leader"] == "n1":
-        own_cluster.nodes.reverse()
-        own_cluster.urls.reverse()
-    written = own_cluster.client(own_cluster.urls[1:]).collection("written")
-    [request], connection = given_up(own_cluster, [REQUESTS["write"]], is_dated=True), connect(own_cluster)
-    os.kill(own_cluster.nodes[0]["pid"], signal.SIGSTOP)
+def put_a_follower_first(cluster):
+    """A paused leader would take too long to catch up."""
+    if cluster.http.get(f"{cluster.urls[0]}/v1/cluster").json()["leader"] == "n1":
+        cluster.nodes.reverse()
+        cluster.urls.reverse()
+
+
+@contextmanager
+def stall(cluster):
+    os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
     try:
-        time.sleep(0.1)
-        deliver(connection, request[:-1])
         time.sleep(2)
+        yield
     finally:
-        os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
-    time.sleep(0.5)
-    purge = f"{own_cluster.urls[1]}/v1/collections/written/purge"
-    own_cluster.http.post(purge, json={"ids": ["a"]}).raise_for_status()
-    written.write([{"id": "a", "text": "redacted"}])
-    with deliver(connection, request[-1:]):
-        connection.recv(12)
-    assert written.document("a").text == "redacted"
+        os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
+
+
+def post(cluster, node, path, body):
+    return cluster.http.post(f"{cluster.urls[node]}/v1/collections/{path}", json=body).raise_for_status()
+
+
+def head_and_body(cluster, path, body, position=None):
+    """The node answers the head with 100 once it has read that."""
+    headers = {"Expect": "100-continue"} | ({"Tideline-Position": str(position)} if position else {})
+    request = cluster.http.build_request("POST", cluster.urls[0], json=body, headers=headers)
+    head = [f"POST /v1/collections/{path} HTTP/1.1".encode(), *map(b": ".join, request.headers.raw)]
+    return b"\r\n".join([*head, b"", b""]), request.content
+
+
+def held_up(cluster, path, body):
+    """Lets a request wait in the first node. Returns a function that ends it and gives its status."""
+    head, rest = head_and_body(cluster, path, body)
+    connection = deliver(connect(cluster), head)
+    assert b" 100 " in connection.recv(100)
+    time.sleep(1.1)
+
+    def go_on():
+        with deliver(connection, rest):
+            return int(connection.recv(12)[-3:])
+
+    return go_on
+
+
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_a_write_that_waited_through_a_stall_undoes_no_purge_just_after_it(own_cluster, is_dated):
+    put_a_follower_first(own_cluster)
+    cases = own_cluster.client(own_cluster.urls[1:]).create_collection("cases", shards=1)
+    position, late = cases.write([{"id": "a"}]), {"upsert": [{"id": "a", "text": "late"}]}
+    head, body = head_and_body(own_cluster, "cases/write", late, position if is_dated else None)
+    with connect(own_cluster) as connection:
+        with stall(own_cluster):
+            deliver(connection, head)
+        resumed = time.monotonic()
+        assert b" 100 " in connection.recv(100)
+        # By then the node has usually found out where its stall ended.
+        time.sleep(max(0, resumed + 0.5 - time.monotonic()))
+        post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
+        cases.write([{"id": "a", "text": "redacted"}])
+        deliver(connection, body).recv(12)
+    assert cases.document("a").text == "redacted"
+
+
+def test_a_late_patch_by_filter_undoes_no_purge(own_cluster):
+    cases = own_cluster.client().create_collection("cases", shards=1, attributes={"note": "keyword"})
+    cases.write([{"id": "a"}, {"id": "b"}])
+    patches = [{"filter": {"eq": {"_id": id}}, "set": {"note": "secret"}} for id in "ab"]
+    waiting = [held_up(own_cluster, "cases/patch", patch) for patch in patches]
+    post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
+    cases.write([{"id": "a", "text": "redacted"}])
+    assert [go_on() for go_on in waiting] == [429, 200]
+    assert [cases.document(id).attributes for id in "ab"] == [{}, {"note": "secret"}]
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_a_late_write_brings_no_purged_text_back_to_the_disks(own_cluster, is_copy):
+    def has_text(path):
+        with suppress(FileNotFoundError):
+            return path.is_file() and b"the secret terms" in path.read_bytes()
+
+    own_cluster.client().create_collection("cases", shards=1)
+    write = {"upsert": [{"id": "a", "text": "the secret terms"}], "idempotency_key": "1"}
+    go_on = held_up(own_cluster, "cases/write", write if is_copy else write | {"idempotency_key": "2"})
+    post(own_cluster, 1, "cases/write", write)
+    assert any(map(has_text, own_cluster.folder.rglob("parts/*")))
+    post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
+    eventually("the erasure", lambda: not own_cluster.client().collection("cases").describe()["erasing"])
+    assert go_on() == (200 if is_copy else 429)
+    assert not any(map(has_text, own_cluster.folder.rglob("parts/*")))
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("purged", ["cases", "others"])
+def test_a_purge_of_another_document_during_a_stall_stops_no_write(own_cluster, purged):
+    put_a_follower_first(own_cluster)
+    for name in "cases", "others", "probe":
+        own_cluster.client(own_cluster.urls[0]).create_collection(name, shards=1).write(
+            [{"id": "a"}, {"id": "b"}]
+        )
+    # A stall begins at the node's last beat, which must come after these writes.
+    time.sleep(1)
+    with stall(own_cluster):
+        post(own_cluster, 1, f"{purged}/purge", {"ids": ["b"]})
+
+    def is_a_new_hold_after_the_stall():
+        url = f"{own_cluster.urls[0]}/v1/collections/probe/holds/trial"
+        return own_cluster.http.put(url).is_success and own_cluster.http.delete(url).is_success
+
+    eventually("the node to know where its stall ended", is_a_new_hold_after_the_stall)
+    post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
+    own_cluster.client(own_cluster.urls[0]).collections()
+    assert post(own_cluster, 0, "cases/write", {"upsert": [{"id": "a", "text": "redacted"}]}).json()[
+        "snapshot"
+    ]
+
+
+@pytest.mark.timed
+def test_a_slow_write_may_follow_a_purge_through_another_node_at_once(own_cluster):
+    put_a_follower_first(own_cluster)
+    own_cluster.client().create_collection("cases", shards=1)
+    for id in "abcdefghij":
+        head, body = head_and_body(own_cluster, "cases/write", {"upsert": [{"id": id}]})
+        with connect(own_cluster) as connection:
+            post(own_cluster, 1, "cases/purge", {"ids": [id]})
+            assert b" 100 " in deliver(connection, head).recv(100)
+            time.sleep(1.1)
+            assert deliver(connection, body).recv(12)[-3:] == b"200"

@@ -113,8 +113,9 @@ def test_large_bodies_share_no_connection_of_http2(cluster, empty, monkeypatch):
         await all_are_sending.wait()
         return await send(pool, request)
 
-    monkeypatch.setattr(httpx.AsyncHTTPTransport, "handle_async_request", watched)
     with cluster.client(http2=True) as client, ThreadPoolExecutor(4) as threads:
+        client.collections()
+        monkeypatch.setattr(httpx.AsyncHTTPTransport, "handle_async_request", watched)
         write = client.collection(empty.name).write
         list(threads.map(lambda id: write([{"id": id, "text": "long " * 100_000}]), "abcd"))
     assert len(set(in_use[:4])) == 4

@@ -44,6 +44,7 @@ class Nodes:
     urls: list[str]
     current: int
     has_connected: bool = False
+    has_answered: bool = False
     #: The last position of the log that a node has given. Until then it is one from before any change.
     position: str | None = "0"
 
@@ -133,16 +134,16 @@ class Transport:
         content = None if body is None else encoded(body)
         timeout_s = self._timeout_s + (body or {}).get("timeout_ms", 0) / 1000
         deadline = time.monotonic() + self._retry_for_s
-        pause_s, dating = FIRST_PAUSE_S, Dating()
+        pause_s, dating, is_keyed = FIRST_PAUSE_S, Dating(), "idempotency_key" in (body or {})
         while True:
             node = self._nodes.current
             try:
+                if is_keyed and self._nodes.position == "0" and not self._nodes.has_answered:
+                    await self._learn_position(self._nodes.urls[node] + path.rpartition("/")[0])
                 return await self._send(method, self._nodes.urls[node] + path, content, timeout_s, dating)
             except Error as failure:
                 failures.append(failure)
-                dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES) and "idempotency_key" in (
-                    body or {}
-                )
+                dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES) and is_keyed
                 if failure.retryable:
                     self._nodes.current = (node + 1) % len(self._nodes.urls)
                 if not failure.retryable or isinstance(failure, final):
@@ -157,6 +158,14 @@ class Transport:
             await self.io.sleep(random.uniform(pause_s / 2, pause_s))
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
+    async def _learn_position(self, collection_url: str) -> None:
+        """After a lost answer, a write dated 0 could not tell an old drop of its name from a new one."""
+        try:
+            await self._exchange("HEAD", collection_url, None, self._timeout_s, Dating())
+        except NoAnswer as silence:
+            self._nodes.has_connected = True
+            raise NotSent(f"the write was not sent: {silence}") from silence
+
     async def _exchange(
         self, method: str, url: str, content: bytes | None, timeout_s: float, dating: Dating
     ) -> tuple[int, bytes, str | None]:
@@ -166,6 +175,7 @@ class Transport:
                 dating.position, dating.sent_at = self._nodes.position, time.monotonic()
             dated = self._headers | given(**{POSITION_HEADER: dating.position})
             status, headers, reply = await self.io.request(method, url, dated, content, timeout_s)
+            self._nodes.has_answered = True
             newer, age_s = _lateness(reply) if status == 429 else (None, 0)
             self._nodes.position = newer or headers.get(POSITION_HEADER) or self._nodes.position
             if newer is None:

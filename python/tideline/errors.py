@@ -101,7 +101,7 @@ class MemoryFull(Error):
 
 
 class NotSent(Error):
-    """No connection was made, so the request had no effect."""
+    """No node could be reached, so the request had no effect."""
 
     code, retryable = "not_sent", True
 

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use tideline_model::{Result, Snapshot};
-use tideline_state::ClusterState;
+use tideline_state::{ClusterState, IdHashes};
 
 pub trait ChangeCondition: Send + Sync {
     fn check(&self, cluster_state: &ClusterState) -> Result<()>;
 
-    /// The position after which a purge of one of the request's documents must stop it.
-    fn unpurged_at(&self, cluster_state: &ClusterState) -> Option<Snapshot>;
+    /// The position after which a purge of one of the request's documents must stop it. `ids` are those, if known.
+    fn unpurged_at(&self, cluster_state: &ClusterState, ids: Option<&IdHashes>) -> Option<Snapshot>;
 }
 
 #[derive(Clone, Default)]
@@ -42,7 +42,7 @@ impl ChangeGuard {
     }
 
     /// The current guard's [`ChangeCondition::unpurged_at`]. A commit carries it, so that the log decides.
-    pub fn unpurged_at(cluster_state: &ClusterState) -> Option<Snapshot> {
-        Self::current().0?.unpurged_at(cluster_state)
+    pub fn unpurged_at(cluster_state: &ClusterState, ids: Option<&IdHashes>) -> Option<Snapshot> {
+        Self::current().0?.unpurged_at(cluster_state, ids)
     }
 }

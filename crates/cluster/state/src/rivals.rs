@@ -70,6 +70,22 @@ impl ClusterState {
                 .is_some_and(|window| !window.may_name(collection.id, Some(ids), (concern, &|_| true), since))
     }
 
+    /// Whether it is certain that none of `ids` was purged after `since` and up to `through`.
+    pub fn has_purged_none(
+        &self,
+        collection: &Collection,
+        ids: &IdHashes,
+        since: Snapshot,
+        through: Snapshot,
+    ) -> bool {
+        let names = |window: &Arc<RecentIds>| {
+            window.may_name(collection.id, Some(ids), (Concern::Purges, &|number| number <= through), since)
+        };
+        through <= self.position
+            && self.knows_writes_after(collection, since)
+            && !self.recent_ids.as_ref().is_none_or(names)
+    }
+
     /// Adds the write that has just got the number `at` to the window, which begins with the first of version 5.
     pub(crate) fn remember_ids(&mut self, at: Snapshot, commit: &Commit) {
         let empty = || Arc::new(RecentIds::new(Snapshot(at.0 - 1)));

@@ -276,7 +276,7 @@ impl ShardState {
     }
 
     /// Whether a write after `since` may have purged one of the documents `ids`.
-    pub(crate) fn may_have_purged(&self, ids: Option<IdBits>, since: Snapshot) -> bool {
+    pub fn may_have_purged(&self, ids: Option<IdBits>, since: Snapshot) -> bool {
         self.last_purge > since && self.may_have_changed(ids, Some(&BTreeSet::new()), since)
     }
 

@@ -8,6 +8,7 @@
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::RequestExt;
 use axum::extract::{MatchedPath, RawPathParams, Request};
@@ -17,16 +18,17 @@ use axum::response::Response;
 use tideline_api::{ErrorBody, LATE_HEADER, POSITION_HEADER};
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_node::{ChangeCondition, ChangeGuard};
-use tideline_state::ClusterState;
-use tokio::time::Instant;
+use tideline_state::{ClusterState, IdHashes};
+use tokio::time::{Instant, sleep_until};
 
 use super::permissions::is_search;
 use crate::App;
 use crate::observe::ReadAt;
 use crate::reply::json;
-use crate::stalls::SHORTEST_STALL;
 
 const COLLECTION: &str = "/v1/collections/{name}";
+/// Most writes have read the log by this long after their arrival.
+const DATE_AFTER: Duration = Duration::from_millis(50);
 
 struct Change {
     app: Arc<App>,
@@ -78,7 +80,11 @@ async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Ne
         first_checked_at: OnceLock::new(),
         is_refused: AtomicBool::new(false),
     });
-    let mut response = ChangeGuard::new(change.clone()).scope(next.run(request)).await;
+    let mut response = tokio::select! {
+        biased;
+        response = ChangeGuard::new(change.clone()).scope(next.run(request)) => response,
+        never = change.date_if_slow() => never,
+    };
     if change.is_refused.load(Ordering::Acquire)
         && response.status() == StatusCode::TOO_MANY_REQUESTS
         && let Some(error) = response.extensions().get::<Error>()
@@ -111,23 +117,43 @@ impl ChangeCondition for Change {
         Err(Error::new(ErrorCode::Overloaded, message))
     }
 
-    fn unpurged_at(&self, state: &ClusterState) -> Option<Snapshot> {
-        let is_concerned =
-            matches!(self.route.as_str().strip_prefix(COLLECTION)?, "/purge" | "/load" | "/write");
-        if !is_concerned {
+    fn unpurged_at(&self, state: &ClusterState, ids: Option<&IdHashes>) -> Option<Snapshot> {
+        if !self.changes_documents() {
             return None;
         }
         // An earlier log knows no ids, and refuses a write for any purge in its shards, so only a stall counts there.
         let prompt = (state.version() >= tideline_model::Version::V5).then(|| self.prompt_position(state));
-        let own = self.app.stalls.before_purges(self.read_at).into_iter().chain(prompt).min()?;
+        let collection = state.collection(self.parameters.first()?).ok()?;
+        let stalls = self.app.stalls.with_purges(collection.id, self.read_at).into_iter();
+        let stalls = stalls.filter(|&(before, after)| {
+            !ids.zip(after).is_some_and(|(ids, after)| state.has_purged_none(collection, ids, before, after))
+        });
+        let own = stalls.map(|(before, _)| before).chain(prompt).min()?;
         Some(own).max(self.stated.map(|it| it.min(state.position())))
     }
 }
 
 impl Change {
+    /// A restore doesn't count, since nothing can be purged until it has ended.
+    fn changes_documents(&self) -> bool {
+        matches!(self.route.as_str().strip_prefix(COLLECTION), Some("/purge" | "/load" | "/write" | "/patch"))
+    }
+
+    /// The node may not have heard of a purge that was acknowledged just before the request was sent.
+    async fn date_if_slow(&self) -> ! {
+        sleep_until(self.read_at + DATE_AFTER).await;
+        if self.changes_documents()
+            && self.first_checked_at.get().is_none()
+            && let Ok(state) = Box::pin(self.app.node.log.read_index()).await
+        {
+            self.prompt_position(&state);
+        }
+        std::future::pending().await
+    }
+
     /// What came within a moment of the request's arrival can't be an answer to its failure.
     fn prompt_position(&self, state: &ClusterState) -> Snapshot {
-        if self.read_at.elapsed() <= SHORTEST_STALL {
+        if self.app.stalls.is_fresh(self.read_at) {
             self.prompt_position.fetch_max(state.position().0, Ordering::Relaxed);
         }
         Snapshot(self.prompt_position.load(Ordering::Relaxed))

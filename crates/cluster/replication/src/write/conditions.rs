@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tideline_consensus::ChangeGuard;
 use tideline_model::{Result, Snapshot};
-use tideline_state::{ClusterState, Command, Commit, IdHashes, Outcome, Refusal};
+use tideline_state::{ClusterState, Collection, Command, Commit, IdHashes, Outcome, Refusal};
 
 use super::group::Group;
 use crate::Replication;
@@ -127,7 +127,7 @@ impl Replication {
     ) -> Result<Outcome> {
         let mut checks = 1;
         loop {
-            let unpurged_at = ChangeGuard::unpurged_at(&self.log.cluster_state());
+            let unpurged_at = ChangeGuard::unpurged_at(&self.log.cluster_state(), ids);
             let mut commit = Commit { unpurged_at, ..commit.clone() };
             if let Some(checker) = &mut checker {
                 // The write began with a read of the log, so the first check needs no other. A later one must see
@@ -156,6 +156,20 @@ impl Replication {
         };
         self.transcode(bytes, rule_out).await
     }
+}
+
+/// Whether the log would refuse the write because one of its documents may have been purged since its request was sent.
+pub(super) fn is_behind_a_purge(
+    cluster_state: &ClusterState,
+    collection: &Collection,
+    split: &Split,
+) -> bool {
+    let (ids, now) = (split.ids.as_ref(), cluster_state.position());
+    let Some(since) = ChangeGuard::unpurged_at(cluster_state, ids) else { return false };
+    let mut shards =
+        split.parts.iter().filter_map(|(part, (_, ids))| Some((cluster_state.shard(part.shard)?, ids)));
+    shards.any(|(shard, &ids)| !shard.role.is_child() && shard.may_have_purged(ids, since))
+        && !ids.is_some_and(|ids| cluster_state.has_purged_none(collection, ids, since, now))
 }
 
 /// Comparing these ids with a whole window takes about as long as encoding so many bytes.

@@ -21,7 +21,7 @@ use tideline_state::{ClusterState, Command, Commit, IdHashes, IdempotencyHash, P
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use self::calls::Call;
-use self::conditions::{Check, Checker};
+use self::conditions::{Check, Checker, is_behind_a_purge};
 use self::group::{Group, WaitingWrite};
 use self::quorum::QuorumTracker;
 use crate::Replication;
@@ -267,6 +267,13 @@ impl Replication {
                     Cow::Owned(self.transcode(old.bytes(), move || old.cut_again(&collection, salt)).await?);
             }
             let split = &*fitting;
+            // Its parts would bring purged text back to disks that have been reported clear of it.
+            if is_behind_a_purge(&cluster_state, collection, split) {
+                let message = "this request may be older than a purge of one of its documents: \
+                               send it again if it is still wanted";
+                let refusal = Error::new(ErrorCode::Overloaded, message);
+                return Box::pin(self.look_up_outcome(id, split, key)).await.unwrap_or(Err(refusal));
+            }
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
             let store = self.store(&cluster_state, id, split, key, expires, group);
             let has_rivals =

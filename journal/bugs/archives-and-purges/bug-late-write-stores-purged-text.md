@@ -1,0 +1,13 @@
+# A late write put purged text back on the disks
+
+**Found by** a model that read the guard against late requests.
+
+**How it showed.** A write waited inside a node until its document had been purged and `erasing` was empty. It was refused, or answered as a copy, but `data/parts` had the text again until the part expired.
+
+**Cause.** Only the log refused it, and by then its parts were stored.
+
+**Fix.** The coordinator makes the log's test before it stores anything. If that fails, it only looks the idempotency key up.
+
+**Test.** `test_a_late_write_brings_no_purged_text_back_to_the_disks`.
+
+**What is left,** from reading. Parts that were sent before the purge, and reach a replica only after its sweep, stay until they expire. So do those of a write that a client sends again after the purge.

@@ -1,0 +1,11 @@
+# A late patch by filter undid a purge
+
+**Found by** a model that read the guard against late requests.
+
+**How it showed.** A patch waited inside a node, while its document was purged and written anew without the attribute. The patch then gave it the purged value.
+
+**Cause.** The guard's list of the routes that change documents lacked `/patch`. That route noticed only a purge after its choice of documents.
+
+**Fix.** It is in the list. Only a restore is left out, since nothing can be purged during one.
+
+**Test.** `test_a_late_patch_by_filter_undoes_no_purge`.
