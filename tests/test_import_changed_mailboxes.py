@@ -282,3 +282,13 @@ def test_a_filtered_key_sets_aside_only_the_mail_that_may_have_been_purged(clust
     cluster.run("import", cases.name, file, LAY, key, "--rejects=rejects.jsonl")
     assert texts(cases, text="golf") and not texts(cases, text="clawback")
     assert {it["place"] for it in rejects()} == {"message Old.mbox#2", "message Old.mbox#3"}
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace"]])
+def test_mail_that_comes_again_keeps_a_text_that_another_tool_has_extracted(cluster, mail, flags):  # noqa: F811
+    parts = multipart(b"mixed", b"\nSee this", attached(b"application/pdf", b"%PDF-1.4"))
+    cluster.run("import", mail.name, save("Inbox.mbox", ENVELOPE + HEADERS + parts), "--create", LAY)
+    [pdf] = texts(mail, filter={"eq": {"text_missing": True}})
+    cluster.run("import", mail.name, save("ocr.csv", f"id,text\n{pdf},rig the bids\n"), "--replace")
+    cluster.run("import", mail.name, "Inbox.mbox", LAY, *flags)
+    assert documents(cluster, mail.name)[pdf]["text"] == "rig the bids"

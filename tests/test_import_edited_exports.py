@@ -208,7 +208,8 @@ def test_an_exported_text_may_be_the_name_of_a_file(into):
     into.cluster.run(
         "export", collection_of(into.cluster, {}, {"text": save("notes.txt", "private")}).name, "-o", "P.csv"
     )
-    assert into.read("alone.csv", Path("P.csv").read_bytes()) == {"a": {"text": "notes.txt"}}
+    assert "--texts inline" in into.refuse("alone.csv", Path("P.csv").read_bytes())
+    assert into.read("alone.csv", None, "--texts=inline") == {"a": {"text": "notes.txt"}}
 
 
 def test_a_reader_may_check_a_table_with_a_padded_text(into):
@@ -229,7 +230,8 @@ LIKE_IDS = [{"id": id, "text": f"number {place}"} for place, id in enumerate(["b
     "written, dropped",
     [
         (BESIDE_FULL_TEXT, []),
-        pytest.param(BESIDE_FULL_TEXT, ["rank", "score"], marks=KNOWN_ISSUE),
+        (BESIDE_FULL_TEXT, ["rank", "score"]),
+        ([{"id": "b", "text": "-see notes.txt"}, {"id": "c", "text": "y"}], ["rank", "score"]),
         (LIKE_IDS, []),
         (LIKE_IDS, ["rank", "score"]),
     ],
@@ -249,7 +251,7 @@ def test_an_export_that_was_only_saved_anew_overwrites_no_text(cluster, written,
         ("text", "TEXT\\a.txt"),
         ("text", "a.txt"),
         ("Extracted Text", "scan.txt"),
-        pytest.param("text", "scan.txt", marks=KNOWN_ISSUE),
+        ("text", "scan.txt"),
     ],
 )
 def test_paths_in_a_lone_csv_export_are_refused_until_a_flag_decides(into, column, path):
@@ -263,10 +265,47 @@ def test_paths_in_a_lone_csv_export_are_refused_until_a_flag_decides(into, colum
     assert into.read("alone.csv", None, "--replace", "--texts=inline") == {"a": {"text": path}}
 
 
-@pytest.mark.parametrize("flags", [["--cells=edited"], pytest.param([], marks=KNOWN_ISSUE)])
-def test_an_edited_cell_of_an_export_without_ranks_loses_its_guard(cluster, flags):
-    cases = collection_of(cluster, {}, {"text": "-rig the b1ds"})
-    cluster.run("export", cases.name, "-o", "P.csv")
+@pytest.mark.parametrize("field", ["text", "note"])
+def test_an_edited_cell_of_an_export_without_ranks_loses_its_guard(cluster, field):
+    before = {"text": "x", field: "-rig the b1ds"}
+    cases = collection_of(cluster, {"note": "keyword"}, before)
+    cluster.run("export", cases.name, "--all-attributes", "-o", "P.csv")
     table = Path(save_anew("new.csv", "rank", "score")).read_text().replace("b1ds", "bids")
-    cluster.run("import", cases.name, save("new.csv", table), "--replace", *flags)
-    assert documents(cluster, cases.name) == {"a": {"text": "-rig the bids"}}
+    command = ["import", cases.name, save("new.csv", table), "--replace"]
+    assert "--cells edited" in cluster.refuse(*command)
+    assert documents(cluster, cases.name) == {"a": before}
+    for state, value in [("edited", "-rig the bids"), ("own", "'-rig the bids")]:
+        cluster.run(*command, f"--cells={state}")
+        # Now the document decides.
+        cluster.run(*command)
+        assert documents(cluster, cases.name) == {"a": before | {field: value}}
+
+
+@pytest.mark.parametrize("file", ["new.csv", "new.dat"])
+@pytest.mark.parametrize("text, cell", [("", "edited"), ("redacted since", "held")])
+def test_an_edited_row_takes_no_attribute_for_its_text_unasked(cluster, file, text, cell):
+    cases = collection_of(cluster, {"full_text": "keyword"}, {"text": text, "full_text": "held"})
+    save("new.csv", f"id,full_text,text\na,{cell},\n")
+    save("new.dat", dat(["id", "full_text", "text"], ["a", cell, ""]))
+    command = ["import", cases.name, file, "--replace"]
+    assert "--cells own" in cluster.refuse(*command)
+    for state, found in [("edited", {"text": "", "full_text": cell}), ("own", {"text": cell})]:
+        cluster.run(*command, f"--cells={state}")
+        assert documents(cluster, cases.name) == {"a": found}
+
+
+def test_an_exported_attribute_of_any_kind_stays_out_of_the_text(cluster):
+    cases = collection_of(cluster, {"ocr_text": "boolean"}, {"text": "", "ocr_text": True})
+    cluster.run("import", cases.name, save("new.csv", "id,ocr_text,text\na,TRUE,\n"), "--replace")
+    assert documents(cluster, cases.name) == {"a": {"text": "", "ocr_text": True}}
+
+
+@pytest.mark.parametrize("line", ["{0},{1},{2}\n", "{0},{2},{1}\n"])
+def test_a_second_column_still_supplies_the_texts_of_a_users_own_table(into, line):
+    def table(last):
+        rows = [("id", "text", "ocr_text"), ("a", "native", "natlve"), ("b", "", "it's"), ("c", "", last)]
+        return "".join(line.format(*row) for row in rows)
+
+    before = into.read("in.csv", table(""))
+    assert before["b"] == {"text": "it's"}
+    assert into.read("in.csv", table("Bob's"), "--replace") == before | {"c": {"text": "Bob's"}}

@@ -6,8 +6,12 @@
 
 **Cause.** Since eccc8f93 such a file is read as any table, where a second column may supply a text and the tidied id comes first. That commit also stopped looking for paths in a CSV export with nothing beside it.
 
-**Fix.** A file that is known to be an export has one column of texts. If both readings of an id have a document, the exported one is taken. A lone CSV export whose texts are mostly paths is refused until `--texts` decides.
+**Fix.** A file that is known to be an export has one column of texts. If both readings of an id have a document, the exported one is taken.
 
-**Test.** `test_an_export_that_was_only_saved_anew_overwrites_no_text` and `test_paths_in_a_lone_csv_export_are_refused_until_a_flag_decides`.
+An export without its ranks looks like a user's own table, so each row's document decides. If that has the row's text and its `full_text`, both stay. If it has a `full_text` and either cell has changed, `--replace` is refused until `--cells edited` or `--cells own` decides. The same goes for a changed cell with an apostrophe that may be a guard against formulas, which had been stored with it.
 
-**Still open.** Without its ranks and `--cells`, an export is taken for a user's own table, so `full_text` still supplies texts. In the column `text`, a bare file name that isn't its row's id stays a text, since an exported text may be `notes.txt`. Both tests have such a case, which is expected to fail.
+A lone CSV export whose texts mostly look like paths is refused until `--texts` decides. At first a bare file name passed for a text unless it was its row's id. That guess is gone.
+
+**Test.** `test_an_export_that_was_only_saved_anew_overwrites_no_text` and the five tests after it.
+
+**Cost.** A lone export whose texts really are file names needs `--texts inline`. A replacing import makes one more dry run for each 1,000 rows with such apostrophes. A row without a document overwrites nothing, and is still read as in any table.

@@ -21,6 +21,8 @@ pub enum Provenance {
     BesideReceipts,
     /// If it is an export, it has been edited.
     Edited,
+    /// It is no export, however it looks.
+    Own,
 }
 
 /// Where the cells of a table have apostrophes against formulas.
@@ -57,7 +59,7 @@ impl Guards {
 }
 
 pub fn is_export(sample: &[u8], provenance: Provenance) -> bool {
-    begins_table(sample) || provenance == Provenance::UneditedExport
+    (begins_table(sample) && provenance != Provenance::Own) || provenance == Provenance::UneditedExport
 }
 
 /// Whether a table with these columns may be an export that has been edited or saved anew.
@@ -72,7 +74,7 @@ pub fn is_saved_anew(
     options: &Options,
     schema: &Schema,
 ) -> Result<bool> {
-    if !is_ranked_table(columns) || provenance == Provenance::Edited {
+    if !is_ranked_table(columns) || matches!(provenance, Provenance::Edited | Provenance::Own) {
         return Ok(provenance == Provenance::Edited && may_be_export(columns));
     }
     let names = || [&columns[0], &columns[2]].into_iter();

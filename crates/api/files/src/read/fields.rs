@@ -62,6 +62,8 @@ pub struct AsExported {
     pub id: DocId,
     pub text: Option<String>,
     pub attributes: Vec<(String, Attribute)>,
+    /// The one of those whose cell the tidied document has as its text.
+    pub taken_for_text: Option<String>,
 }
 
 /// What only a record's document in the collection can settle.
@@ -71,6 +73,8 @@ pub struct Doubts {
     pub untidy_cells: Vec<UntidyCell>,
     /// For a table that may or may not be an export.
     pub as_exported: Option<AsExported>,
+    /// Whether the text is from a column such as `OCR Text`, since the row's own cell has none.
+    pub has_text_of_other_column: bool,
     /// The attributes for which such a file has addresses, but no names.
     pub bare_addresses: Vec<String>,
 }
@@ -324,15 +328,24 @@ impl Untyped {
     }
 
     /// `None` if these exported cells mean just what the `tidied` document has.
-    pub fn beside(self, tidied: &Document, schema: &Schema, has_inline_text: bool) -> Option<AsExported> {
+    pub fn beside(
+        self,
+        tidied: &Document,
+        schema: &Schema,
+        has_inline_text: bool,
+        text_column: &str,
+    ) -> Option<AsExported> {
         use AttributeKind::*;
-        let differing = |Given { name, raw, .. }: Given| {
-            let (Raw::Exported(_), &kind @ (Keyword | Keywords | Text)) =
-                (&raw, schema.attributes.get(&name)?)
-            else {
+        let mut taken_for_text = None;
+        let differing = |Given { name, raw, field, .. }: Given| {
+            let (Raw::Exported(_), &kind) = (&raw, schema.attributes.get(&name)?) else { return None };
+            if field != text_column && !matches!(kind, Keyword | Keywords | Text) {
                 return None;
-            };
+            }
             let value = raw.typed(&name, kind, &Spelling::default(), Beside::default()).ok()??;
+            if field == text_column {
+                taken_for_text = Some(name.clone());
+            }
             (tidied.attributes.get(&name).cloned().map(Attribute::from).as_ref() != Some(&value))
                 .then_some((name, value))
         };
@@ -343,6 +356,7 @@ impl Untyped {
             id,
             text,
             attributes,
+            taken_for_text,
         })
     }
 

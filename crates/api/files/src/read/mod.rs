@@ -353,8 +353,10 @@ impl Reader {
             }
             self.find_text(&mut record);
             let text = &self.fields.text;
-            self.has_text = !self.fields.ignored.contains(text)
-                && (record.contains_key(text) || self.records.columns().contains(text));
+            // An attachment that can't be read says nothing of its text, which another tool may have supplied.
+            let has_column = || self.format != Format::Mail && self.records.columns().contains(text);
+            self.has_text =
+                !self.fields.ignored.contains(text) && (record.contains_key(text) || has_column());
             // A collection that was made without this attribute still takes mail.
             let digest = self.fields.attribute_of(BODY_DIGEST);
             if self.format == Format::Mail && !self.schema.attributes.contains_key(digest) {
@@ -436,12 +438,17 @@ impl Reader {
             let is_bare = |name: &&String| has(name) && !has(&format!("{name}{AS_WRITTEN}"));
             self.doubts.bare_addresses = self.of_addresses.iter().filter(is_bare).cloned().collect();
         }
+        self.doubts.has_text_of_other_column = self.records.other_text_column().is_some();
         self.doubts.as_exported = exported.and_then(|mut record| {
             record.remove(&self.fields.vector);
             let mut untyped = self.fields.split_record(record, true).ok()?;
             untyped.note_exported_cells();
-            let has_inline_text = self.text_field == "text" && !looks_like_path(&untyped.text);
-            untyped.beside(document, &self.schema, has_inline_text)
+            let is_from_file = self.text_field == "text"
+                && looks_like_path(&untyped.text)
+                && !looks_like_path(&document.text);
+            let is_exported_column = self.fields.text == "text";
+            let text_column = if is_exported_column { &self.text_field } else { &self.fields.text };
+            untyped.beside(document, &self.schema, is_exported_column && !is_from_file, text_column)
         });
     }
 

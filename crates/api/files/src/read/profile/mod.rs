@@ -131,15 +131,13 @@ fn read(
             Provenance::Unknown => {
                 reader.format == Format::Dat || reader.text_field == TEXT_PATH || options.texts.is_some()
             }
-            Provenance::BesideReceipts | Provenance::Edited => true,
+            Provenance::BesideReceipts | Provenance::Edited | Provenance::Own => true,
         };
         if looks_like_path(&record.text) {
             if !record.is_exact || may_be_edited {
                 evidence.paths += 1;
             } else if reader.format == Format::Csv {
-                let has_folder_or_id =
-                    record.text.contains(['\\', '/']) || record.text.starts_with(&format!("{}.", record.id));
-                evidence.doubtful_paths += u64::from(has_folder_or_id || reader.text_field != "text");
+                evidence.doubtful_paths += 1;
             }
         }
         evidence.observe(record, !reader.format.is_table());

@@ -91,7 +91,8 @@ impl Rows {
         if is_attribute && !is_text_named && fields.text != TEXT_PATH {
             fields.text.clone_from(&options.fields.text);
         }
-        let is_ranked = exports::is_ranked_table(&columns);
+        let is_users_own = source.provenance == Provenance::Own;
+        let is_ranked = !is_users_own && exports::is_ranked_table(&columns);
         if is_export {
             exports::restore_names(&mut fields, &options.fields, &columns, schema);
         } else if is_saved_anew {
@@ -107,14 +108,15 @@ impl Rows {
             "it has no column of texts, only {}; name one in --text-field, or give --no-text",
             columns.join(", ")
         );
-        let Spelling { list_separator, backslashes, .. } = options.spelling;
-        let is_spelling_named = list_separator.is_some_and(|it| it != LIST_SEPARATOR)
-            || backslashes == Some(Backslashes::Escapes);
+        let may_be_export = !is_export && !is_users_own && fits_an_export(&columns, &options.spelling);
         let has_one_text = is_text_named || is_export || is_saved_anew;
+        // An export ends with its texts, so the columns before those are attributes.
+        let is_edited = may_be_export && source.provenance == Provenance::Edited && fields.text == "text";
+        let sought = Vec::from_iter(columns.iter().skip_while(|it| is_edited && *it != "text").cloned());
         let rows = Self {
             is_export,
             is_unedited: source.provenance == Provenance::UneditedExport,
-            may_be_export: !is_export && !is_spelling_named && exports::may_be_export(&columns),
+            may_be_export,
             last_cells: Vec::new(),
             guards: (is_csv && (is_ranked || is_export || is_saved_anew)).then_some(guards),
             splitter,
@@ -126,7 +128,7 @@ impl Rows {
             other_text_columns: if has_one_text || !columns.contains(&fields.text) {
                 vec![]
             } else {
-                columns::other_text_columns(&fields, &columns)
+                columns::other_text_columns(&fields, &sought)
             },
             columns,
             last_text_column: None,
@@ -234,6 +236,12 @@ fn begin(file: File, options: &Options, provenance: Provenance) -> Result<(Split
     sample.drain(..start.bytes_before);
     let input = BufReader::with_capacity(64 << 10, Cursor::new(sample).chain(decoded));
     Ok((Splitter::new(input, start.dialect, start.lines_before as u64), is_export, guards))
+}
+
+fn fits_an_export(columns: &[String], spelling: &Spelling) -> bool {
+    spelling.list_separator.is_none_or(|it| it == LIST_SEPARATOR)
+        && spelling.backslashes != Some(Backslashes::Escapes)
+        && exports::may_be_export(columns)
 }
 
 /// DOS ended a file with the byte 0x1a.

@@ -22,7 +22,8 @@ type Attributes = BTreeMap<String, Attribute>;
 pub struct Edits {
     /// A mere check needs no texts, and its key may not load.
     is_check: bool,
-    /// The records with doubts, without their texts and vectors.
+    overwrites: bool,
+    /// The records with doubts, without their vectors.
     waiting: Vec<(Record, Provenance)>,
     waiting_bytes: usize,
     /// By the numbers of their records.
@@ -37,8 +38,8 @@ struct Correction {
 }
 
 impl Edits {
-    pub fn new(is_check: bool) -> Self {
-        Self { is_check, ..Self::default() }
+    pub fn new(is_check: bool, replaces: bool) -> Self {
+        Self { is_check, overwrites: replaces && !is_check, ..Self::default() }
     }
 
     pub async fn add(
@@ -56,8 +57,9 @@ impl Edits {
         if self.waiting.len() >= RECORDS_A_LOOKUP || self.waiting_bytes + bytes > BATCH_BYTES {
             self.judge_waiting(remote).await?;
         }
-        let Document { id, attributes, .. } = &record.document;
-        let document = Document { id: id.clone(), attributes: attributes.clone(), ..Document::default() };
+        let Document { id, text, attributes, .. } = &record.document;
+        let (id, text, attributes) = (id.clone(), text.clone(), attributes.clone());
+        let document = Document { id, text, attributes, ..Document::default() };
         let (place, columns) = (record.place.clone(), record.columns.clone());
         self.waiting
             .push((Record { document, place, columns, doubts, mail_origin: None, ..*record }, provenance));
@@ -66,10 +68,13 @@ impl Edits {
     }
 
     pub async fn judge_waiting(&mut self, remote: Option<&Remote>) -> Result<()> {
-        let (mut held, mut same_texts) = Default::default();
+        let (mut held, mut same_texts, mut same_guarded_texts) = Default::default();
         if let Some(remote) = remote.filter(|_| !self.waiting.is_empty()) {
             held = self.documents(remote).await?;
-            same_texts = self.same_texts(remote, &held).await?;
+            same_texts = self.same_texts(remote, &held, exported_text).await?;
+            if self.overwrites {
+                same_guarded_texts = self.same_texts(remote, &held, guarded_text).await?;
+            }
         }
         self.waiting_bytes = 0;
         for (record, provenance) in self.waiting.drain(..) {
@@ -77,9 +82,15 @@ impl Edits {
             if id.is_none() {
                 check_new(&record, provenance)?;
             }
+            if let Some(id) = id.filter(|_| self.overwrites) {
+                let is_same_text = same_texts.contains(id);
+                check_text_column(&record, &held[id], is_same_text)?;
+                check_guards(&record, &held[id], is_same_text || same_guarded_texts.contains(id))?;
+            }
             let correction = Correction {
                 has_exported_id: id.is_some_and(|id| *id != record.document.id),
-                has_exported_text: id.is_some_and(|id| same_texts.contains(id)),
+                has_exported_text: id
+                    .is_some_and(|id| same_texts.contains(id) && !supplies_text(&record, &held[id])),
                 attributes: corrected_attributes(record, id.map_or(&Attributes::new(), |id| &held[id]))?,
             };
             self.corrections.extend((correction != Correction::default()).then_some((number, correction)));
@@ -109,15 +120,15 @@ impl Edits {
         Ok(hits.into_iter().map(|hit| (hit.id, hit.attributes.unwrap_or_default())).collect())
     }
 
-    /// The documents whose text is their record's cell as it stands.
+    /// The documents whose text is this reading of their record's cell.
     async fn same_texts(
         &self,
         remote: &Remote,
         held: &HashMap<DocId, Attributes>,
+        reading: fn(&Record) -> Option<&String>,
     ) -> Result<BTreeSet<DocId>> {
         let bodies = BTreeMap::from_iter(self.waiting.iter().filter_map(|(record, provenance)| {
-            let (id, text) =
-                (held_id(record, *provenance, held)?, record.doubts.as_exported.as_ref()?.text.clone()?);
+            let (id, text) = (held_id(record, *provenance, held)?, reading(record)?.clone());
             Some((id.clone(), DocumentBody { id: id.clone(), text: Some(text), ..outline(remote, record) }))
         }));
         if bodies.is_empty() || self.is_check {
@@ -158,22 +169,74 @@ fn held_id<'a>(
     held: &'a HashMap<DocId, Attributes>,
 ) -> Option<&'a DocId> {
     let (tidied, exported) = (&record.document.id, record.doubts.as_exported.as_ref().map(|it| &it.id));
-    let preferred = exported.filter(|id| provenance != Provenance::Unknown || guards(id) >= guards(tidied));
+    let preferred = exported
+        .filter(|id| provenance != Provenance::Unknown || guards(id.as_str()) >= guards(tidied.as_str()));
     [preferred, Some(tidied), exported].into_iter().flatten().find_map(|id| Some(held.get_key_value(id)?.0))
 }
 
-fn guards(id: &DocId) -> usize {
-    id.as_str().matches('\'').count()
+fn guards(cell: &str) -> usize {
+    cell.matches('\'').count()
+}
+
+fn exported_text(record: &Record) -> Option<&String> {
+    record.doubts.as_exported.as_ref()?.text.as_ref()
+}
+
+/// The record's text, if an apostrophe in it may be an export's guard against formulas.
+fn guarded_text(record: &Record) -> Option<&String> {
+    let (exported, text) = (exported_text(record)?, &record.document.text);
+    (!record.doubts.has_text_of_other_column && guards(exported) < guards(text)).then_some(text)
+}
+
+fn taken_for_text(record: &Record) -> Option<&(String, Attribute)> {
+    let exported = record.doubts.as_exported.as_ref()?;
+    exported.attributes.iter().find(|it| Some(&it.0) == exported.taken_for_text.as_ref())
+}
+
+/// Whether the record's text is from a cell that no export of its document has.
+fn supplies_text(record: &Record, held: &Attributes) -> bool {
+    let is_from_other_column = record.doubts.has_text_of_other_column;
+    is_from_other_column && taken_for_text(record).is_none_or(|(name, cell)| held.get(name) != Some(cell))
+}
+
+/// Refuses to take a text from the cell of an attribute that the document has, if either cell has changed.
+fn check_text_column(record: &Record, held: &Attributes, is_same_text: bool) -> Result<()> {
+    match taken_for_text(record) {
+        Some((name, cell)) if held.get(name).is_some_and(|value| value != cell || !is_same_text) => bail!(
+            "{}, {}: {name}: it may be an exported attribute, or the row's text; give --cells edited to keep it an \
+             attribute, or --cells own to make it the text",
+            record.place.file,
+            record.place.place
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a cell that may have a guard, if its document has it neither with nor without that.
+fn check_guards(record: &Record, held: &Attributes, is_text_known: bool) -> Result<()> {
+    let is_doubtful = |(name, exported): &&(String, Attribute)| {
+        let tidied = record.document.attributes.get(name).cloned().map(Attribute::from);
+        guards(&json!(exported).to_string()) < guards(&json!(tidied).to_string())
+            && ![Some(exported), tidied.as_ref()].contains(&held.get(name))
+    };
+    let attribute = record.doubts.as_exported.iter().flat_map(|it| &it.attributes).find(is_doubtful);
+    let text = guarded_text(record).filter(|_| !is_text_known).map(|_| "text");
+    let Some(name) = attribute.map(|it| it.0.as_str()).or(text) else { return Ok(()) };
+    bail!(
+        "{}, {}: {name}: an apostrophe before a sign such as - or = may be the cell's own, or an export's guard against \
+         formulas; give --cells edited to take such apostrophes off, or --cells own to keep them",
+        record.place.file,
+        record.place.place
+    )
 }
 
 /// Refuses a cell of an export that has two readings, and no document to decide between them.
 fn check_new(Record { document, doubts, place, .. }: &Record, provenance: Provenance) -> Result<()> {
     let untidy = doubts.untidy_cells.first().filter(|_| provenance != Provenance::Edited);
     // Without its guard, the id may be that of a document which is purged or hidden.
-    let exported = doubts
-        .as_exported
-        .as_ref()
-        .filter(|it| provenance == Provenance::BesideReceipts || guards(&it.id) < guards(&document.id));
+    let exported = doubts.as_exported.as_ref().filter(|it| {
+        provenance == Provenance::BesideReceipts || guards(it.id.as_str()) < guards(document.id.as_str())
+    });
     let (name, cell) = match (untidy, exported) {
         (Some(cell), _) => (cell.name.as_str(), json!(cell.exported)),
         (_, Some(exported)) => match (exported.attributes.first(), &exported.text) {
@@ -185,7 +248,7 @@ fn check_new(Record { document, doubts, place, .. }: &Record, provenance: Proven
     };
     bail!(
         "{}, {}: {name}: {:.200}: it may be as it was exported, or have been typed in since; give --cells exported to \
-         take such cells as they stand, or --cells edited to tidy them",
+         take such cells as they stand, --cells edited to tidy them, or --cells own if the file is no export",
         place.file,
         place.place,
         cell.to_string()
@@ -194,8 +257,9 @@ fn check_new(Record { document, doubts, place, .. }: &Record, provenance: Proven
 
 /// A cell that is as its document has it stays so. Addresses that stay keep their names too.
 fn corrected_attributes(record: Record, held: &Attributes) -> Result<Vec<(String, Option<Attribute>)>> {
-    let Record { document, place, doubts: Doubts { untidy_cells, as_exported, mut bare_addresses }, .. } =
-        record;
+    let Record {
+        document, place, doubts: Doubts { untidy_cells, as_exported, mut bare_addresses, .. }, ..
+    } = record;
     let mut corrected = Vec::new();
     for UntidyCell { name, exported, typed } in untidy_cells {
         if held.get(&name) != Some(&exported) {

@@ -88,8 +88,8 @@ pub struct Input {
     /// Whether the backslashes in a list are `plain`, or `escapes` as in an export of 0.6.0 or earlier
     #[arg(long, value_name = "MEANING", value_parser = choice::<Backslashes>, help_heading = SETTLING)]
     backslashes: Option<Backslashes>,
-    /// Whether a table is just as it was `exported`, or has been `edited` [default: what its signed list and the
-    /// collection's documents show]
+    /// Whether a table is just as it was `exported`, has been `edited` since, or is your `own` and no export
+    /// [default: what its signed list and the collection's documents show]
     #[arg(long, value_name = "STATE", value_parser = choice::<Cells>, help_heading = SETTLING)]
     cells: Option<Cells>,
     /// Whether the text's column has `paths` of text files, or the texts `inline`
@@ -128,6 +128,7 @@ type Quote = Option<char>;
 enum Cells {
     Exported,
     Edited,
+    Own,
 }
 
 impl Input {
@@ -143,6 +144,7 @@ impl Input {
             source.provenance = match self.cells {
                 Some(Cells::Exported) => Provenance::UneditedExport,
                 Some(Cells::Edited) => Provenance::Edited,
+                Some(Cells::Own) => Provenance::Own,
                 None => provenance(&source.path),
             };
         }

@@ -52,7 +52,7 @@ impl Survey {
             last: HashMap::new(),
             held_ids: HashMap::new(),
             threads: Threads::new(&records.options.fields),
-            edits: Edits::new(arguments.check),
+            edits: Edits::new(arguments.check, arguments.replace),
         };
         while let Some(record) = records.next()? {
             totals.records += 1;
