@@ -32,7 +32,7 @@ Comparing receipts with the list directly had to go, since the two may now have 
 ## What is left
 
 - A receipt for a whole collection, from a key that sees all of it, keeps the plain chain. Only a whole archive verifies it, and existing verifiers read it.
-- Without `cluster_by` a collection has no secret. Its masks, like those of writes from before an upgrade, hold only against someone who lacks every earlier plain chain, or in the list the first.
+- A collection without `cluster_by` has [a secret only from cluster version 6 on](bugs/access/bug-receipt-confirms-a-hidden-write.md). The masks of writes from before a secret hold only against someone who lacks every earlier plain chain, or in the list the first.
 - A list that lacks old writes has only the last one to take its key from. An unmasked receipt of that snapshot unlocks it, if that is from before the upgrade.
 
 ## Receipts with a second snapshot

@@ -4,6 +4,7 @@ import pytest
 from blake3 import blake3
 
 from test_archives import Case
+from test_masks import is_guessable, old_case, receipt_of_a_hidden_write, reviewer, upgrade  # noqa: F401
 from test_sign_on import FIRST_LEVEL, UNMARKED, firm, make_mail, mark  # noqa: F401
 
 pytestmark = pytest.mark.xfail(
@@ -26,17 +27,11 @@ def digest(*fields):
     return blake3(b"".join(len(it).to_bytes(8, "little") + it for it in fields)).digest()
 
 
-def test_a_receipt_confirms_no_guess_at_a_hidden_write(cluster, empty):
-    key = cluster.new_key(empty.name, role="read", filter=UNMARKED)
-    empty.write([{"id": "a", "text": "settle at 5", "privileged": True}])
-    receipt = cluster.client(key=key).collection(empty.name).search().receipt
-
-    def masked_chain(text):
-        change = digest(b"upsert", b"a", digest(text.encode(), b"", b"privileged", b"b\1"))
-        chain = digest(bytes(32), receipt["snapshot"].to_bytes(8, "little"), digest(change))
-        return digest(b"tideline mask", b"", chain).hex()
-
-    assert [n for n in range(10) if masked_chain(f"settle at {n}") == receipt["chain"]] == []
+def test_a_receipt_confirms_no_guess_at_a_hidden_write_from_before_the_upgrade(old_case):  # noqa: F811
+    seen = reviewer(old_case)
+    receipt_of_a_hidden_write(old_case, seen)
+    upgrade(old_case)
+    assert not is_guessable(old_case, seen.search().receipt)
 
 
 def test_scores_tell_nothing_of_a_hidden_documents_words(cluster, empty):

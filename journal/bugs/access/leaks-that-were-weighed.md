@@ -1,23 +1,11 @@
 # Leaks that were weighed and left
 
-A model listed these from the documents. The first three are staged in `tests/test_open_bugs_of_access.py`, whose tests are expected to fail.
+A model listed these from the documents. The first two are staged in `tests/test_open_bugs_of_access.py`, whose tests are expected to fail.
 [What a key can infer](../../../docs/explanation/what-a-key-can-infer.md) tells users of those that concern keys.
 
 ## Scores tell how many hidden documents hold a word
 
 No cure keeps the scores, since a filter never changes one. Leaving the statistics out of receipts would not help, because the scores give them. Scopes close it between matters.
-
-## Without `cluster_by`, a masked chain confirms an exact guess at a write
-
-This can be cured for later writes, and a cure was built and taken out again. From cluster version 6 on it gave every collection empty chains of scopes, only for their secret. They had a field of their own in the state,
-so that no write saw them, and went into the seal like real ones. The guess then failed, and `verify` still recognised the receipt.
-
-It changes every new archive and every creation of a collection, and eleven other tests failed:
-
-- Nine make forged or older seals from a new archive without scopes, and assume that it has no chains. They guard against forgeries, so each needs a new staging and a second reader.
-- One counts an archive's files, and one looks for the purged word `secret` in a node's files, where that is now a field's name.
-
-Those tests were not rewritten, and nothing shows the design to be wrong. Writes from before the secret would stay guessable in any design, since archives that lack it must still verify their receipts.
 
 ## A purged document's digest confirms an exact guess at its whole content
 

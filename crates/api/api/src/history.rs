@@ -140,10 +140,10 @@ pub struct Seal {
     /// The digest of the list of an archive's files, once they have been written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub files: Option<String>,
-    /// The digest of `scope_chains`, if the collection's scopes have hash chains.
+    /// The digest of `scope_chains`, if the collection has a secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scopes: Option<String>,
-    /// Those chains and the secret behind their salts, in base64. The signature stays valid without this, but a
+    /// That secret and its scopes' hash chains, if any, in base64. The signature stays valid without this, but a
     /// restore needs it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope_chains: Option<String>,

@@ -79,7 +79,7 @@ impl CheckedArchive<'_> {
     fn past(&self) -> ArchivedPast<'_> {
         ArchivedPast {
             seal: self.seal,
-            mask: ChainMask::new(self.scope_chains.as_ref()),
+            mask: ChainMask::new(self.scope_chains.as_ref().map(|chains| chains.keys.mask_key())),
             chains: &self.chains,
         }
     }

@@ -165,7 +165,18 @@ impl Node {
         }
         let seen = cluster_state.position();
         let creation = |spec| Command::CreateCollection { spec, seen };
-        self.scope_chainer.begin(self.commit_creation(spec, creation).await?.id).await
+        let created = self.commit_creation(spec, creation).await?;
+        // It has been made, so no failure from here on may read as a refusal.
+        self.scope_chainer.begin(created.id).await.or_else(|error| match error.code {
+            ErrorCode::NotFound => Ok(created),
+            _ => {
+                let message = format!(
+                    "{} may still lack its secret, so send this again: {}",
+                    created.name, error.message
+                );
+                Err(Error::new(ErrorCode::OutcomeUnknown, message))
+            }
+        })
     }
 
     /// Commits the `creation` of a collection, with the number of replicas that the cluster state gives it. If

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_consensus::position_beyond;
-use tideline_model::scope_chain::ScopeChains;
+use tideline_model::scope_chain::{MaskKey, ScopeChains};
 use tideline_model::{
     Author, Change, CollectionId, DocId, Error, ErrorCode, Result, Snapshot, Version, Write,
 };
@@ -144,8 +144,11 @@ impl Node {
         scope_chains: Option<ScopeChains>,
     ) -> Result<Arc<Collection>> {
         spec.schema.check()?;
-        if scope_chains.is_some() {
+        let has_scopes = spec.schema.scoped_by().is_some();
+        if scope_chains.is_some() && has_scopes {
             self.log.require_version(Version::V5, "an archive with hash chains for its scopes").await?;
+        } else if scope_chains.is_some() {
+            self.log.require_version(Version::V6, "an archive with a secret for its receipts").await?;
         }
         self.keep_collection(&spec.name).await?;
         let mut cluster_state = self.log.read_index().await?;
@@ -182,7 +185,15 @@ impl Node {
             }
             None => self.commit_creation(spec, begin).await?,
         };
-        if let Some(chains) = scope_chains.map(Arc::new).filter(|_| collection.scope_chains.is_none()) {
+        if self.log.cluster_state().lacks_mask_key(&collection) {
+            // An older archive has none. A new one is then in place before the first write.
+            let new = || MaskKey { key: self.scope_chainer.new_secret(), since: origin.last_write };
+            let key = scope_chains.map_or_else(new, |chains| chains.keys.mask_key());
+            let command = ScopeCommand::RestoreMask { chain: origin.chain, key };
+            self.commit(Command::ScopeChains(collection.id, command)).await?;
+        } else if let Some(chains) =
+            scope_chains.map(Arc::new).filter(|_| has_scopes && collection.scope_chains.is_none())
+        {
             self.commit(Command::ScopeChains(
                 collection.id,
                 ScopeCommand::Restore { chain: origin.chain, chains },

@@ -40,7 +40,10 @@ impl ScopeChainer {
                 continue;
             }
             let cluster_state = self.log.cluster_state();
-            for collection in cluster_state.collections().filter(|it| cluster_state.lacks_scope_chains(it)) {
+            let is_incomplete = |it: &&Arc<Collection>| {
+                cluster_state.lacks_scope_chains(it) || !it.is_restoring && cluster_state.lacks_mask_key(it)
+            };
+            for collection in cluster_state.collections().filter(is_incomplete) {
                 if let Err(error) = self.complete(collection.id).await {
                     self.env.failures.report("chain_scopes", &error.within(&collection.name));
                 }
@@ -48,16 +51,23 @@ impl ScopeChainer {
         }
     }
 
-    /// Begins the chains if the collection lacks them, and returns it as it is then.
+    /// Begins the chains if the collection lacks them, and returns it as it is then. One without scopes gets only a secret.
     pub async fn begin(&self, id: CollectionId) -> Result<Arc<Collection>> {
         let cluster_state = self.log.cluster_state();
         let collection = cluster_state.collection_by_id(id)?;
         if collection.scope_chains.is_none() && cluster_state.lacks_scope_chains(collection) {
-            let halves = [(); 2].map(|()| self.replication.salt().to_le_bytes());
-            let secret = Digest::of(halves.as_flattened());
+            let secret = self.new_secret();
             self.log.commit(Command::ScopeChains(id, ScopeCommand::Begin { secret })).await??;
+        } else if !collection.is_restoring && cluster_state.lacks_mask_key(collection) {
+            let key = self.new_secret();
+            self.log.commit(Command::ScopeChains(id, ScopeCommand::BeginMask { key })).await??;
         }
         self.log.cluster_state().collection_by_id(id).cloned()
+    }
+
+    pub fn new_secret(&self) -> Digest {
+        let halves = [(); 2].map(|()| self.replication.salt().to_le_bytes());
+        Digest::of(halves.as_flattened())
     }
 
     async fn complete(&self, id: CollectionId) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::scope_chain::ScopeKeys;
+use tideline_model::scope_chain::{MaskKey, ScopeKeys};
 use tideline_model::{
     CollectionId, CollectionUid, Error, ErrorCode, Lineage, NodeId, Result, Schema, ShardId, Snapshot,
     Version,
@@ -87,6 +87,8 @@ pub struct DroppedSeals {
     pub name: Arc<str>,
     pub schema: Arc<Schema>,
     pub keys: Option<Arc<ScopeKeys>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mask_key: Option<MaskKey>,
     /// The sealed writes, oldest first.
     pub sealed: Arc<Vec<ChainLink>>,
     pub last: ChainLink,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::scope_chain::ScopeChains;
+use tideline_model::scope_chain::{MaskKey, ScopeChains};
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
 use tideline_signature::PublicKey;
 
@@ -76,6 +76,9 @@ pub struct Collection {
     /// A collection that has scopes gets these once the cluster's version is 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope_chains: Option<Arc<ScopeChains>>,
+    /// A collection without scopes gets this instead, once the cluster's version is 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mask_key: Option<MaskKey>,
     /// The writes at which it has been sealed from version 5 on, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sealed: Arc<Vec<ChainLink>>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::scope_chain::{Link, ScopeChains};
+use tideline_model::scope_chain::{Link, MaskKey, ScopeChains};
 use tideline_model::{
     AttributeKind, CollectionId, Digest, Error, ErrorCode, Grant, NodeId, ShardId, Snapshot, Value, Version,
 };
@@ -327,6 +327,10 @@ pub enum ScopeCommand {
     SetBases { since: Snapshot, bases: Vec<Link>, is_last: bool },
     /// Gives a collection the chains of the archive that it is being restored from, whose own hash chain is `chain`.
     Restore { chain: Digest, chains: Arc<ScopeChains> },
+    /// Like `Begin`, for a collection without scopes. This needs version 6.
+    BeginMask { key: Digest },
+    /// Like `Restore`, for a collection without scopes. This needs version 6.
+    RestoreMask { chain: Digest, key: MaskKey },
 }
 
 /// Names one sending of a command. A client that sends its request again gets a new ticket, and so a new verdict.

@@ -225,6 +225,7 @@ impl ClusterState {
         collection.schema = Arc::new(spec.schema.clone());
         collection.origin = Some(Arc::new(origin.clone()));
         collection.scope_chains = None;
+        collection.mask_key = None;
         Ok(at)
     }
 

@@ -271,6 +271,7 @@ impl ClusterState {
             restored_salts: Vec::new(),
             key_ends: Arc::default(),
             scope_chains: None,
+            mask_key: None,
             sealed: Arc::default(),
             upgraded_after: None,
             kept_at: None,

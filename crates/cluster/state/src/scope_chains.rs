@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::scope_chain::{ChainMask, ScopeChains};
+use tideline_model::scope_chain::{ChainMask, MaskKey, ScopeChains};
 use tideline_model::{CollectionId, Digest, ShardId, Snapshot, Version};
 
 use crate::recent_ids::RecentIds;
@@ -18,6 +18,13 @@ impl ClusterState {
             && !collection.is_restoring
             && collection.scope_chains.as_ref().is_none_or(|chains| !chains.has_bases)
             && collection.schema.scoped_by().is_some()
+    }
+
+    /// Whether the collection has no scopes, and should be given the secret that their chains would have brought.
+    pub fn lacks_mask_key(&self, collection: &Collection) -> bool {
+        self.version >= Version::V6
+            && collection.secret().is_none()
+            && collection.schema.scoped_by().is_none()
     }
 
     /// Every such command may be repeated, and then changes nothing.
@@ -44,16 +51,31 @@ impl ClusterState {
                 chains
             }
             (ScopeCommand::Restore { chain, chains }, None)
-                if collection.origin.as_ref().is_some_and(|origin| origin.chain == *chain)
-                    && (collection.is_restoring || collection.chain == *chain)
+                if collection.is_as_archived(*chain)
                     && chains.keys.attribute_count() == collection.schema.attributes.len() =>
             {
                 (**chains).clone()
+            }
+            (&ScopeCommand::BeginMask { key }, None) => {
+                collection.require_whole()?;
+                return Ok(self.give_mask_key(at, id, MaskKey { key, since: collection.last_write }));
+            }
+            (&ScopeCommand::RestoreMask { chain, key }, None) if collection.is_as_archived(chain) => {
+                return Ok(self.give_mask_key(at, id, key));
             }
             _ => return Ok(self.position),
         };
         self.collection_mut(id).scope_chains = Some(Arc::new(chains));
         Ok(at)
+    }
+
+    /// The first key stays, since receipts may have been masked with it.
+    fn give_mask_key(&mut self, at: Snapshot, id: CollectionId, key: MaskKey) -> Snapshot {
+        if !self.collection_by_id(id).is_ok_and(|it| self.lacks_mask_key(it)) {
+            return self.position;
+        }
+        self.collection_mut(id).mask_key = Some(key);
+        at
     }
 
     /// Whether it is certain that no write of this concern has named one of `ids` after `since`. They are all in `shards`,
@@ -124,7 +146,23 @@ impl ClusterState {
 
 impl Collection {
     pub fn chain_mask(&self) -> ChainMask {
-        ChainMask::new(self.scope_chains.as_deref())
+        ChainMask::new(self.secret())
+    }
+
+    fn secret(&self) -> Option<MaskKey> {
+        self.scope_chains.as_ref().map(|chains| chains.keys.mask_key()).or(self.mask_key)
+    }
+
+    /// Without scopes these are empty, and only carry the secret to where every verifier looks for it.
+    pub fn chains_to_seal(&self) -> Option<Arc<ScopeChains>> {
+        let empty = |MaskKey { key, since }| Arc::new(ScopeChains::new(key, since, &self.schema));
+        self.scope_chains.clone().or_else(|| self.mask_key.map(empty))
+    }
+
+    /// Whether it comes from the archive with this hash chain, and has had no write of its own.
+    fn is_as_archived(&self, chain: Digest) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.chain == chain)
+            && (self.is_restoring || self.chain == chain)
     }
 
     pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit) {

@@ -20,7 +20,7 @@ const MAX_WEIGHT_OF_DROPS: usize = 1 << 16;
 
 impl DroppedSeals {
     pub fn chain_mask(&self) -> ChainMask {
-        ChainMask::of_keys(self.keys.as_deref())
+        ChainMask::new(self.keys.as_ref().map(|keys| keys.mask_key()).or(self.mask_key))
     }
 
     /// About its size, in seals.
@@ -60,6 +60,7 @@ impl ClusterState {
             name: collection.name.clone(),
             schema: collection.schema.clone(),
             keys: collection.scope_chains.as_ref().map(|chains| chains.keys.clone()),
+            mask_key: collection.mask_key,
             sealed: sealed[sealed.len().saturating_sub(MAX_SEALS_OF_A_DROP)..].to_vec().into(),
             last: ChainLink { number: collection.last_write, chain: collection.chain },
             through: Snapshot(at.0 - 1),

@@ -5,7 +5,7 @@
 
 use tideline_model::{AccessRole, Error, ErrorCode, Snapshot, TokenRule, Version};
 
-use crate::{ClusterState, Command, NodeState, Outcome};
+use crate::{ClusterState, Command, NodeState, Outcome, ScopeCommand};
 
 /// How many nodes a refusal names.
 const MAX_NAMED_NODES: usize = 8;
@@ -35,6 +35,9 @@ impl Command {
             Command::Split(_) => Version::V5,
             Command::SkipPast(_) | Command::Intend(_) => Version::V6,
             Command::Restore(batch) if batch.last_purge.is_some() => Version::V6,
+            Command::ScopeChains(_, ScopeCommand::BeginMask { .. } | ScopeCommand::RestoreMask { .. }) => {
+                Version::V6
+            }
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::ReportSwept { .. } => Version::V6,
             Command::DropUnlessKept { .. } | Command::KeepCollection(_) => Version::V6,

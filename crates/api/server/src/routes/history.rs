@@ -57,7 +57,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         ..Seal::default()
     };
     app.node.note_seal(collection).await;
-    Ok(json(&seal.with_scope_chains(collection.scope_chains.as_deref()).signed(&key)))
+    Ok(json(&seal.with_scope_chains(collection.chains_to_seal().as_deref()).signed(&key)))
 }
 
 /// Seal an archive's files

@@ -4,8 +4,30 @@
 //! and a scoped receipt have the chain only as it is hashed with a key. The verifier must find that key in the archive,
 //! and old archives have no secret. So each value gets the best key that every archive with its write has.
 
-use super::{ScopeChains, ScopeKeys};
+use serde::{Deserialize, Serialize};
+
+use super::ScopeKeys;
 use crate::{Digest, Snapshot};
+
+/// A collection's secret, as far as masks need it. A collection without scopes has only this.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MaskKey {
+    pub key: Digest,
+    /// The collection's last write before it had the key.
+    pub since: Snapshot,
+}
+
+impl std::fmt::Debug for MaskKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("MaskKey").field("since", &self.since).finish_non_exhaustive()
+    }
+}
+
+impl ScopeKeys {
+    pub fn mask_key(&self) -> MaskKey {
+        MaskKey { key: self.secret, since: self.since }
+    }
+}
 
 /// The keys with which one collection's digests are masked.
 #[derive(Clone, Copy, Default)]
@@ -17,12 +39,8 @@ pub struct ChainMask {
 }
 
 impl ChainMask {
-    pub fn new(chains: Option<&ScopeChains>) -> Self {
-        Self::of_keys(chains.map(|it| &*it.keys))
-    }
-
-    pub fn of_keys(keys: Option<&ScopeKeys>) -> Self {
-        Self { secret: keys.map(|it| (it.since, it.secret)), anchor: None }
+    pub fn new(secret: Option<MaskKey>) -> Self {
+        Self { secret: secret.map(|it| (it.since, it.key)), anchor: None }
     }
 
     /// The mask for a list of signers that has these writes, each with the chain after it. They must ascend.

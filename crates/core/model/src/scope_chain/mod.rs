@@ -20,7 +20,7 @@ pub use base::BaseSum;
 pub use chains::{Link, ScopeChains, ScopeRoot};
 pub use event::{Event, EventKind, Step, WriteEvents, events_of_document};
 pub use keys::{ScopeKeys, Tracer, operation_bytes};
-pub use mask::ChainMask;
+pub use mask::{ChainMask, MaskKey};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 

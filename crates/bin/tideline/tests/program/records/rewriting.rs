@@ -78,7 +78,7 @@ pub fn sign_files(manifest: &mut Value, key: &SecretKey) {
 }
 
 /// Stores the archive's writes again as one run of this version, and seals that with `key`. With version 1 it is what
-/// 0.4.0 could have written: it has no ends of signing keys, and nothing signs its files.
+/// 0.4.0 could have written: it has no ends of signing keys, and nothing signs its files. Only version 3 has a secret.
 pub async fn rewrite(archive: &Path, version: u32, key: &SecretKey) {
     let (run, _, files) = run_of(&writes_in(archive).await, version);
     for file in super::files_under(&archive.join("cases")) {
@@ -90,6 +90,10 @@ pub async fn rewrite(archive: &Path, version: u32, key: &SecretKey) {
         .into_iter()
         .for_each(|(name, file)| std::fs::write(archive.join("cases").join(name), file).unwrap());
     edit_manifest(archive, |manifest| {
+        if let Some(digest) = manifest["scope_chains"]["digest"].as_str().filter(|_| version < 3) {
+            std::fs::remove_file(archive.join(format!("cases/scope-chains-{digest:.16}"))).unwrap();
+            manifest["seal"]["scopes"].take();
+        }
         let (seal, keys) = (manifest["seal"].clone(), manifest["idempotency_keys"].clone());
         if version == 1 {
             if let Some(digest) = keys["digest"].as_str() {

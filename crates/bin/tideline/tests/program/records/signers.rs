@@ -5,6 +5,7 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 use tideline_api::{ArchivedPast, Confirmation, Receipt, Seal, SignerList};
+use tideline_model::scope_chain::ChainMask;
 use tideline_model::{Change, DocId, Document, Schema, Snapshot, Write};
 use tideline_signature::SecretKey;
 
@@ -417,7 +418,8 @@ async fn the_list_confirms_every_old_write_of_a_cluster() {
         for seal in &seals {
             let Seal { signer, chain, through: snapshot, .. } = seal.clone();
             let receipt = Receipt { signer, chain, snapshot, ..Receipt::default() };
-            let past = ArchivedPast { seal, mask: Default::default(), chains };
+            let mask = ChainMask::new(seal.decode_scope_chains().unwrap().map(|it| it.keys.mask_key()));
+            let past = ArchivedPast { seal, mask, chains };
             assert_eq!(list.check_history(&receipt, past).unwrap(), Confirmation::Confirmed);
         }
     }

@@ -1,0 +1,140 @@
+"""How a collection without `cluster_by` masks the hash chain in a confined key's receipts."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from archive_reader import H
+from support import PROGRAM, TIMEOUT_S, Cluster, eventually
+from test_archives import Case
+from test_archives_that_change import restore_only_the_first_write
+from test_forced_recovery import force_without
+from test_forgeries import guesses
+from test_runbook import load
+from test_sign_on import UNMARKED
+from test_upgrade import install, program_of
+
+SETTINGS = {"attributes": {"privileged": "boolean"}, "shards": 2}
+
+
+def reviewer(case):
+    key = case.cluster.new_key(case.name, role="read", filter=UNMARKED)
+    return case.cluster.client(key=key).collection(case.name)
+
+
+def receipt_of_a_hidden_write(case, seen):
+    case.cluster.client().collection(case.name).write(
+        [{"id": "a", "text": "settle at 5", "privileged": True}]
+    )
+    return seen.search().receipt
+
+
+def is_guessable(case, receipt):
+    """Whether the newest snapshot's receipt confirms a right guess at all writes."""
+    return receipt["chain"] in guesses(bytes.fromhex(case.ok("GET", "/seal")["chain"]))
+
+
+def assert_verified(cluster, receipts, archive="archive"):
+    Path("signers.json").write_text(cluster.run("signers"))
+    for receipt in receipts:
+        Path("receipt.json").write_text(json.dumps(receipt))
+        cluster.run("verify", "receipt.json", "--archive", archive, "--signers", "signers.json")
+
+
+def assert_proven(cluster, receipts, archive="archive"):
+    assert_verified(cluster, receipts, archive)
+    assert [cluster.client().rerun(receipt).receipt for receipt in receipts] == receipts
+
+
+def test_a_receipt_confirms_no_guess_at_a_hidden_write(cluster):
+    case = Case(cluster, **SETTINGS)
+    receipt = receipt_of_a_hidden_write(case, reviewer(case))
+    change = H("upsert", "a", H("settle at 5", "", "privileged", b"b\1"))
+    chain = H(bytes(32), receipt["snapshot"].to_bytes(8, "little"), H(change))
+    assert chain.hex() == case.ok("GET", "/seal")["chain"]
+    assert receipt["chain"] not in guesses(chain)
+
+
+def test_masked_receipts_outlast_a_split_a_restore_and_a_drop(own_cluster, cluster):
+    case = Case(own_cluster, **SETTINGS)
+    first, seen = case.write("shown"), reviewer(case)
+    receipts = [receipt_of_a_hidden_write(case, seen), seen.search(snapshot=first, skip_hidden=True).receipt]
+    assert receipts[1]["hidden"]["history"] == receipts[0]["chain"]
+    case.ok("PATCH", "", {"attributes": {"note": "keyword"}})
+    case.send("PUT", "/shards", {"shards": 4}).raise_for_status()
+    eventually("the split", lambda: case.ok("GET", "")["shards"] == 4)
+    case.backup()
+    own_cluster.run("signers", "--rotate")
+    assert_proven(own_cluster, receipts)
+
+    cluster.run("restore", "--archive", "archive")
+    assert_proven(cluster, receipts)
+    moved = Case(cluster, case.name)
+    later = receipt_of_a_hidden_write(moved, reviewer(moved))
+    assert not is_guessable(moved, later)
+    moved.backup("moved")
+    assert_proven(cluster, [*receipts, later], "moved")
+
+    case.ok("DELETE", "")
+    assert_verified(own_cluster, receipts)
+
+
+def test_masked_receipts_outlast_a_force(own_cluster):
+    load(own_cluster)
+    case = Case(own_cluster, **SETTINGS)
+    receipt = receipt_of_a_hidden_write(case, reviewer(case))
+    case.backup()
+    force_without(own_cluster, lambda: own_cluster.client().collection(case.name).write([{"id": "lost"}]))
+    case.backup()
+    assert_proven(own_cluster, [receipt])
+
+
+@pytest.fixture
+def old_case(tmp_path):
+    with Cluster(tmp_path / "old", nodes=1, program=program_of("0.7.0")) as cluster:
+        yield Case(cluster, **SETTINGS)
+
+
+def back_up_with_its_program(case, archive="archive"):
+    command = [case.cluster.nodes[0]["command"][0], "backup", case.name, "--archive", archive]
+    subprocess.run(command, env=os.environ | case.cluster.env, check=True, timeout=TIMEOUT_S)
+
+
+def upgrade(case):
+    install(case.cluster, 0, PROGRAM)
+    eventually("the secret", lambda: "scopes" in case.ok("GET", "/seal"))
+
+
+def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(old_case, cluster):
+    seen = reviewer(old_case)
+    old_case.write("shown")
+    first_seal = old_case.ok("GET", "/seal")
+    old = receipt_of_a_hidden_write(old_case, seen)
+    assert is_guessable(old_case, old)
+    for archive in ("early", "archive"):
+        back_up_with_its_program(old_case, archive)
+    restore_only_the_first_write(old_case, first_seal, cluster)
+
+    upgrade(old_case)
+    new = receipt_of_a_hidden_write(old_case, seen)
+    assert not is_guessable(old_case, new)
+    assert_proven(old_case.cluster, [old, seen.search(snapshot=old["snapshot"]).receipt], "early")
+    old_case.backup()
+    assert_proven(old_case.cluster, [old, new])
+    cluster.run("restore", "--archive", "archive")
+    assert_proven(cluster, [old, new])
+
+
+def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(old_case, cluster):
+    old = receipt_of_a_hidden_write(old_case, reviewer(old_case))
+    back_up_with_its_program(old_case)
+    cluster.run("restore", "--archive", "archive")
+    moved = Case(cluster, old_case.name)
+    new = receipt_of_a_hidden_write(moved, reviewer(moved))
+    assert not is_guessable(moved, new)
+    assert_proven(cluster, [old])
+    moved.backup()
+    assert_proven(cluster, [old, new])
