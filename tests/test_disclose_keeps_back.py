@@ -153,6 +153,29 @@ def test_the_attachments_of_a_purged_message_are_withheld(small):
     assert words_in(small.disclose(receipts)) == ["list", "lunch"]
 
 
+@pytest.mark.parametrize("is_marked, is_purged", [(True, True), (True, False), (False, False)])
+def test_a_family_stays_withheld_if_its_marked_member_went_before_the_search(small, is_marked, is_purged):
+    if is_marked:
+        mark(small, "c")
+    if is_purged:
+        small.cluster.run("purge", small.name, "c", "--yes")
+    else:
+        small.write(delete=["c"])
+    package = small.disclose(export(small, "hits.csv", "--match=list"))
+    assert words_in(package) == (["list", "lunch"] if is_marked else ["list", "annex", "lunch"])
+    assert_verdict(package, 4 if is_marked else 0)
+    assert "annex" in words_in(small.disclose(export(small, "annex.csv", "--match=annex*")))
+
+
+def test_the_message_of_a_purged_attachment_is_withheld_until_that_is_written_again(small):
+    attachment = {"id": "c.0001", "attributes": {"matter": "acme", "family": "c"}}
+    small.write(upsert=[attachment])
+    small.cluster.run("purge", small.name, "c.0001", "--yes")
+    assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
+    small.write(upsert=[attachment])
+    assert "opinion" in words_in(small.disclose(export(small, "again.csv", "--match=list")))
+
+
 @pytest.mark.parametrize("words", [{}, {"text": "price"}])
 def test_accept_alone_hands_over_no_vector_of_a_purged_document(cluster, words):
     firm = Firm(cluster).fill()

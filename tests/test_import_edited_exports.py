@@ -71,12 +71,12 @@ KNOWN_ISSUE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("flags", [["--cells=exported"], pytest.param([], marks=KNOWN_ISSUE)])
-def test_the_consoles_load_file_is_not_tidied(visit, into, flags):  # noqa: F811
+def test_the_consoles_load_file_is_not_tidied(visit, into):  # noqa: F811
     page = visit(into.cluster, collection_of(into.cluster, KINDS, UNTIDY))
-    assert into.read("P.dat", Path(downloaded(page, "#export-dat", ".dat")).read_bytes(), *flags) == {
-        "a": UNTIDY
-    }
+    content = Path(downloaded(page, "#export-dat", ".dat")).read_bytes()
+    assert "--cells exported" in into.refuse("P.dat", content)
+    assert into.read("P.dat", None, "--cells=exported") == {"a": UNTIDY}
+    assert Importer(into.cluster).read("P.dat", None, "--cells=edited")["a"]["from"] == "bob@firm.com"
 
 
 def test_columns_that_are_added_to_a_load_file_without_texts_are_read_as_usual(cluster):

@@ -164,6 +164,55 @@ def test_withholding_one_value_of_a_boolean_says_what_the_other_means(cluster):
     assert exported(cluster, cases, "--where=counsel!=true") == "a"
 
 
+def test_a_value_that_a_condition_excludes_is_still_a_later_mark(cluster):
+    cases = column(cluster, "counsel", "boolean", None, None)
+    flags = ["--where=counsel!=true", f"--snapshot={cases.describe()['snapshot']}"]
+    cases.write(patch=[{"id": "a", "set": {"counsel": False}}])
+    assert exported(cluster, cases, *flags) == "ab"
+    cases.write(patch=[{"id": "b", "set": {"counsel": True}}])
+    assert "b has come under counsel=true" in refusal(cluster, cases, *flags)
+    assert exported(cluster, cases, *flags, "--not-privileged=counsel") == "ab"
+
+
+@pytest.mark.parametrize(
+    "name, kind, value",
+    [
+        ("privilege", "keyword", "Yes - cover note is not privileged"),
+        ("privilege", "keywords", ["Not work product but legal advice"]),
+        ("privilege_basis", "text", "Advice of counsel, with non-privileged attachment"),
+        ("redactions", "keyword", "Page 2 - the rest is not redacted"),
+    ],
+)
+def test_a_denial_within_a_longer_value_does_not_clear_it(visit, cluster, name, kind, value):  # noqa: F811
+    cases = in_a_matter(cluster, name, kind, value)
+    assert "such as b" in refusal(cluster, cases)
+    firm = Firm(cluster, cases.name)
+    output, words = firm.disclosing(firm.receipts([("search", {"text": "lunch"})]), "--accept")
+    (cluster.run if kind == "text" else cluster.refuse)(*words)
+    assert not output.exists() or b"counselword" not in all_bytes(output)
+    page = visit(cluster, cases)
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("b is marked")
+
+
+def test_waiving_a_longer_denial_waives_no_mark_beside_it(cluster):
+    denials = ["Not Privileged.", "non-priv", "Do not withhold", "Not attorney-client; not work product"]
+    cases = column(cluster, "privilege", "keyword", "Yes", "Reviewed - Not Privileged", *denials)
+    said, waiver = refusal(cluster, cases), "privilege=Reviewed - Not Privileged"
+    assert f"--not-privileged '{waiver}' says" in said
+    assert "such as a" in refusal(cluster, cases, "--not-privileged", waiver)
+    assert exported(cluster, cases, "--not-privileged", waiver, "--withhold=privilege=Yes") == "bcdef"
+    assert exported(cluster, cases, "--not-privileged=privilege") == "abcdef"
+
+
+def test_omitted_addresses_are_not_exported_as_they_were_written(cluster):
+    record = {"bcc": ["bob@firm.com"], "bcc_as_written": "Bob Roe <bob@firm.com>"}
+    cases = collection_of(cluster, {"bcc": "keywords", "bcc_as_written": "text"}, record)
+    cluster.run("export", cases.name, "--all-attributes", "--omit=bcc", "-o", "out.csv")
+    assert "bob@" not in Path("out.csv").read_text()
+
+
 def test_a_sample_is_not_exported_if_one_of_it_is_hidden_between_two_pages(cluster):
     cases = column(cluster, "privileged", "boolean", *[False] * 8)
     third = cases.search(sort={"sample": "seed"}, k=3).hits[-1].id

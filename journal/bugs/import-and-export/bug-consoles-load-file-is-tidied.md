@@ -6,10 +6,10 @@
 
 **Cause.** Such a file has no ranks and no paths, so its bytes are those of anyone's load file.
 
-**Fix.** [Its documents decide](bug-edits-hide-an-export.md) about each cell. In a collection that lacks them, an untidy cell is refused until `--cells` decides, if the file has its receipts or signed list beside it.
+**Fix.** [Its documents decide](bug-edits-hide-an-export.md) about each cell. In a collection that lacks them, an untidy cell is refused until `--cells` decides, if the file has its receipts or signed list beside it, or the console's heading: a byte order mark, `id` first and `text` last.
 
-**What no import can know.** Alone, and in a new collection, the file is byte for byte a table that anyone may write, and whose addresses must be tidied.
+**What no import can know.** Anyone may write that heading, and their addresses must be tidied. So it leads to a refusal, and such a file of a vendor needs `--cells edited`. A lone file without texts has too few signs, and is tidied.
 
 **Tried.** The receipts were taken for a sign that the file is unedited. A column `Privileged` that a vendor had added then became a second attribute, so that was undone. A mark within the file, such as a heading without quotes, was not tried: the file goes to the other side's review tool.
 
-**Test.** `test_the_consoles_load_file_is_known_by_its_documents_or_its_receipts`. For the file alone, `test_the_consoles_load_file_is_not_tidied` is expected to fail without `--cells exported`.
+**Test.** `test_the_consoles_load_file_is_known_by_its_documents_or_its_receipts`. For the file alone, `test_the_consoles_load_file_is_not_tidied`.

@@ -9,7 +9,7 @@ use tideline_model::{Change, DocId, Document, Filter, Snapshot, TokenRule, Value
 use tideline_reference::{Analyzed, passes};
 
 use super::contents::Contents;
-use super::history::{Histories, History, changes_by_version};
+use super::history::{Histories, History, changes_by_version, versions_of};
 
 /// What a package withholds.
 pub struct Policy {
@@ -51,7 +51,7 @@ pub(super) struct States {
 }
 
 impl Screen {
-    /// Reads the histories once for each `related`, and twice more if there are families.
+    /// Reads the histories once for each `related`, and three more times if there are families.
     pub fn new(mut policy: Policy, states: States, histories: &dyn Histories) -> Result<Self> {
         while let Some(related) = policy.filter.next_uncollected() {
             let keys = states.keys(histories, &[related.by.clone()].into(), &|it| meets(&related.to, it))?;
@@ -61,11 +61,11 @@ impl Screen {
         // A purge erases a document's marks and its family. Its id is left, which most families are named after.
         let (mut of_unknown_family, all) = states.purged_and_families(histories, &policy.families)?;
         of_unknown_family.retain(|id| {
-            let keys = policy.families.iter().map(|name| (name.clone(), Value::key_of_keyword(id.as_str())));
-            let own = Vec::from_iter(keys.filter(|key| all.contains(key)));
+            let own = Vec::from_iter(policy.families_named(id.as_str()).filter(|key| all.contains(key)));
             withheld_families.extend(own.iter().cloned());
             own.is_empty() && !all.is_empty()
         });
+        withheld_families.extend(&states.families_of_removed(histories, &policy)? & &all);
         Ok(Self { policy, states, withheld_families, of_unknown_family, spared: BTreeSet::new() })
     }
 
@@ -92,9 +92,22 @@ impl Screen {
 
 impl Policy {
     fn withholds(&self, state: &mut Analyzed) -> bool {
-        state.document.attributes.iter().any(|(name, value)| (self.is_mark)(name, value))
-            || meets(&self.filter, state)
+        self.is_marked(&state.document) || meets(&self.filter, state)
     }
+
+    fn is_marked(&self, document: &Document) -> bool {
+        document.attributes.iter().any(|(name, value)| (self.is_mark)(name, value))
+    }
+
+    fn families_named(&self, id: &str) -> impl Iterator<Item = (String, Vec<u8>)> {
+        self.families.iter().map(|name| (name.clone(), Value::key_of_keyword(id)))
+    }
+}
+
+/// An import gives an attachment the id of its message, with `.0001` or a higher number.
+fn message_of_attachment(id: &str) -> Option<&str> {
+    let (message, number) = id.rsplit_once('.')?;
+    (number.len() >= 4 && number.bytes().all(|it| it.is_ascii_digit())).then_some(message)
 }
 
 fn meets(filter: &Filter, state: &mut Analyzed) -> bool {
@@ -150,6 +163,33 @@ impl States {
             })?;
         }
         Ok((purged.into_inner(), all.into_inner()))
+    }
+
+    /// The families of the documents that have been purged, or were marked when they were deleted, however long ago.
+    fn families_of_removed(&self, histories: &dyn Histories, policy: &Policy) -> Result<Keys> {
+        let all = Mutex::new(Keys::new());
+        let note = |history: &History| {
+            let Some(last) = versions_of(history).pop() else { return };
+            let Change::Upsert(mut document) = last.upsert else {
+                let id = history[0].1.id().as_str();
+                let names = [id].into_iter().chain(message_of_attachment(id));
+                return all.lock().extend(names.flat_map(|name| policy.families_named(name)));
+            };
+            last.patches.iter().flat_map(|it| &it.1).for_each(|edit| edit.apply(&mut document.attributes));
+            if policy.is_marked(&document) {
+                all.lock().extend(keys_of(&document, &policy.families));
+            }
+        };
+        let is_removed = |history: &History| {
+            changes_by_version(history).last().is_some_and(|it| !matches!(it.0[0].1, Change::Upsert(_)))
+        };
+        if !policy.families.is_empty() {
+            histories.read(&|histories| {
+                histories.iter().filter(|it| is_removed(it)).for_each(|it| note(it));
+                Ok(())
+            })?;
+        }
+        Ok(all.into_inner())
     }
 
     /// Whether a version that was there at the first snapshot, or later, has been purged.

@@ -107,7 +107,11 @@ impl Judge {
 /// hold the reviewers' work.
 pub fn is_metadata(name: &str, schema: &Schema) -> bool {
     let is_known = name.len() <= WORDS.longest_metadata && METADATA.is_match(name);
-    !has_trait(name, "privilege") && (is_known || schema.cluster_by.as_deref() == Some(name))
+    !mentions_privilege(name) && (is_known || schema.cluster_by.as_deref() == Some(name))
+}
+
+pub fn mentions_privilege(name: &str) -> bool {
+    has_trait(name, "privilege")
 }
 
 /// Whether a message shares this attribute's value with its attachments.

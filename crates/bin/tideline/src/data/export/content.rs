@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::Included;
-use tideline_files::Columns;
+use tideline_files::{AS_WRITTEN, Columns};
 use tideline_model::{AttributeKind, Schema};
 
 use crate::data::condition::unknown_attribute;
@@ -57,6 +57,11 @@ impl Content {
         parts.into_iter().filter_map(|(is_wanted, part)| is_wanted.then_some(part)).collect()
     }
 
+    /// An import keeps a cell of addresses a second time, with its names.
+    fn omits(&self, name: &str) -> bool {
+        self.omit.iter().any(|it| it == name || name.strip_suffix(AS_WRITTEN) == Some(it))
+    }
+
     /// A misspelt name is an error, because ignoring one in `--omit` would export the attribute that was meant.
     pub fn choose(&self, schema: &Schema) -> Result<Chosen> {
         let with_kind = |name: &String| match schema.attributes.get(name) {
@@ -67,7 +72,7 @@ impl Content {
         let (names, unnamed) = match &self.attributes {
             Some(names) => (names.clone(), Vec::new()),
             None => {
-                let names = schema.attributes.keys().filter(|name| !self.omit.contains(name)).cloned();
+                let names = schema.attributes.keys().filter(|name| !self.omits(name)).cloned();
                 names.partition(|name| self.all_attributes || is_metadata(name, schema))
             }
         };

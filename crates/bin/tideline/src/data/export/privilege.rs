@@ -9,7 +9,7 @@ use tideline_api::{Attribute, FilterBody, HitBody};
 use tideline_model::{AttributeKind, DocId, Schema};
 
 use crate::data::condition::{Condition, Operator, shown, unknown_attribute, written};
-use crate::data::vocabulary::{Judge, Verdict};
+use crate::data::vocabulary::{Judge, Verdict, mentions_privilege};
 
 const LISTED_MARKS: usize = 10;
 
@@ -44,6 +44,8 @@ struct Field {
     judge: Judge,
     /// Whether the user has said that its values of unknown meaning are no marks.
     is_explained: bool,
+    /// The value of a boolean that a `!=` keeps back. That says what the other means.
+    excluded: Option<String>,
     /// The values that the user has waived.
     harmless: BTreeSet<String>,
 }
@@ -52,7 +54,10 @@ impl PrivilegeArguments {
     pub fn marks(&self, schema: &Schema) -> Result<Marks> {
         let field = |(name, &kind): (&String, _)| {
             let judge = Judge::of(name, kind, schema);
-            (name.clone(), Field { kind, judge, is_explained: false, harmless: BTreeSet::new() })
+            (
+                name.clone(),
+                Field { kind, judge, is_explained: false, excluded: None, harmless: BTreeSet::new() },
+            )
         };
         let mut marks = Marks(schema.attributes.iter().map(field).collect());
         for text in &self.not_privileged {
@@ -74,7 +79,11 @@ impl Marks {
     fn waive_named(&mut self, text: &str, schema: &Schema) -> Result<()> {
         if schema.attributes.contains_key(text) {
             // Most exports need `--not-privileged tags`, so that must not waive the tag `privileged`.
-            match self.0.get_mut(text).filter(|field| field.judge.can_give(Verdict::Unknown)) {
+            match self
+                .0
+                .get_mut(text)
+                .filter(|it| it.judge.can_give(Verdict::Unknown) && !mentions_privilege(text))
+            {
                 Some(field) => field.is_explained = true,
                 None => drop(self.0.remove(text)),
             }
@@ -92,9 +101,15 @@ impl Marks {
 
     /// Waives what an export's `--where` and `--withhold` conditions have already decided.
     pub fn waive_decided(&mut self, conditions: &[Condition], withheld: &[Condition]) -> Result<()> {
-        self.explain_withheld(
-            conditions.iter().filter(|it| it.operator == Operator::Unequal).chain(withheld),
-        );
+        self.explain_withheld(withheld);
+        // Unlike a withheld value, this one stays a mark, since nothing else looks for it after the snapshot.
+        for condition in conditions.iter().filter(|it| it.operator == Operator::Unequal) {
+            if let Some(field) =
+                self.0.get_mut(&condition.name).filter(|it| it.kind == AttributeKind::Boolean)
+            {
+                field.excluded = Some(shown(&condition.attribute()?));
+            }
+        }
         self.waive_asked_for(conditions)
     }
 
@@ -138,6 +153,7 @@ impl Marks {
         let mark = |value: &String| match field.judge.verdict_on(value) {
             Verdict::Clear => None,
             Verdict::Unknown if field.is_explained => None,
+            Verdict::Unknown if field.excluded.as_ref().is_some_and(|it| it != value) => None,
             verdict => {
                 Some(Mark { verdict, name: name.to_owned(), value: has_values.then(|| value.clone()) })
             }
@@ -198,7 +214,15 @@ fn for_unknown(marks: &BTreeSet<&Mark>) -> Vec<String> {
     let of_attribute = |name: &&String| {
         listed(marks.iter().filter(|mark| mark.name == **name).map(ToString::to_string), ", ")
     };
-    let flags = Vec::from_iter(names.iter().map(|name| flag_with("--not-privileged", name))).join(" ");
+    // The bare name of an attribute about privilege would waive its real marks too.
+    let waiver = |name: &&String| match mentions_privilege(name) {
+        true => listed(
+            marks.iter().filter(|it| it.name == **name).map(|it| flag_with("--not-privileged", it)),
+            " ",
+        ),
+        false => flag_with("--not-privileged", name),
+    };
+    let flags = Vec::from_iter(names.iter().map(waiver)).join(" ");
     let mut lines = vec!["Only you can tell what these mean:".to_owned()];
     lines.extend(names.iter().map(of_attribute));
     lines.push("--withhold NAME=VALUE leaves out the documents with a value that is such a mark".to_owned());

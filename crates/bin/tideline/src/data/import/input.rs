@@ -206,7 +206,11 @@ impl Input {
 fn provenance(table: &Path) -> Provenance {
     let Ok(list) = File::open(table.with_added_extension(SIGNED_LIST)) else {
         let has_receipts = table.with_extension("receipts.jsonl").exists();
-        return if has_receipts { Provenance::BesideReceipts } else { Provenance::Unknown };
+        return if has_receipts || has_consoles_heading(table) {
+            Provenance::BesideReceipts
+        } else {
+            Provenance::Unknown
+        };
     };
     let last_page = BufReader::new(list).lines().map_while(Result::ok).last().unwrap_or_default();
     let last_page: serde_json::Value = serde_json::from_str(&last_page).unwrap_or_default();
@@ -214,6 +218,17 @@ fn provenance(table: &Path) -> Provenance {
         Ok(digest) if last_page["file"] == digest.to_string() => Provenance::UneditedExport,
         _ => Provenance::BesideReceipts,
     }
+}
+
+/// The console's load file has neither ranks nor paths. Its heading shows only that it may be an export, as receipts do.
+fn has_consoles_heading(table: &Path) -> bool {
+    let (start, mut heading) = ("\u{feff}þidþ\x14", String::new());
+    let Some(mut file) = table.is_file().then(|| File::open(table).ok()).flatten().map(BufReader::new) else {
+        return false;
+    };
+    file.fill_buf().is_ok_and(|it| it.starts_with(start.as_bytes()))
+        && file.read_line(&mut heading).is_ok()
+        && heading.ends_with("\x14þtextþ\r\n")
 }
 
 fn pair(argument: &str) -> Result<(String, String)> {
