@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from browsing import clear_the_coding, downloaded, search, settled, shown
 from test_console import visit  # noqa: F401
 from test_console_reruns_and_waits import exported, rerun
+from test_disclose import Firm
 from test_export_safety import collection_of
 from test_meaning import endpoint, node  # noqa: F401
 from test_sign_on import mark
@@ -238,3 +239,55 @@ def test_the_export_of_a_rerun_stops_at_a_withheld_value_that_was_added_since(vi
     expect(page.locator("#search-error")).to_contain_text("would now leave c out")
     open_dialog(waives=True)
     assert exported_ids(page) == ["b", "c"]
+
+
+def beside_a_memo(cluster, text):
+    kinds = {"matter": "keyword", "family": "keyword", "privileged": "boolean"}
+    records = {"text": text, "privileged": True}, {"text": "the price list"}
+    return collection_of(cluster, kinds, *(it | {"matter": "acme"} for it in records), cluster_by="matter")
+
+
+MEMOS = {
+    "short": "Shred the list",
+    "mixed": "The price isn't 3.5% in 東京, and the Café's price is unlawful",
+    "cut": "the " + " ".join(f"word{n:04}" for n in range(600)),
+}
+
+
+@pytest.mark.parametrize("memo", MEMOS)
+def test_the_text_of_a_withheld_example_leaves_in_no_receipt_unasked(visit, cluster, memo):  # noqa: F811
+    cases = beside_a_memo(cluster, MEMOS[memo])
+    page = visit(cluster, cases)
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&scope=acme&like=a&families=family")
+    expect(page.locator("#count")).to_contain_text("with families")
+    page.click("#export")
+    clear_the_coding(page)
+    consent = page.get_by_label("Save such receipts")
+    expect(consent).to_be_hidden()
+    page.uncheck("#export-text")
+    expect(consent).to_be_visible()
+    page.check("#export-text")
+    withhold(page)
+    page.click("#export-csv")
+    expect(page.locator("#search-error")).to_contain_text("the receipts would hold a part of a")
+    page.click("#export")
+    consent.check()
+    receipts = [json.loads(Path(downloaded(page, "#export-csv", ".receipts.jsonl")).read_text())]
+    command = Firm(cluster, cases.name).disclosing(receipts, "--accept")[1]
+    assert 'text of the withheld "a"' in cluster.refuse(*command)
+    cluster.run(*command, "--accept-contents")
+
+
+def test_quoted_words_that_begin_no_withheld_text_stop_no_package(cluster):
+    firm = Firm(cluster, beside_a_memo(cluster, "Price fixing is unlawful, says counsel").name)
+
+    def disclosing(words):
+        listed = {"match": " OR ".join(f'"{word}"' for word in words.split())}
+        search = {"filter": {"and": [listed, {"not": {"eq": {"_id": "a"}}}]}}
+        return firm.disclosing(firm.receipts([("search", search)]), "--accept")[1]
+
+    for words in ["price", "price fixing", "counsel unlawful price bid rig"]:
+        cluster.run(*disclosing(words))
+    cluster.run("purge", firm.name, "a", "--yes")
+    cluster.run(*disclosing("list price"))
+    assert "text of a purged document" in cluster.refuse(*disclosing("Price fixing is unlawful says counsel"))

@@ -59,10 +59,11 @@ async function warnOfPrivilege(result, onWithhold) {
   if (result.window) box.append(warning(`Rank fusion saw only its window, the best ${number(result.window)} by words and by meaning. Other matches are not exported.`, []));
   byId("export-formats").inert = true;
   const warned = new Map();
+  let hits = [];
   try {
     const fields = await privilegeFieldsNow(result);
     const negations = result.withholdings.filter(({ mayWaive }) => mayWaive);
-    const { hits } = fields.length + negations.length > 0 ? await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS) : { hits: [] };
+    if (fields.length + negations.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS));
     for (const [key, marks] of marksIn([...hits, ...(await statesOf(result, hits, fields))], fields)) {
       const consent = element("input", { type: "checkbox" });
       const withhold = (label, how, values) => (result.isRerun ? [] : [remedy(label, () => onWithhold(how, keyOfMarks(marks.field, values)))]);
@@ -77,6 +78,11 @@ async function warnOfPrivilege(result, onWithhold) {
     }
   } catch (error) {
     box.append(warning(`Documents marked as privileged could not be looked for: ${error.message}`, []));
+  }
+  if (result.like && box.isConnected) {
+    const consent = element("input", { type: "checkbox" });
+    box.append(warningOfExample(result, hits, consent));
+    warned.set("like", { consent });
   }
   if (box.isConnected) byId("export-formats").inert = false;
   return warned;
@@ -110,6 +116,17 @@ function warningOfUnknown({ field, ids, values }, consent, withhold) {
 function warningOfNegation({ filter }, ids, consent) {
   const text = `This search leaves out ${toJson(filter.not).slice(0, 200)}, which now holds for ${plural(ids.size, "document")} that it found.`;
   return warning(`${text} An export stops unless you choose:`, [element("label", { className: "inline" }, consent, "That condition is not meant to withhold")]);
+}
+
+// A search for documents like an example has that one's words or vector, and so do its receipts.
+const exportsExample = ({ like }, hits, hasText) => hasText && hits.some(({ id }) => id === like);
+
+function warningOfExample(result, hits, consent) {
+  const text = `The receipts hold the first words or the vector of ${result.like}, whose text is not exported. An export stops unless you choose:`;
+  const box = warning(text, [element("label", { className: "inline" }, consent, "Save such receipts")]);
+  byId("export-text").onchange = () => (box.hidden = exportsExample(result, hits, byId("export-text").checked));
+  byId("export-text").onchange();
+  return box;
 }
 
 // The schema is read again, because a colleague may have added an attribute since the page was opened.
@@ -217,6 +234,9 @@ async function exportAll(result, format, content, warned, signal) {
   const sortedBy = result.request.sort?.by;
   if (receipts.length > 1 && sortedBy !== undefined && !names.includes(sortedBy)) {
     throw new Error(`the receipts would hold values of ${sortedBy}; tick that field, or sort by another`);
+  }
+  if (result.like && !exportsExample(result, hits, hasText) && !warned.get("like")?.consent.checked) {
+    throw new Error(`Nothing was exported, because the receipts would hold a part of ${result.like}. Export again to choose what to do.`);
   }
   await refuseMarked(result, hits, warned, signal);
   await refuseWithheld(result, hits, warned, signal);

@@ -22,6 +22,8 @@ pub(super) struct Contents {
     rule: TokenRule,
     /// The distinct words of those searches that have only a few.
     keywords: Vec<(usize, BTreeSet<String>)>,
+    /// The distinct words of each `match` that only lists words in quotes, in their order.
+    lists: Vec<(usize, Vec<String>)>,
     /// The attributes whose most frequent values some search lists.
     facets: BTreeSet<String>,
     seen: Mutex<Seen>,
@@ -34,6 +36,7 @@ struct Seen {
     has_passages: bool,
     vectors: Owners,
     texts: Owners,
+    lists: Owners,
     /// The places of the receipts whose keywords are all in one shown version.
     shown_keywords: BTreeSet<usize>,
     /// For each of the `facets`, the values that shown documents have.
@@ -93,7 +96,13 @@ impl Contents {
         texts.retain(|(_, text)| !text.is_empty());
         let words = texts.iter().map(|(place, text)| (*place, BTreeSet::from_iter(rule.tokens(text))));
         let keywords = words.filter(|it| (1..=MOST_KEYWORDS).contains(&it.1.len())).collect();
-        Self { vectors, texts, rule, keywords, facets, seen: Mutex::default() }
+        let mut lists = Vec::new();
+        for (place, receipt) in receipts.iter().enumerate() {
+            let listed = listed_words(&serde_json::from_str(&receipt.request).unwrap_or_default());
+            lists.extend(listed.iter().map(|words| (place, distinct_words(rule, words))));
+        }
+        lists.retain(|(_, words)| !words.is_empty());
+        Self { vectors, texts, rule, keywords, lists, facets, seen: Mutex::default() }
     }
 
     /// A search for documents like this one has its vector, or one of its passages', or their mean, or else its text.
@@ -106,6 +115,7 @@ impl Contents {
                 self.seen.lock().texts.note(index, version, is_shown);
             }
         }
+        self.note_lists(version, is_shown);
         if is_shown {
             self.note_keywords(version);
         }
@@ -120,6 +130,26 @@ impl Contents {
             let is_own = |asked: &[f64]| own.iter().zip(asked).all(|(a, b)| (a - b).abs() < ROUNDING);
             for index in (0..self.vectors.len()).filter(|&index| is_own(&self.vectors[index].1)) {
                 self.seen.lock().vectors.note(index, version, is_shown);
+            }
+        }
+    }
+
+    fn note_lists(&self, version: &Document, is_shown: bool) {
+        if self.seen.lock().lists.shown.len() == self.lists.len() {
+            return;
+        }
+        let own = distinct_words(self.rule, &version.text);
+        for (index, (_, list)) in self.lists.iter().enumerate() {
+            let is_owner = match list.len() <= MOST_KEYWORDS {
+                true if is_shown => list.iter().all(|word| own.contains(word)),
+                // The console may have cut the last word in two.
+                false if list.iter().map(String::len).sum::<usize>() >= QUOTATION_BYTES => {
+                    own.starts_with(&list[..list.len() - 1])
+                }
+                _ => own == *list,
+            };
+            if is_owner {
+                self.seen.lock().lists.note(index, version, is_shown);
             }
         }
     }
@@ -178,6 +208,11 @@ impl Contents {
         self.seen.lock().texts.ownerless(&self.texts, place).cloned()
     }
 
+    /// Words that its filter lists, if no remaining document has them in that order.
+    pub fn ownerless_list(&self, place: usize) -> Option<String> {
+        self.seen.lock().lists.ownerless(&self.lists, place).map(|words| words.join(" "))
+    }
+
     /// Whether it has only a few search words, and one shown document has them all.
     pub fn has_shown_keywords(&self, place: usize) -> bool {
         self.seen.lock().shown_keywords.contains(&place)
@@ -185,7 +220,8 @@ impl Contents {
 
     /// The documents that are not shown, and whose text it has.
     pub fn owners_of_texts(&self, place: usize) -> BTreeSet<DocId> {
-        self.seen.lock().texts.of_secrets(&self.texts, place)
+        let seen = self.seen.lock();
+        &seen.texts.of_secrets(&self.texts, place) | &seen.lists.of_secrets(&self.lists, place)
     }
 
     /// Whether a facet's value is one that no shown document has.
@@ -193,6 +229,22 @@ impl Contents {
         self.facets.contains(name)
             && !self.seen.lock().shown_values.get(name).is_some_and(|it| it.contains(value))
     }
+}
+
+/// The words of each `match` such as `"Counsel" OR "advises" OR "that"`. The console makes that of a document's text,
+/// to sort or sample the documents like it, or to add their families.
+fn listed_words(request: &serde_json::Value) -> Vec<String> {
+    let expression = request.get("match").and_then(|it| it.as_str()?.strip_prefix('"')?.strip_suffix('"'));
+    let words = expression.map(|it| Vec::from_iter(it.split(r#"" OR ""#)));
+    let own = words.filter(|words| !words.iter().any(|word| word.contains(['"', ' '])));
+    let parts = request.as_array().into_iter().flatten();
+    let parts = parts.chain(request.as_object().into_iter().flat_map(|it| it.values()));
+    parts.flat_map(listed_words).chain(own.map(|words| words.join(" "))).collect()
+}
+
+fn distinct_words(rule: TokenRule, text: &str) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    rule.tokens(text).into_iter().filter(|word| seen.insert(word.clone())).collect()
 }
 
 /// The sum of the vectors, scaled to length 1.

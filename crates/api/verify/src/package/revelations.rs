@@ -34,6 +34,9 @@ impl Revelations {
         let mut contents = lines(packed, |place, entry| contents_of(packed, place, entry));
         let parts = packed.purged_parts(histories)?;
         contents.extend(lines(packed, |place, _| of_purged(packed, &parts[place])));
+        let listed =
+            |place| PurgedParts { has_vector: false, words: packed.contents().ownerless_list(place) };
+        contents.extend(lines(packed, |place, _| of_purged(packed, &listed(place))));
         let purged = packed.purged_of_unknown_family();
         contents.extend(purged.first().map(|id| {
             format!(

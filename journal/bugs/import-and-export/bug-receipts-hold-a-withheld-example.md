@@ -1,0 +1,15 @@
+# After “More like this”, the receipts held a withheld document's text
+
+**Found by** a model that tested exports and packages.
+
+**How it showed.** In a collection without vectors, a reviewer asked for more like a privileged memo, withheld that, and exported the rest. The receipts had the memo's first words, with no warning.
+With families, `disclose --accept` put them into the package too.
+
+**Cause.** The dialog looked only at the hits. `disclose` compared only the words that a search ranks by, but for families, sorts and samples the console rewrites those as a filter.
+
+**Fix.** If the example's text is not exported, the console saves nothing until the user agrees to such receipts. `disclose` also compares each `match` that only lists quoted words with the distinct words at the start of each document.
+After a purge, such a list that no remaining document explains needs `--accept-contents`.
+
+**What is left.** A receipt doesn't name its example, so the export of a rerun doesn't ask. Nor does `tideline export --like`, whose receipts hold a vector. `disclose` guards both.
+
+**Test.** `test_the_text_of_a_withheld_example_leaves_in_no_receipt_unasked` and `test_quoted_words_that_begin_no_withheld_text_stop_no_package`.
