@@ -200,3 +200,13 @@ def test_a_receipt_names_its_syntax_wherever_a_match_stands(cases):
     inner = {"not": {"related": {"by": "custodian", "to": {"or": [{"match": "pri%ce"}]}}}}
     assert cases.search(filter={"and": [inner]}).receipt["syntax"] == 2
     assert "syntax" not in cases.search(text="price", filter={"exists": "date"}).receipt
+
+
+def test_reordering_the_hits_of_a_page_changes_no_other_page(empty):
+    ids = [f"{number:02}" for number in range(30)]
+    empty.write({"id": id, "text": "x"} for id in ids)
+    ranking, seen = empty.ranking(text="x", page_size=10), []
+    for page in ranking.pages():
+        page.hits.reverse()
+        seen += [hit.id for hit in page]
+    assert sorted(seen) == [hit.id for hit in ranking] == ids

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from dataclasses import replace
 from typing import Any, Self
 
 from ._io import finish
@@ -54,14 +55,15 @@ class AsyncRanking:
         seen = len(page.hits)
         # Documents may be hidden from the caller between two pages. The count then no longer holds.
         may_lack_some = False
-        yield page
+        # The caller gets lists of its own, since these say where the next page begins.
+        yield replace(page, hits=list(page.hits))
         while page.hits and seen < self.count:
             page = await self._pager.page(snapshot=self.snapshot, after=page.hits[-1])
             may_lack_some |= "hidden" in page.receipt
             if (self._is_collapsed or may_lack_some) and not page.hits:
                 return
             seen += len(page.hits)
-            yield page
+            yield replace(page, hits=list(page.hits))
         if seen != self.count:
             raise Incomplete(f"the pages hold {seen} hits, but snapshot {self.snapshot} has {self.count}")
 
