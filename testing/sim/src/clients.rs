@@ -346,6 +346,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
         ),
         Request::Patch { key, patch, .. } => {
             let writer = WriteTarget {
+                reserve_full_pages: None,
                 collection: COLLECTION,
                 filter_made_for: None,
                 may_hide: false,

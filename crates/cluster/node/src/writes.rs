@@ -49,10 +49,15 @@ pub struct WriteTarget<'a> {
     pub group_grant: Option<&'a GroupGrant>,
     /// For a patch by filter at an old snapshot: what has been hidden since, and is to be left out.
     pub left_out: Option<&'a LeftOut>,
+    /// For a patch by filter: reserves the memory for pages of [`Search::MAX_K`] hits. If this is given, a patch of up to
+    /// [`Self::FEW_DOCUMENTS`] does without those.
+    pub reserve_full_pages: Option<&'a (dyn Fn() -> Result<()> + Sync)>,
     pub author: Option<&'a Author>,
 }
 
 impl<'a> WriteTarget<'a> {
+    pub const FEW_DOCUMENTS: u32 = 1000;
+
     /// The target of a write that has no key, filter or author.
     pub const fn new(collection: &'a str) -> Self {
         Self {
@@ -64,6 +69,7 @@ impl<'a> WriteTarget<'a> {
             may_hide: false,
             group_grant: None,
             left_out: None,
+            reserve_full_pages: None,
             author: None,
         }
     }
@@ -206,7 +212,9 @@ impl Node {
         most: u64,
     ) -> Result<(Vec<DocId>, Vec<Charge>)> {
         let is_fresh = listing.snapshot.is_none();
-        let mut page = Search { k: Search::MAX_K, count: true, ..listing };
+        let mut reserve_full_pages = target.reserve_full_pages;
+        let k = if reserve_full_pages.is_some() { WriteTarget::FEW_DOCUMENTS } else { Search::MAX_K };
+        let mut page = Search { k, count: true, ..listing };
         let mut ids = Vec::new();
         let mut memory = Vec::new();
         loop {
@@ -221,6 +229,11 @@ impl Node {
             let count = answer.count.expect("the count was asked for");
             if count > most {
                 return Err(too_large(format!("there are {count}, and this patch can take {most}")));
+            }
+            if let Some(reserve) = reserve_full_pages.take().filter(|_| count > page.k.into()) {
+                reserve()?;
+                page.k = Search::MAX_K;
+                continue;
             }
             // The memory is reserved page by page, because a request of a hundred bytes can grow to hundreds
             // of megabytes here.

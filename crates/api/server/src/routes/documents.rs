@@ -1,6 +1,7 @@
 //! The routes that write, patch and fetch documents.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use axum::Extension;
 use axum::body::Body;
@@ -75,6 +76,7 @@ impl Destination {
             filter_made_for: self.filter_made_for,
             may_hide: self.may_hide,
             left_out: None,
+            reserve_full_pages: None,
             author: Some(&self.author),
         }
     }
@@ -165,12 +167,16 @@ pub async fn patch(
         Ok((PatchByFilter { request: as_sent, ..patch }, left_out))
     };
     let prepared: Result<_> = prepared.await;
-    let candidates = app.responses.reserve(&Search::top(Search::MAX_K, Ranking::Listing))?;
+    let shared = app.clone();
+    let reserve_page = move |k| shared.responses.reserve(&Search::top(k, Ranking::Listing));
+    let candidates = reserve_page(WriteTarget::FEW_DOCUMENTS)?;
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = ChangeGuard::current().scope(async move {
         let _held = (share, for_filter, permit, candidates);
-        let target = destination.target();
+        let full_pages = OnceLock::new();
+        let reserve = || reserve_page(Search::MAX_K).map(|room| _ = full_pages.set(room));
+        let target = WriteTarget { reserve_full_pages: Some(&reserve), ..destination.target() };
         match prepared {
             Ok((patch, left_out)) => {
                 node.patch_by_filter(WriteTarget { left_out: left_out.as_ref(), ..target }, patch).await

@@ -249,6 +249,20 @@ mod tests {
         assert_eq!(admission.waiting(large), 0);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_connections_worth_of_small_writes_waits_and_is_not_refused() {
+        let (admission, mut writes) = (Admission::new(GOAL), JoinSet::new());
+        for _ in 0..4096 {
+            let admission = admission.clone();
+            writes.spawn(async move {
+                let permit = admission.admit(SMALL).await;
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                permit.is_ok()
+            });
+        }
+        assert_eq!(writes.join_all().await.into_iter().filter(|&is_admitted| is_admitted).count(), 4096);
+    }
+
     /// How many searches are let in during a stall of 20 s, if more keep coming.
     async fn backlog_of_a_stall(admission: &Arc<Admission>) -> usize {
         let mut stuck = JoinSet::new();

@@ -87,6 +87,8 @@ const SMALL_WRITE_BYTES: u64 = 64 << 10;
 const WRITE_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Each may hold a connection, and some must be left for searches.
 const MAX_WAITING_WRITES: f64 = 1024.0;
+/// A burst of small ones may fill one HTTP/2 connection.
+const MAX_WAITING_SMALL_WRITES: f64 = 4096.0;
 
 /// What a request wants to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -298,9 +300,11 @@ impl<W> Policy<W> {
         (LEAST_SEARCHES / self.coordinators).max(1)
     }
 
-    fn may_wait(&self, Request { account, demand, .. }: Request, now: Instant) -> bool {
+    fn may_wait(&self, request: Request, now: Instant) -> bool {
+        let Request { account, demand, .. } = request;
         match demand {
             Demand::Read => !self.is_shedding(account, now) && !self.has_standing_queue(account, now),
+            _ if request.is_small_write() => self.writes.waiting.has_room(account, MAX_WAITING_SMALL_WRITES),
             Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
         }
     }
