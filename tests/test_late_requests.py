@@ -444,3 +444,43 @@ def test_a_slow_write_may_follow_a_purge_through_another_node_at_once(own_cluste
             assert b" 100 " in deliver(connection, head).recv(100)
             time.sleep(1.1)
             assert deliver(connection, body).recv(12)[-3:] == b"200"
+
+
+def test_dated_requests_that_waited_in_the_network_undo_no_purge(own_cluster):
+    unaware = own_cluster.client(own_cluster.urls[0], retry_for_s=0)
+    cases = unaware.create_collection("cases", shards=1, attributes={"note": "keyword"})
+    position, secret = cases.write([{"id": "a"}]), [{"id": "a", "text": "secret"}]
+    requests = [
+        ("purge", {"ids": ["a"]}),
+        ("write", {"upsert": secret}),
+        ("load", {"documents": secret, "replace": True}),
+        ("patch", {"filter": {"eq": {"_id": "a"}}, "set": {"note": "secret"}}),
+        ("write", {"upsert": [{"id": "never purged"}]}),
+    ]
+    for _ in range(2):
+        own_cluster.run("purge", "cases", "a", "--yes", "--no-wait")
+    post(own_cluster, 1, "cases/write", {"upsert": [{"id": "a", "text": "redacted"}]})
+    for stated in 0, position:
+        url, headers = f"{own_cluster.urls[0]}/v1/collections/cases/", {"Tideline-Position": str(stated)}
+        replies = [own_cluster.http.post(url + route, json=body, headers=headers) for route, body in requests]
+        outcomes = [(it.status_code, "Tideline-Late" in it.headers) for it in replies]
+        assert outcomes == [(429, True)] * 4 + [(200, False)]
+    document = own_cluster.client().collection("cases").document("a")
+    assert (document.text, document.attributes) == ("redacted", {})
+    cases.write([{"id": "a", "text": "still wanted"}])
+    assert cases.document("a").text == "still wanted"
+
+
+def test_an_old_position_tells_a_reviewer_of_no_purge(cluster, empty):
+    empty.add_attributes({"labels": "keywords"})
+    key = cluster.new_key(
+        empty.name, role="review", may_patch=["labels"], filter={"eq": {"privileged": False}}
+    )
+    empty.write([{"id": "purged", "attributes": {"privileged": True}}])
+    post(cluster, 0, f"{empty.name}/purge", {"ids": ["purged"]})
+    reply = cluster.http.post(
+        f"{cluster.urls[0]}/v1/collections/{empty.name}/write",
+        json={"patch": [{"id": "purged", "add": {"labels": ["hot"]}}]},
+        headers={"Authorization": f"Bearer {key}", "Tideline-Position": "0"},
+    )
+    assert reply.status_code == 404

@@ -86,6 +86,14 @@ impl ClusterState {
             && !self.recent_ids.as_ref().is_none_or(names)
     }
 
+    /// Whether the window has a purge after `since` that may have named one of `ids`. `None` stands for all ids.
+    pub fn recalls_purge(&self, collection: &Collection, ids: Option<&IdHashes>, since: Snapshot) -> bool {
+        let names = |window: &Arc<RecentIds>| {
+            window.may_name(collection.id, ids, (Concern::Purges, &|_| true), since)
+        };
+        collection.last_purge() > since && self.recent_ids.as_ref().is_some_and(names)
+    }
+
     /// Adds the write that has just got the number `at` to the window, which begins with the first of version 5.
     pub(crate) fn remember_ids(&mut self, at: Snapshot, commit: &Commit) {
         let empty = || Arc::new(RecentIds::new(Snapshot(at.0 - 1)));

@@ -92,7 +92,8 @@ async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Ne
         // A gateway may drop the answer's headers, so the body has the position too.
         let mut body = ErrorBody::from(error.clone());
         let state = change.app.node.log.cluster_state();
-        let age = change.last_renewal(&state).map(|position| change.app.stalls.age_of(position));
+        let unseen = change.last_renewal(&state).filter(|&position| Some(position) > change.stated);
+        let age = unseen.map(|position| change.app.stalls.age_of(position));
         body.error.position = Some(state.position().0);
         body.error.age_ms = age.map(|age| age.as_millis() as u64);
         *response.body_mut() = json(&body).into_body();
@@ -124,6 +125,11 @@ impl ChangeCondition for Change {
         // An earlier log knows no ids, and refuses a write for any purge in its shards, so only a stall counts there.
         let prompt = (state.version() >= tideline_model::Version::V5).then(|| self.prompt_position(state));
         let collection = state.collection(self.parameters.first()?).ok()?;
+        // A client's position can be too old for the log to tell ids apart, so it counts only against a known purge.
+        if self.stated.is_some_and(|stated| state.recalls_purge(collection, ids, stated)) {
+            self.is_refused.store(true, Ordering::Release);
+            return self.stated;
+        }
         let stalls = self.app.stalls.with_purges(collection.id, self.read_at).into_iter();
         let stalls = stalls.filter(|&(before, after)| {
             !ids.zip(after).is_some_and(|(ids, after)| state.has_purged_none(collection, ids, before, after))

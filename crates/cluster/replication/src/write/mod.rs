@@ -269,6 +269,8 @@ impl Replication {
             let split = &*fitting;
             // Its parts would bring purged text back to disks that have been reported clear of it.
             if is_behind_a_purge(&cluster_state, collection, split) {
+                // A key that may not touch a document must not learn of its purge.
+                OptionFuture::from(check.map(|check| check(cluster_state.clone()))).await.transpose()?;
                 let message = "this request may be older than a purge of one of its documents: \
                                send it again if it is still wanted";
                 let refusal = Error::new(ErrorCode::Overloaded, message);
