@@ -103,6 +103,10 @@ def back_up_with_its_program(case, archive="archive"):
     subprocess.run(command, env=os.environ | case.cluster.env, check=True, timeout=TIMEOUT_S)
 
 
+def snapshot_without_a_write(case):
+    return Case(case.cluster).write("elsewhere")
+
+
 def upgrade(case):
     install(case.cluster, 0, PROGRAM)
     eventually("the secret", lambda: "scopes" in case.ok("GET", "/seal"))
@@ -114,6 +118,7 @@ def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(old_case, clus
     first_seal = old_case.ok("GET", "/seal")
     old = receipt_of_a_hidden_write(old_case, seen)
     assert is_guessable(old_case, old)
+    idle = snapshot_without_a_write(old_case)
     for archive in ("early", "archive"):
         back_up_with_its_program(old_case, archive)
     restore_only_the_first_write(old_case, first_seal, cluster)
@@ -121,7 +126,8 @@ def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(old_case, clus
     upgrade(old_case)
     new = receipt_of_a_hidden_write(old_case, seen)
     assert not is_guessable(old_case, new)
-    assert_proven(old_case.cluster, [old, seen.search(snapshot=old["snapshot"]).receipt], "early")
+    again = [seen.search(snapshot=it).receipt for it in (old["snapshot"], idle)]
+    assert_proven(old_case.cluster, [old, *again], "early")
     old_case.backup()
     assert_proven(old_case.cluster, [old, new])
     cluster.run("restore", "--archive", "archive")
@@ -130,11 +136,28 @@ def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(old_case, clus
 
 def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(old_case, cluster):
     old = receipt_of_a_hidden_write(old_case, reviewer(old_case))
+    idle = snapshot_without_a_write(old_case)
     back_up_with_its_program(old_case)
     cluster.run("restore", "--archive", "archive")
     moved = Case(cluster, old_case.name)
-    new = receipt_of_a_hidden_write(moved, reviewer(moved))
+    seen = reviewer(moved)
+    new = receipt_of_a_hidden_write(moved, seen)
     assert not is_guessable(moved, new)
+    again = seen.search(snapshot=idle).receipt
+    moved.backup("moved")
+    assert_proven(cluster, [old, new, again], "moved")
+    moved.drop_and_restore()
     assert_proven(cluster, [old])
-    moved.backup()
-    assert_proven(cluster, [old, new])
+    assert cluster.client().rerun(again).receipt == again
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_backup_from_before_the_chains_of_scopes_verifies_a_new_receipt_of_any_of_its_snapshots(tmp_path):
+    with Cluster(tmp_path / "old", nodes=1, program=program_of("0.6.0")) as cluster:
+        case = Case(cluster, attributes={"matter": "keyword"}, cluster_by="matter")
+        case.write("a")
+        idle = snapshot_without_a_write(case)
+        back_up_with_its_program(case)
+        upgrade(case)
+        case.write("b")
+        assert_verified(cluster, [case.ok("POST", "/search", {"scope": "m1", "snapshot": idle})["receipt"]])

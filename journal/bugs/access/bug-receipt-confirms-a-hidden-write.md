@@ -9,7 +9,11 @@
 **Fix.** From cluster version 6 on, a collection without scopes has a random `mask_key`. Its creation or restore commits that before it answers, and the leader gives older collections one just after the upgrade.
 A seal carries it as empty chains of scopes. So archives need no new format, and the `verify` of 0.7.0 recognises the new receipts. No write reads the key.
 
-An earlier try kept those empty chains in the cluster state. This one keeps only the key and the write after which it applies, and so needs no rule for added attributes.
+An earlier try kept those empty chains in the cluster state. This one keeps only the key and the snapshot after which it applies, and so needs no rule for added attributes.
+
+That snapshot was at first the collection's last write. A model that tested the upgrade asked for a later snapshot from before the key, and the backup of 0.7.0 could not verify that receipt.
+It is now the position just before the key, or the end of a restored archive. The chains of scopes have the same flaw for backups of 0.6.0, and their `since` is signed in receipts and can't move.
+That is open: see `test_a_backup_from_before_the_chains_of_scopes_verifies_a_new_receipt_of_any_of_its_snapshots`.
 
 **Tests.** `tests/test_masks.py`. Nine tests that turn a new archive into an older one now take its secret out too. One gives the list of signers the seal's mask, and one counts another file.
 

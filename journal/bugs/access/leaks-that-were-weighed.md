@@ -10,7 +10,17 @@ No cure keeps the scores, since a filter never changes one. Leaving the statisti
 ## A purged document's digest confirms an exact guess at its whole content
 
 For stored writes there is no cure. Old receipts sign a chain that is computed from that digest, so an archive must keep it to verify them and to show that the write had no other change.
-New writes could have a salt, as a new kind of change in parts, segments and archives. That has not been tried.
+
+A salt for new writes was built, in about 100 lines, and not kept. From cluster version 6 on, the coordinator gave each upsert 16 random bytes, which went into `content` and were erased with it.
+Parts, segments' records, archives' bodies and the JSON of `history` carried them. A resend, and a salvage's comparison of two tries, went by the unsalted digest.
+The guess in the test then failed. Of 148 tests of archives, restores, packages, salvages, resends and imports, five others broke. Two things stopped it:
+
+- **It breaks every reader of new archives.** The reference says that the digests' definitions never change, and has others write verifiers from them. All five tests follow those definitions or the layout of a body.
+  The `check-archive` of 0.7.0 called a sound archive "not sound". As long as `content` is the published function of the document alone, it confirms a guess.
+- **The archive still confirmed the guess.** Its file of idempotency keys has half of each recent write's unsalted digest, and that picked the right one of ten texts for a purged write of one document.
+  Hashing the key's name in, as patches do, would make a resend across the upgrade a conflict, unless each commit had both digests.
+
+A whole cure thus needs a new version of archives and of the digests, and a second digest in commits.
 
 ## Small facts about hidden versions
 

@@ -187,7 +187,7 @@ impl Node {
         };
         if self.log.cluster_state().lacks_mask_key(&collection) {
             // An older archive has none. A new one is then in place before the first write.
-            let new = || MaskKey { key: self.scope_chainer.new_secret(), since: origin.last_write };
+            let new = || MaskKey { key: self.scope_chainer.new_secret(), since: origin.through };
             let key = scope_chains.map_or_else(new, |chains| chains.keys.mask_key());
             let command = ScopeCommand::RestoreMask { chain: origin.chain, key };
             self.commit(Command::ScopeChains(collection.id, command)).await?;

@@ -58,7 +58,7 @@ impl ClusterState {
             }
             (&ScopeCommand::BeginMask { key }, None) => {
                 collection.require_whole()?;
-                return Ok(self.give_mask_key(at, id, MaskKey { key, since: collection.last_write }));
+                return Ok(self.give_mask_key(at, id, MaskKey { key, since: Snapshot(at.0 - 1) }));
             }
             (&ScopeCommand::RestoreMask { chain, key }, None) if collection.is_as_archived(chain) => {
                 return Ok(self.give_mask_key(at, id, key));

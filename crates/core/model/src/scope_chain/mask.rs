@@ -13,7 +13,7 @@ use crate::{Digest, Snapshot};
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MaskKey {
     pub key: Digest,
-    /// The collection's last write before it had the key.
+    /// The key masks only later snapshots, since an archive may reach this one without having the key.
     pub since: Snapshot,
 }
 
@@ -32,7 +32,7 @@ impl ScopeKeys {
 /// The keys with which one collection's digests are masked.
 #[derive(Clone, Copy, Default)]
 pub struct ChainMask {
-    /// The collection's secret, and its last write before it had that.
+    /// The collection's secret, and the snapshot after which that applies.
     secret: Option<(Snapshot, Digest)>,
     /// The first write in a list of signers, and the chain after it.
     anchor: Option<(Snapshot, Digest)>,
