@@ -86,3 +86,77 @@ def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_a
             cluster.start(3)
         eventually("the end of the purge", lambda: cluster.http.get(url).json().get("erasing") == [])
         assert has_the_text() == is_removed
+
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("trace", ["peers.toml", "marks"])
+def test_every_node_names_a_forgotten_node_that_one_of_them_remembers(tmp_path, trace):
+    purge_without_the_forgotten_node(tmp_path / "cluster", trace)
+
+
+@KNOWN_ISSUE
+def test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers(tmp_path):
+    purge_without_the_forgotten_node(tmp_path / "cluster", None)
+
+
+def purge_without_the_forgotten_node(folder, trace):
+    """n5 joins in the lost stretch. Its only `trace` is the seeds' `peers.toml`, or the marks of n4."""
+
+    def has_the_text():
+        return subprocess.run(["grep", "-rqs", "zzsecret", folder / "n5/data"]).returncode == 0
+
+    def erasing():
+        return cluster.http.get(url).json().get("erasing", ["no answer"])
+
+    with ZonedCluster(folder, "abcd") as cluster:
+        cluster.env = {"TIDELINE_URL": ",".join(cluster.urls)}
+        cluster.start_zones("abcd")
+        url = f"{cluster.urls[3]}/v1/collections/cases"
+        cluster.run("cluster", "drain", "n4")
+        cluster.run("collection", "create", "cases", "--shards=1")
+        write = {"upsert": [{"id": "a", "text": "zzsecret"}]}
+        eventually("the write", lambda: cluster.http.post(f"{url}/write", json=write).is_success)
+        search = f"{cluster.urls[0]}/v1/collections/cases/search"
+        eventually("n1 to have it", lambda: cluster.http.post(search, json={}).is_success)
+        cluster.stop(0)
+        if trace != "marks":
+            cluster.stop(3)
+        host = cluster.urls[0].removeprefix("http://").replace(".1:", ".5:")
+        peers = {it: it.read_text() for it in folder.glob("n?/peers.toml")}
+        cluster.run("cluster", "add", "--folder", folder, f"{host}@a")
+        if trace != "peers.toml":
+            for file, text in peers.items():
+                file.write_text(text)
+        command = [*cluster.nodes[0]["command"][:-1], folder / "n5/node.toml"]
+        cluster.nodes.append({"command": command, "log": folder / "n5/node.log"})
+        cluster.urls.append(f"http://{host}")
+        cluster.start(4)
+        cluster.wait_until_ready(1, 2, 4)
+        cluster.run("cluster", "drain", "n1")
+        if trace == "marks":
+            address = host.split(":")[0].encode()
+            eventually("the mark", lambda: address in (folder / "n4/marks/seen").read_bytes())
+            cluster.stop(3)
+        for index in 4, 2, 1:
+            cluster.stop(index)
+        for lost in "n2/data", "n2/marks", "n3/data", "n3/marks":
+            shutil.rmtree(folder / lost)
+        for index in range(3):
+            cluster.start(index)
+        force_recovery(cluster)
+        cluster.start(3)
+        cluster.wait_until_ready(3)
+        cluster.run("cluster", "confirm", "holds")
+        eventually("the purge", lambda: cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).is_success)
+        eventually("the other nodes", lambda: set(erasing()) <= {"n5"})
+        for node in cluster.urls[:4]:
+            url = f"{node}/v1/collections/cases"
+            eventually("an answer", lambda: erasing() != ["no answer"])
+            assert erasing() == ["n5"] and has_the_text(), node
+        cluster.start(4)
+        eventually("the end of the purge", lambda: erasing() == [])
+        assert not has_the_text()

@@ -14,5 +14,5 @@
 
 **A node that joined in the lost stretch** was still left out, as another model that tested forces showed. After a force, `erasing` now also names the nodes of the answering node's configuration that the log doesn't know.
 One that joins counts as keeping something until it denies that. The test is `test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_at_its_disk`.
-A node whose `peers.toml` lacks the absent one still can't name it.
+The other nodes [learn of it through the log](bug-erasing-depends-on-who-answers.md).
 At first such a node could not be removed, so one that was gone for good held up every purge. `cluster remove` now takes it.

@@ -40,12 +40,16 @@ impl Log {
         config.seeds.keys().chain(config.peers.keys()).chain([&self.context.me]).copied().collect()
     }
 
-    /// The configured nodes that may have joined in a stretch which a force has lost, with the names that `cluster add` gave them.
+    /// The nodes that may have joined in a stretch which a force has lost, with the names that `cluster add` gave them.
     pub fn forgotten_nodes(&self, state: &ClusterState) -> Vec<(NodeId, String)> {
-        let is_forgotten = |&id: &NodeId| {
-            state.first_forced_at().is_some() && state.node(id).is_none() && !state.has_removed(id)
-        };
-        self.configured_nodes().into_iter().filter(is_forgotten).map(|id| (id, format!("n{id}"))).collect()
+        let all = BTreeSet::from_iter(state.forgotten_nodes().chain(self.unreported_forgotten_nodes(state)));
+        all.into_iter().map(|id| (id, format!("n{id}"))).collect()
+    }
+
+    /// Those of them that this node's configuration or mark names, and that the log has not been told of.
+    pub fn unreported_forgotten_nodes(&self, state: &ClusterState) -> BTreeSet<NodeId> {
+        let marked = self.context.tail.disks.mark().into_iter().flat_map(|it| it.addresses.keys().copied());
+        state.unreported_among(self.configured_nodes().into_iter().chain(marked))
     }
 
     pub(crate) fn has_joined(&self) -> bool {

@@ -66,6 +66,9 @@ pub struct ClusterState {
     /// The positions that each forced recovery has skipped, because the lost stretch may have used them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) given_up: Arc<BTreeMap<Lineage, SnapshotRange>>,
+    /// The nodes that may have joined in those stretches, by the word of others.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) forgotten_nodes: Arc<BTreeSet<NodeId>>,
     /// The positions that restores have skipped from version 6 on. Only a lost cluster can have given them out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) passed_over: Arc<Vec<crate::SnapshotRange>>,

@@ -244,6 +244,8 @@ pub enum Command {
     BeginLineage(LeaderEpoch, NewLineage),
     /// Says that what the forced recoveries up to this lineage have lost was made again. This needs version 6.
     Confirm(crate::Safeguard, tideline_model::Lineage),
+    /// Names nodes that the sender remembers, and that a forced log doesn't know. This needs version 6.
+    NoteForgotten(std::collections::BTreeSet<NodeId>),
     /// Like `AddSigner`, for a key from before the node's start, which a lost log may have retired. This needs version 6.
     AddSavedSigner {
         key: PublicKey,

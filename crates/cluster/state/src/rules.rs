@@ -112,6 +112,7 @@ impl ClusterState {
                 Ok(self.begin_lineage(at, *leader_epoch, *lineage))
             }
             Command::Confirm(safeguard, lineage) => Ok(self.confirm(at, *safeguard, *lineage)),
+            Command::NoteForgotten(nodes) => Ok(self.note_forgotten(at, nodes)),
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
             Command::CreateKey(key) => self.create_api_key(at, key),
             Command::SetGrant { group, grant, seen } => self.set_grant(at, group, grant, *seen),

@@ -2,9 +2,10 @@
 //! which. So an admin makes them again, and then confirms each kind for the new lineage. It may also have given
 //! out snapshots, so their numbers are skipped.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{Lineage, Snapshot, Version};
+use tideline_model::{Lineage, NodeId, Snapshot, Version};
 
 use crate::command::NewLineage;
 use crate::{ClusterState, Collection, Command, LeaderEpoch, Safeguard, SnapshotRange};
@@ -75,6 +76,29 @@ impl ClusterState {
     /// Where the first lost stretch began. Nodes that the log doesn't know may owe the purges from there on.
     pub fn first_forced_at(&self) -> Option<Snapshot> {
         self.given_up.values().next().map(|&(first, _)| first)
+    }
+
+    /// The nodes that some node remembers, and that have neither joined nor been removed in this forced log.
+    pub fn forgotten_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.forgotten_nodes.iter().copied().filter(|&id| self.may_have_forgotten(id))
+    }
+
+    /// Those of the nodes that [`Command::NoteForgotten`] would add to [`Self::forgotten_nodes`].
+    pub fn unreported_among(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
+        nodes.filter(|&id| self.may_have_forgotten(id) && !self.forgotten_nodes.contains(&id)).collect()
+    }
+
+    pub(crate) fn note_forgotten(&mut self, at: Snapshot, nodes: &BTreeSet<NodeId>) -> Snapshot {
+        let unreported = self.unreported_among(nodes.iter().copied());
+        if unreported.is_empty() {
+            return self.position;
+        }
+        Arc::make_mut(&mut self.forgotten_nodes).extend(unreported);
+        at
+    }
+
+    fn may_have_forgotten(&self, id: NodeId) -> bool {
+        self.first_forced_at().is_some() && self.node(id).is_none() && !self.has_removed(id)
     }
 
     fn last_begun(&self) -> Lineage {

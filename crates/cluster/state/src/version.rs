@@ -30,6 +30,7 @@ impl Command {
             Command::BeginRestore { origin, .. } if !origin.hold_scopes.is_empty() => Version::V5,
             Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
             Command::BeginLineage(..) | Command::Confirm(..) | Command::AddSavedSigner { .. } => Version::V6,
+            Command::NoteForgotten(_) => Version::V6,
             Command::PauseRepairs { .. } => Version::V5,
             Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
             Command::Split(_) => Version::V5,

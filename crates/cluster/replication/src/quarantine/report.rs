@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tideline_model::{Error, Result, Snapshot, Version};
 use tideline_runtime::Disk;
-use tideline_state::{Command, Incarnation, ShardRef};
+use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
 
 use super::damaged::DAMAGED;
@@ -51,10 +51,15 @@ impl Replication {
 }
 
 impl Report {
-    /// Returns once the log takes this node to keep something, as it does with every node after a force.
+    /// Returns once the log takes this node to keep something, as it does with every node after a force, or has
+    /// forgotten a node that this one remembers.
     async fn until_suspected(&self) {
-        let (mut states, me) = (self.node.log.changes(), self.node.me());
-        _ = states.wait_for(|state| state.node(me).is_some_and(|it| it.keeps_unexplained)).await;
+        let (log, me) = (&self.node.log, self.node.me());
+        let owes_report = |state: &Arc<ClusterState>| {
+            state.node(me).is_some_and(|it| it.keeps_unexplained)
+                || !log.unreported_forgotten_nodes(state).is_empty()
+        };
+        _ = log.changes().wait_for(owes_report).await;
     }
 
     async fn update(&mut self) -> Result<()> {
@@ -123,6 +128,11 @@ impl Report {
 
     async fn tell_log(&self, keeps: bool, erased_through: Option<Snapshot>) -> Result<()> {
         let (log, node, incarnation) = (&self.node.log, self.node.me(), self.incarnation);
+        // This comes first, so that those nodes are erasing by the time that this one no longer is.
+        let forgotten = log.unreported_forgotten_nodes(&log.cluster_state());
+        if !forgotten.is_empty() {
+            log.commit(Command::NoteForgotten(forgotten)).await??;
+        }
         let known = log.cluster_state().node(node).map(|it| (it.keeps_unexplained, it.kept_erased_through));
         if known.is_some_and(|known| known != (keeps, erased_through)) {
             log.commit(Command::NoteUnexplained { node, incarnation, keeps, erased_through }).await??;
