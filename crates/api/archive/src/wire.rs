@@ -42,6 +42,9 @@ pub enum PurgesWait {
     UntilCaughtUp,
 }
 
+/// How that refusal ends. `tideline purge` knows it by this.
+pub const WAIT_FOR_A_BACKUP: &str = "wait for a backup that they have kept overtaking";
+
 impl PlanRequest {
     pub fn new(location: String) -> Self {
         Self { release: Some(Version::V6), location, dropped: None, purges_wait: None }

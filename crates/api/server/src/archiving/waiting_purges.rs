@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tideline_archive::wire::PurgesWait;
+use tideline_archive::wire::{PurgesWait, WAIT_FOR_A_BACKUP};
 use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -39,7 +39,7 @@ impl WaitingPurges {
             if end <= latest || wait == PurgesWait::Briefly {
                 return Ok(());
             }
-            let message = format!("purges of {collection} wait for a backup that they have kept overtaking");
+            let message = format!("purges of {collection} {WAIT_FOR_A_BACKUP}");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
     }

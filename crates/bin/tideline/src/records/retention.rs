@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tideline_api::{Attribute, PurgePreview, SnapshotRange};
-use tideline_client::{Client, CollectionBody, Failover};
-use tideline_model::{AttributeKind, DocId};
+use tideline_archive::wire::WAIT_FOR_A_BACKUP;
+use tideline_client::{Client, CollectionBody, Failover, Failure, retry};
+use tideline_model::{AttributeKind, DocId, ErrorCode};
 
 use crate::connection::ConnectionArguments;
 
@@ -57,7 +58,8 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
         bail!("nothing was purged. A purge can't be undone: add --yes to go ahead");
     }
     // A second purge would also erase what has been written under these ids since the first.
-    let number = nodes.once(|node| async move { node.purge(collection, ids).await }).await?;
+    let send = |node: Client| async move { retry(|_| node.purge(collection, ids), waits_for_backup).await };
+    let number = nodes.once(send).await?;
     println!("purged by write {number}");
     // Ask after the purge, so that the list covers every version that was written up to it.
     let losses = preview().await.context("the purge is done, but its snapshots could not be listed")?;
@@ -77,6 +79,16 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
     }
     println!("Next: tideline backup {collection} --archive ..., for each archive that holds them");
     Ok(())
+}
+
+/// Such a refusal comes before the purge has had any effect, and ends when the backup has caught up or died.
+fn waits_for_backup(failures: usize, failure: &Failure) -> bool {
+    let Failure::Refused(error) = failure else { return false };
+    let waits = error.code == ErrorCode::Overloaded && error.message.contains(WAIT_FOR_A_BACKUP);
+    if waits && failures == 1 {
+        println!("not purged yet: waiting for a backup to catch up");
+    }
+    waits
 }
 
 async fn describe(nodes: &Failover, collection: &str) -> Result<CollectionBody> {
