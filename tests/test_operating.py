@@ -35,6 +35,10 @@ def indispensable(cluster):
     return int(re.search(r"^tideline_zones_indispensable (\d+)", metrics, re.M)[1])
 
 
+def nodes_with(cluster, reason):
+    return re.findall(rf"^(n\d) .*, {reason} ", cluster.run("status"), re.M)
+
+
 def test_no_zone_can_be_lost_during_an_outage(zoned):
     for index in (1, 2):
         zoned.stop(index)
@@ -53,6 +57,7 @@ def test_only_its_own_zone_can_be_lost_while_a_node_is_full(zoned):
     zoned.install(2, PROGRAM)
     zoned.client(zoned.urls[0]).collection("cases").write([{"id": "long", "text": "word " * 3_000_000}])
     eventually("the verdict", lambda: stays_without_room() and indispensable(zoned) == 2)
+    eventually("the reason", lambda: nodes_with(zoned, "full") == ["n3"])
     zoned.nodes[2]["command"].pop()
     zoned.install(2, PROGRAM)
     eventually("the all-clear", lambda: dispensable(zoned) == ["a", "b", "c"])
@@ -118,6 +123,7 @@ def test_only_its_own_zone_can_be_lost_while_a_volume_hangs(zoned, monkeypatch):
     eventually("the all-clear", lambda: dispensable(zoned) == ["a", "b", "c"])
     Path("bad").touch()
     eventually("the verdict", lambda: dispensable(zoned) == ["c"] and indispensable(zoned) == 2)
+    eventually("the reason", lambda: nodes_with(zoned, "disk failing") == ["n3"])
     zoned.stop(2)
 
 
@@ -132,8 +138,10 @@ def test_only_its_own_zone_can_be_lost_while_a_disk_fails(zoned, monkeypatch, fi
     eventually("the all-clear", lambda: after_a_write() == ["a", "b", "c"])
     Path("bad").touch()
     eventually("the verdict", lambda: after_a_write() == ["c"] and indispensable(zoned) == 2)
+    eventually("the reason", lambda: after_a_write() and nodes_with(zoned, "disk failing") == ["n3"])
     Path("bad").unlink()
     eventually("the all-clear", lambda: after_a_write() == ["a", "b", "c"])
+    eventually("the reason to go", lambda: not nodes_with(zoned, "disk failing"))
 
 
 def test_a_cluster_comes_back_without_the_node_that_was_removed(tmp_path):

@@ -77,6 +77,12 @@ pub struct NodeBody {
     /// Whether the leader has heard from the node recently.
     pub alive: bool,
     pub draining: bool,
+    /// Whether the node lacks the disk space or the memory for writes.
+    #[serde(default)]
+    pub full: bool,
+    /// Whether its disk has hung or given errors for some seconds.
+    #[serde(default)]
+    pub disk_failing: bool,
     /// The newest cluster version that the node's program supports.
     pub supports_version: u32,
     /// How many replicas the node holds or is receiving.

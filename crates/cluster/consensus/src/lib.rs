@@ -99,6 +99,10 @@ pub struct LogStatus {
     pub voters: BTreeSet<NodeId>,
     /// The nodes that the leader has not heard of lately.
     pub silent: BTreeSet<NodeId>,
+    /// The nodes that lack the disk space or the memory for writes.
+    pub full: BTreeSet<NodeId>,
+    /// The nodes whose disks hang or give errors.
+    pub failing: BTreeSet<NodeId>,
     /// What this node is waiting for before it is ready, or `None` if it is ready.
     pub waiting_for: Option<String>,
 }
@@ -207,6 +211,8 @@ impl Log {
                 .iter()
                 .flat_map(|announcement| announcement.missing.keys().copied())
                 .collect(),
+            full: announcement.iter().flat_map(|it| &it.full).copied().collect(),
+            failing: announcement.iter().flat_map(|it| &it.failing).copied().collect(),
             waiting_for: self.waiting_for(),
         }
     }
@@ -228,11 +234,9 @@ impl Log {
 
     /// What the loss of each zone would stop. Without a recent announcement, the log may have stopped already.
     pub fn zone_losses(&self) -> Vec<ZoneLoss> {
-        let LogStatus { leader, voters, mut silent, .. } = self.status();
+        let LogStatus { leader, voters, mut silent, full, failing, .. } = self.status();
         let voters = if leader.is_some() { voters } else { BTreeSet::new() };
-        let announcement = self.context.liveness.announcement();
-        silent.extend(announcement.iter().flat_map(|it| &it.failing));
-        let full = announcement.map(|it| it.full.clone()).unwrap_or_default();
+        silent.extend(failing);
         zone_losses(&self.cluster_state(), &voters, &silent, &full)
     }
 

@@ -44,6 +44,8 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         voter: log.voters.contains(&node.spec.id),
         alive: is_alive(node.spec.id),
         draining: node.draining,
+        full: log.full.contains(&node.spec.id),
+        disk_failing: log.failing.contains(&node.spec.id),
         supports_version: node.supported_version().0,
         replicas: held.get(&node.spec.id).copied().unwrap_or(0),
     });

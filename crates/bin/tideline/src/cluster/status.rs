@@ -154,6 +154,11 @@ fn node_rows(
             (true, true) => "draining",
             (true, false) => "up",
         };
+        let state = &match (node.disk_failing, node.full) {
+            (true, _) => format!("{state}, disk failing"),
+            (false, true) => format!("{state}, full"),
+            (false, false) => state.to_owned(),
+        };
         let [memory, reads] = [memory, disk_reads].map(|show| usage.get(&node.name).map_or("-".into(), show));
         [&node.name, &node.url, &node.zone, role, state, &node.replicas.to_string(), &memory, &reads]
             .map(str::to_owned)
