@@ -101,3 +101,11 @@ def test_a_cancelled_upload_brings_no_warning_about_old_versions(flawed):
     flawed.bucket.send("PUT", f"/{flawed.bucket.name}?versioning", content=versioning).raise_for_status()
     flawed.backup(refuses=puts_bodies)
     assert [flawed.backup().stderr for _ in range(3)] == [""] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_no_notes_pile_up_where_nothing_may_be_deleted(flawed):
+    for name in "bc":
+        flawed.case.write(name)
+        flawed.backup(refuses=deletes).check_returncode()
+    assert not [key for key in flawed.bucket.keys() if key.endswith(".upload")]
