@@ -73,6 +73,11 @@ impl KnownHistory {
         self.collection == name_digest(collection)
     }
 
+    /// Whether the collection has been dropped. A live one's gap begins after snapshot 0.
+    pub(crate) fn is_dropped(&self) -> bool {
+        self.gap.is_some_and(|(first, _)| first == Snapshot(0))
+    }
+
     /// The same past, with the mask that this history's digests have.
     pub(crate) fn anchored<'a>(&self, past: ArchivedPast<'a>) -> ArchivedPast<'a> {
         let listed = self.writes.iter().map(|&(number, _)| (number, past.chains[&number]));

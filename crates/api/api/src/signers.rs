@@ -209,7 +209,9 @@ impl SignerList {
             return Ok(inherited);
         }
         let mut confirmation = inherited;
-        for (what, key, outcome) in checks(self.histories_of(&seal.collection).next()) {
+        // A dropped collection refutes nothing, since a restored one may have had its name and numbers, and left no history.
+        let live = self.histories_of(&seal.collection).find(|history| !history.is_dropped());
+        for (what, key, outcome) in checks(live) {
             match outcome {
                 Ok(()) => {}
                 Err(Doubt::Contradicted(reason)) => return Err(untrusted(what, key, reason)),

@@ -168,9 +168,7 @@ async fn later_writes_and_rotations_let_a_retired_key_invent_nothing() {
 
     firm.ok("DELETE /v1/collections/cases", json!({})).await;
     let refusal = verify(&forged, &invented, &signers(&firm).await).await.unwrap_err();
-    // It is refuted if it ends at the number of a true backup.
-    let reasons = ["the cluster doesn't have", "no record of a backup"];
-    assert!(reasons.iter().any(|it| refusal.contains(it)), "{refusal}");
+    assert!(refusal.contains("no such collection"), "{refusal}");
 }
 
 #[tokio::test]
@@ -212,6 +210,7 @@ async fn an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does
     reseal(&invented, &stolen, |_| ());
     verify(&json!(forged), &invented, &signers(&firm).await).await.unwrap();
     firm.client.rotate_signers().await.unwrap();
+    let before_the_drop = signers(&firm).await;
     let assert_decided = async || {
         let list = signers(&firm).await;
         for (answer, archive) in [(&first, &early), (&first, &late), (&honest, &late)] {
@@ -228,9 +227,13 @@ async fn an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does
     };
 
     // A drop from before cluster version 6 leaves no history.
-    let assert_undecided_without_drops = async || {
+    let without_drops = async || {
         let mut list = signers(&firm).await;
         list["histories"].as_array_mut().unwrap().retain(|history| history["gap"][0] != 0);
+        list
+    };
+    let assert_undecided_without_drops = async || {
+        let list = without_drops().await;
         let refusal = verify(&honest, &late, &list).await.unwrap_err();
         assert!(refusal.contains("undecided") && !refusal.contains("not a trusted one"), "{refusal}");
         assert!(!verify(&json!(altered), &late, &list).await.unwrap_err().contains("undecided"));
@@ -248,6 +251,12 @@ async fn an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does
     restore(&early).await;
     assert_decided().await;
     assert_undecided_without_drops().await;
+
+    // These are the two ways out that the refusal names. Neither needs the history of a drop.
+    assert!(verify(&honest, &late, &before_the_drop).await.unwrap().starts_with("VERIFIED: "));
+    drop().await;
+    restore(&late).await;
+    assert!(verify(&honest, &late, &without_drops().await).await.unwrap().starts_with("VERIFIED: "));
 
     // The forgery is restored by mistake, and sealed.
     drop().await;

@@ -1,0 +1,45 @@
+"""What a list of signers says of an honest backup, after a restore elsewhere and a drop."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from support import Cluster
+from test_archives import Case
+from test_disclose import assert_verdict
+
+
+@pytest.fixture
+def elsewhere(tmp_path):
+    """A collection's name in a second cluster. The first has left `first.json` and the archive `first`."""
+    with Cluster(tmp_path / "one", nodes=1) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        Path("first.json").write_text(json.dumps(case.ok("POST", "/search", {})))
+        case.backup("first")
+    with Cluster(tmp_path / "other", nodes=1) as other:
+        yield Case(other, case.name)
+
+
+def test_a_dropped_namesake_refutes_no_honest_backup(elsewhere):
+    case, cluster = elsewhere, elsewhere.cluster
+    case.ok("PUT", "", {"shards": 1})
+    case.backup("namesake")
+    # The namesake lives through all the numbers of the archive.
+    for _ in range(20):
+        Case(cluster, shards=1)
+    case.drop_and_restore("first")
+    Path("second.json").write_text(json.dumps(case.ok("POST", "/search", {})))
+    case.backup("second")
+    case.ok("DELETE", "")
+    Path("signers.json").write_text(cluster.run("signers", "--rotate"))
+    assert_verdict("second.json", 1, "undecided", ["--archive=second"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_backup_of_another_cluster_verifies_after_its_restore_was_dropped(elsewhere):
+    elsewhere.cluster.run("restore", "--archive=first")
+    elsewhere.ok("DELETE", "")
+    Path("signers.json").write_text(elsewhere.cluster.run("signers"))
+    assert_verdict("first.json", 0, flags=["--archive=first"])
