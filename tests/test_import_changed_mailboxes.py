@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
+from support import Proxy
 from test_import_again import new_key
 from test_import_keeps_tags import mail, marked, texts  # noqa: F401
 from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
@@ -292,3 +293,43 @@ def test_mail_that_comes_again_keeps_a_text_that_another_tool_has_extracted(clus
     cluster.run("import", mail.name, save("ocr.csv", f"id,text\n{pdf},rig the bids\n"), "--replace")
     cluster.run("import", mail.name, "Inbox.mbox", LAY, *flags)
     assert documents(cluster, mail.name)[pdf]["text"] == "rig the bids"
+
+
+@pytest.mark.parametrize(
+    "flags", [[LAY, "--set=batch=feb"], ["--set=custodian=lay ", "--replace"], ["--repeat"]], ids=str
+)
+@pytest.mark.parametrize("file", ["ken/Inbox.mbox", "ken/cur/%s:2,S", "ken/%s.eml"])
+def test_the_same_mail_with_other_values_of_set_is_refused(cluster, reviewed, file, flags):
+    if "%s" in file:
+        for word in ["advice", "clawback"]:
+            save(file % word, message(word.encode()))
+    else:
+        save(file, mailbox(b"advice clawback"))
+    cases = reviewed("ken")
+    before = texts(cases)
+    assert "--set" in cluster.refuse("import", cases.name, "ken", "--create", *flags)
+    cluster.run("import", cases.name, "ken", "--create", "--rejects=rejects.jsonl", *flags)
+    assert len(rejects()) == 4
+    assert texts(cases) == before
+
+
+def test_mail_with_other_values_of_set_needs_to_be_called_new_only_once(cluster, reviewed):
+    cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
+    for flags in [["--new-mail"], []]:
+        cluster.run("import", cases.name, "Inbox.mbox", "--create", LAY, "--set=batch=feb", *flags)
+        assert len(texts(cases)) == 6
+
+
+def test_mail_that_the_same_import_adds_meanwhile_is_not_refused(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, save("Sent.mbox", mailbox(b"golf")), "--create", LAY)
+    words = ["import", mail.name, save("Inbox.mbox", mailbox(b"lunch")), LAY]
+    rivals = [[*words, "--progress=rival.progress"]]
+
+    def overtake(_, request, answer):
+        if rivals and request.get("dry_run") and any("." in it["id"] for it in request["documents"]):
+            cluster.run(*rivals.pop())
+        return answer
+
+    with Proxy(cluster, overtake) as proxy:
+        cluster.run(*words, "--url", proxy.url)
+    assert not rivals and len(texts(mail)) == 4

@@ -74,3 +74,28 @@ def test_a_folder_loses_no_file_with_an_underscore(into, file):
     save(f"in/{file}", content)
     if succeeds(into.cluster, "import", into.name, "in", "--create"):
         assert len(documents(into.cluster, into.name)) == 2
+
+
+@pytest.mark.parametrize("unit, day", [("excel", 37232), ("unix-seconds", 1007683200)])
+def test_a_time_completes_a_day_that_is_a_number(into, unit, day):
+    content = f"id,text,Date Sent,Time Sent\nA,x,{day},22:14:00\n"
+    found = into.read("in.csv", content, f"--date-numbers={unit}", "--time-zone=America/New_York")
+    assert found["A"]["date_sent"] == "2001-12-08T03:14:00.000Z"
+
+
+@pytest.mark.parametrize("column, cell", [("Text", "Y"), ("text", "Y"), ("Extracted Text", "")])
+def test_an_overlay_without_texts_overwrites_none(into, column, cell):
+    before = into.read("in.csv", "id,text\nA,Hold the price\n")
+    words = [save("overlay.csv", f"id,{column},Hot\nA,{cell},Y\n"), "--replace", "--no-text"]
+    assert "--ignore" in into.cluster.refuse("import", into.name, "--create", *words)
+    assert into.read(words[0], None, *words[1:], f"--ignore={column}") == {"A": before["A"] | {"hot": True}}
+
+
+def test_another_column_supplies_the_text_of_an_empty_file(into):
+    for name, text in [("a", "\r\n"), ("b", "native"), ("ocr", "scanned")]:
+        save(f"T/{name}.txt", text)
+    found = into.read(
+        "in.csv", "id,Text Path,OCRPath\nA,T/a.txt,T/ocr.txt\nB,T/b.txt,T/ocr.txt\nC,T/a.txt,\n"
+    )
+    assert [it["text"] for it in found.values()] == ["scanned", "native", "\r\n"]
+    assert into.read("in.csv", None, "--replace") == found

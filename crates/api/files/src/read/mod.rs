@@ -101,6 +101,11 @@ trait Records: Send {
         None
     }
 
+    /// The column and the cell that supply the last record's text if its text file is empty.
+    fn take_spare_text(&mut self) -> Option<(String, String)> {
+        None
+    }
+
     /// Whether its strings are known to be as a collection should have them, and are not cells to be tidied.
     fn is_exact(&self) -> bool {
         false
@@ -408,6 +413,11 @@ impl Reader {
             let column = &self.text_field;
             let text = self.text_files.text(std::mem::take(&mut untyped.text), column, &untyped.id);
             untyped.text = text.with_context(|| column.to_owned())?;
+            if let Some((column, cell)) =
+                self.records.take_spare_text().filter(|_| untyped.text.trim().is_empty())
+            {
+                untyped.text = self.text_files.text(cell, &column, &untyped.id).context(column)?;
+            }
         }
         untyped.keep_digits(&self.schema, || self.records.written_numbers());
         if self.source.provenance != Provenance::UneditedExport {

@@ -305,16 +305,17 @@ fn instant(moment: civil::DateTime, offset: Offset) -> Result<Date> {
 fn counted(cell: &str, spelling: &Spelling, beside: Beside) -> Result<Date> {
     let count = cell.parse::<f64>().ok().filter(|count| count.is_finite());
     let count = count.context("it is not a date such as 2001-12-07, 12/07/2001 or 7 Dec 2001")?;
+    let completed = |date: Date| beside.time.map_or(Ok(date), |_| parse(&date.to_string(), spelling, beside));
     match spelling.date_numbers {
-        Some(DateNumbers::UnixMilliseconds) => Ok(Date::try_from(count as i64)?),
-        Some(DateNumbers::UnixSeconds) => Ok(Date::try_from((count * 1000.0).round() as i64)?),
+        Some(DateNumbers::UnixMilliseconds) => completed(Date::try_from(count as i64)?),
+        Some(DateNumbers::UnixSeconds) => completed(Date::try_from((count * 1000.0).round() as i64)?),
         Some(DateNumbers::Excel) => {
             // A spreadsheet shows so few digits of the fraction that only whole seconds can be meant.
             let since =
                 SignedDuration::from_secs(((count - SPREADSHEET_EPOCH) * DAY_MS / 1000.0).round() as i64);
             let moment = civil::date(1970, 1, 1).at(0, 0, 0, 0).checked_add(since)?;
-            let has_time = count.fract() != 0.0;
-            instant(moment, if has_time { offset_at(moment, spelling, beside)? } else { Offset::UTC })
+            let spelt = if count.fract() == 0.0 { moment.date().to_string() } else { moment.to_string() };
+            parse(&spelt, spelling, beside)
         }
         None => bail!(
             "it is a number; --date-numbers excel, unix-seconds or unix-milliseconds says what it counts"

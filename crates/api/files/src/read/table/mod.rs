@@ -19,6 +19,7 @@ use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
 use super::cells::{Spelling, boolean_word, trimmed};
 use super::exports::{Guards, Provenance};
+use super::text_files::looks_like_path;
 use super::{Fields, Options, Record, Records, Source, exports, text};
 use crate::load_file::{LIST_SEPARATOR, TEXT_PATH};
 use crate::write::unescape_formula;
@@ -56,6 +57,8 @@ pub struct Rows {
     other_text_columns: Vec<String>,
     /// The one of those that did so for the last row.
     last_text_column: Option<String>,
+    /// The next of those that has a cell in the last row, and that cell, if the row's text is in a file.
+    spare_text: Option<(String, String)>,
     last_id: Option<String>,
     /// A second handle to the file that is being read. It shares the position, which shows the progress.
     file: File,
@@ -72,11 +75,7 @@ impl Rows {
         };
         text::check_is_decoded(&header.concat(), "--encoding")?;
         splitter.width = header.len();
-        let name = |(cell, number): (&String, u32)| match normalized(cell).is_empty() {
-            true => format!("column_{number}"),
-            false => trimmed(cell).to_owned(),
-        };
-        let columns: Vec<String> = header.iter().zip(1..).map(name).collect();
+        let columns: Vec<String> = header.iter().zip(1..).map(column_name).collect();
         let is_csv = !splitter.dialect.is_load_file();
         let is_saved_anew =
             !is_export && is_csv && exports::is_saved_anew(&columns, source.provenance, options, schema)?;
@@ -109,7 +108,7 @@ impl Rows {
             columns.join(", ")
         );
         let may_be_export = !is_export && !is_users_own && fits_an_export(&columns, &options.spelling);
-        let has_one_text = is_text_named || is_export || is_saved_anew;
+        let has_one_text = is_text_named || is_export || is_saved_anew || !columns.contains(&fields.text);
         // An export ends with its texts, so the columns before those are attributes.
         let is_edited = may_be_export && source.provenance == Provenance::Edited && fields.text == "text";
         let sought = Vec::from_iter(columns.iter().skip_while(|it| is_edited && *it != "text").cloned());
@@ -125,13 +124,14 @@ impl Rows {
             id_column: fields.id.clone(),
             is_header_named: options.form.header_line.is_some() || !options.columns.is_empty(),
             text_column: fields.text.clone(),
-            other_text_columns: if has_one_text || !columns.contains(&fields.text) {
+            other_text_columns: if has_one_text {
                 vec![]
             } else {
                 columns::other_text_columns(&fields, &sought)
             },
             columns,
             last_text_column: None,
+            spare_text: None,
             last_id: None,
             total_bytes: file.metadata()?.len(),
             file,
@@ -210,6 +210,12 @@ impl Rows {
         if let Some(text) = self.last_text_column.as_ref().and_then(|column| record.remove(column)) {
             record.insert(self.text_column.clone(), text);
         }
+        let cell = |column: &String| record.get(column)?.as_str().filter(|it| boolean_word(it).is_none());
+        let is_in_file = cell(&self.text_column).is_some_and(looks_like_path);
+        let mut spares = self.other_text_columns.iter().filter(|_| is_in_file);
+        self.spare_text = spares.find_map(|column| {
+            Some((column.clone(), cell(column).filter(|it| !it.starts_with(LONG_TEXT_MARK))?.to_owned()))
+        });
         ensure!(
             !is_withheld || self.last_text_column.is_some(),
             "Relativity left its text out; export the texts as files"
@@ -236,6 +242,13 @@ fn begin(file: File, options: &Options, provenance: Provenance) -> Result<(Split
     sample.drain(..start.bytes_before);
     let input = BufReader::with_capacity(64 << 10, Cursor::new(sample).chain(decoded));
     Ok((Splitter::new(input, start.dialect, start.lines_before as u64), is_export, guards))
+}
+
+fn column_name((cell, number): (&String, u32)) -> String {
+    match normalized(cell).is_empty() {
+        true => format!("column_{number}"),
+        false => trimmed(cell).to_owned(),
+    }
 }
 
 fn fits_an_export(columns: &[String], spelling: &Spelling) -> bool {
@@ -276,6 +289,10 @@ impl Records for Rows {
 
     fn other_text_column(&self) -> Option<&str> {
         self.last_text_column.as_deref()
+    }
+
+    fn take_spare_text(&mut self) -> Option<(String, String)> {
+        self.spare_text.take()
     }
 
     fn is_exact(&self) -> bool {

@@ -5,6 +5,7 @@
 //!
 //! - It is known by another name of its file, or by a numbered id. [`Recognizer`] finds those.
 //! - It was purged from a file that has since been renamed, or from another mailbox. [`PurgedCopies`] finds those.
+//! - It was imported with other values of `--set`. [`Relabelled`] finds those.
 //! - A mailbox was one document if an earlier release, or its having a single message, made it look like one.
 //! - An earlier release joined two messages, or missed an attachment and so gave the later ones other numbers.
 //!
@@ -23,6 +24,7 @@ use tideline_model::{DocId, Snapshot, Value};
 use super::purged::PurgedCopies;
 use super::recognition::{Known, Recognizer, name_and_number, names_custodian};
 use super::records::{BATCH_BYTES, Held, Record, family_of};
+use super::relabelled::{Relabelled, home_of};
 use super::standing::{RECORDS_A_LOOKUP, Standing, outline, standings};
 use crate::data::Remote;
 
@@ -66,6 +68,8 @@ pub struct MailCheck<'a> {
     fields: &'a Fields,
     recognizer: Recognizer<'a>,
     purged_copies: PurgedCopies<'a>,
+    /// `None` if the user vouches that the mail is new.
+    relabelled: Option<Relabelled<'a>>,
     bring_back: Vec<Removal>,
     /// The records that have yet to be looked up, and their size.
     waiting: (Vec<Record>, usize),
@@ -80,6 +84,7 @@ pub struct MailCheck<'a> {
 
 struct Stranger {
     record: Record,
+    home: String,
     /// That of its family's message.
     message_id: Option<Attribute>,
 }
@@ -91,6 +96,7 @@ impl<'a> MailCheck<'a> {
             fields,
             recognizer: Recognizer::new(remote, fields),
             purged_copies: PurgedCopies::new(remote, fields),
+            relabelled: (!is_new_mail).then(|| Relabelled::new(remote, fields)),
             bring_back,
             waiting: Default::default(),
             last_mailbox: None,
@@ -117,12 +123,18 @@ impl<'a> MailCheck<'a> {
     pub async fn finish(&mut self) -> Result<Findings> {
         let mut findings = self.judge_waiting().await?;
         let mut strangers = self.strangers.take().unwrap_or_default();
+        let doubt = |it: &Stranger| self.relabelled.as_ref()?.doubt(&it.home).map(Verdict::Doubtful);
+        for it in strangers.values_mut().flat_map(|all| all.extract_if(.., |it| doubt(it).is_some())) {
+            findings
+                .verdicts
+                .extend(doubt(&it).map(|verdict| (it.record.document.id.clone(), it.record, verdict)));
+        }
         strangers.retain(|mailbox, _| self.recognizer.numbered_mailboxes.contains(mailbox));
         let may_be_purged = !strangers.is_empty()
             && !self.bring_back.contains(&Removal::Purged)
             && self.remote.describe().await?.last_purge.0 > 0;
         let mut is_doubtful = false;
-        for Stranger { record, message_id } in strangers.into_values().flatten() {
+        for Stranger { record, message_id, .. } in strangers.into_values().flatten() {
             if record.family() == record.document.id {
                 is_doubtful = may_be_purged || self.was_deleted(message_id).await?;
             }
@@ -181,6 +193,13 @@ impl<'a> MailCheck<'a> {
                 None => self.judge_family(family, &standings).await?,
             });
         }
+        if let Some(relabelled) = &mut self.relabelled {
+            let is_known = |place: usize| {
+                standings[&records[place].document.id] != Standing::New
+                    || matches!(verdicts[place], Some(Verdict::IsThere | Verdict::WasRemoved))
+            };
+            relabelled.observe(&records, is_known).await?;
+        }
         let is_checked = !self.bring_back.contains(&Removal::Purged);
         let is_new = |it: &Record| is_checked && standings[&it.document.id] == Standing::New;
         let purged =
@@ -198,7 +217,11 @@ impl<'a> MailCheck<'a> {
                 (None, Some(strangers)) if is_stranger => {
                     let others = strangers.entry(origin_of(&record).identity.file.mailbox()).or_default();
                     let message_id = message_id.clone().map(Into::into);
-                    others.push(Stranger { record: record.without_content(), message_id });
+                    others.push(Stranger {
+                        home: home_of(&record),
+                        record: record.without_content(),
+                        message_id,
+                    });
                 }
                 _ => {}
             }

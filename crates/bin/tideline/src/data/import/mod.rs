@@ -12,6 +12,7 @@ mod purged;
 mod recognition;
 mod records;
 mod rejects;
+mod relabelled;
 pub mod salvage;
 mod schema;
 mod send;
@@ -68,7 +69,7 @@ pub struct Arguments {
     // Gains: a mailbox with numbered ids can grow after a purge; there is nothing to measure. Off because a purged
     // message with other flags looks new. Give it once you have checked the messages that a refusal names. See
     // journal/bugs/import-and-export/bug-purged-mail-with-other-flags.md.
-    /// The messages that may have been removed under another id, as an error says, were not
+    /// The messages that the collection may have or have had under another id, as an error says, are new
     #[arg(long)]
     new_mail: bool,
     // Gains: corrected records can be loaded; there is nothing to measure. Off because a repeated import would undo

@@ -63,6 +63,17 @@ impl Survey {
                     continue;
                 }
             };
+            if arguments.replace
+                && records.options.has_no_text
+                && record.has_text_field
+                && sources[record.source].is_table()
+            {
+                bail!(
+                    "{}: despite --no-text it has a column such as Text or Extracted Text, which would replace the \
+                     texts; name that in --ignore to keep them, or leave out --no-text",
+                    record.place.file
+                );
+            }
             survey.add(&record, sources, totals)?;
             survey.edits.add(sources[record.source].provenance, &mut record, remote).await?;
             if let Some((mail, remote)) = mail.as_mut().zip(remote).filter(|_| record.mail_origin.is_some()) {
