@@ -36,7 +36,7 @@ use tokio_util::task::TaskTracker;
 use crate::archiving::Archiving;
 pub use crate::audit::AuditLog;
 pub use crate::auth::AllowedHosts;
-use crate::auth::KeyHistory;
+use crate::auth::{CopiedKeys, KeyHistory};
 use crate::body::BodyMemory;
 pub use crate::listener::Listener;
 use crate::metrics::Metrics;
@@ -59,6 +59,7 @@ struct App {
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
     key_history: KeyHistory,
+    copied_keys: CopiedKeys,
     root_key_hash: Option<Digest>,
     monitor_key_hash: Option<Digest>,
     identity_provider: Option<IdentityProvider>,
@@ -130,6 +131,7 @@ pub async fn serve(
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         stalls: Stalls::new(),
         key_history: KeyHistory::load(&node).await,
+        copied_keys: CopiedKeys::load(&node, [root_key_hash, monitor_key_hash]).await,
         node,
         models,
         allowed_hosts,
@@ -147,6 +149,7 @@ pub async fn serve(
     tokio::select! {
         never = listener.serve(router, &tasks, &stopping, &env.failures, &env.memory, admission) => never,
         never = app.key_history.keep_up(&app.node) => never,
+        never = app.copied_keys.confirm_all(&app.node) => never,
         never = app.stalls.watch(&app.node) => never,
         never = app.follow_identity_provider() => never,
         () = stop => drop(listener),

@@ -1,6 +1,6 @@
 //! The state that the tasks of one node's log share, whether or not the node votes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tideline_model::{NodeId, Snapshot};
+use tideline_model::{Digest, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
@@ -53,6 +53,7 @@ pub struct Context {
     /// The last candidate that this node has voted for. Only the choice of routes depends on it.
     pub voted_for: Mutex<Option<Leader>>,
     pub absences: Mutex<Absences>,
+    pub configured_keys: Mutex<BTreeMap<Digest, bool>>,
     /// Set once the data folder's file `identity` names this node and its cluster.
     pub identity_is_recorded: OnceCell<()>,
     /// Whether the node has a mark on disk. It is not ready until then.
@@ -86,6 +87,7 @@ impl Context {
             replicas: OnceLock::new(),
             voted_for: Mutex::default(),
             absences: Mutex::default(),
+            configured_keys: Mutex::default(),
             identity_is_recorded: OnceCell::new(),
             has_marked: AtomicBool::new(false),
         }

@@ -20,6 +20,7 @@ mod absences;
 mod callers;
 mod catch_up;
 mod config;
+mod configured_keys;
 mod context;
 mod controller;
 pub mod disks;
@@ -309,6 +310,7 @@ impl Log {
                 }
                 LogRequest::SpareRoom => Some(encode(&self.context.replicas()?.spare_room().await)),
                 LogRequest::HadApiKeys => Some(encode(&self.knows_of_api_keys().await?)),
+                LogRequest::UsesKey(hash) => Some(encode(&self.uses_key(hash)?)),
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer_peer(request).await?)),

@@ -72,6 +72,9 @@ pub enum LogRequest {
     /// Asks whether the receiver knows that the cluster has had API keys. The reply is a `bool`. The sender doesn't
     /// know the cluster's version yet, and a program that lacks version 6 doesn't reply.
     HadApiKeys,
+    /// Asks whether this is the hash of the receiver's root or monitor key. The reply is a `bool`. A program that lacks
+    /// version 6 doesn't reply, nor does a node that can't tell.
+    UsesKey(Digest),
     /// An operator lets a roll call end without these nodes. The reply is a `Vec<NodeId>` of those that it waits for.
     GoOnWithout(BTreeSet<NodeId>),
 }

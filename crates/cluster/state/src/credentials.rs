@@ -6,6 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Grant, Snapshot};
 
+/// A file among a node's marks, with a line for each hash of a configured key that no other node has confirmed yet.
+pub const COPIED_KEYS_MARK: &str = "copied-keys";
+
 /// A key that lets a client in, and what it allows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ApiKey {

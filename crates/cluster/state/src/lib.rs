@@ -53,7 +53,7 @@ pub use command::{
     CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,
 };
 pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies, ScopeLinks};
-pub use credentials::{ApiKey, Safeguard, SignerRecord};
+pub use credentials::{ApiKey, COPIED_KEYS_MARK, Safeguard, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};

@@ -83,9 +83,11 @@ impl Caller {
         let secret = bearer(request.headers()).ok_or_else(key_needed)?;
         let hash = secret.hash();
         if app.root_key_hash == Some(hash) {
+            app.copied_keys.require_in_use(&app.node, hash).await?;
             return Ok(Self::Root);
         }
         if app.monitor_key_hash == Some(hash) {
+            app.copied_keys.require_in_use(&app.node, hash).await?;
             return Ok(Self::Monitor);
         }
         let token = match app.identity_provider.as_ref().filter(|_| secret.is_token()) {

@@ -10,6 +10,7 @@
 mod browsers;
 mod caller;
 mod clock;
+mod copied_keys;
 mod deadline;
 mod keyless;
 mod late;
@@ -36,6 +37,7 @@ pub use browsers::AllowedHosts;
 pub use caller::{Caller, User};
 use caller::{MAX_USER_BYTES, Rejection, user_of};
 pub use clock::now;
+pub use copied_keys::CopiedKeys;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
 use late::run_unless_late;

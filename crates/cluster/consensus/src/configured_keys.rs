@@ -1,0 +1,52 @@
+//! Lets a new node ask whether the others still use a root or monitor key that was copied into its configuration.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tideline_model::{Digest, Version};
+
+use crate::Log;
+use crate::message::{LogRequest, RecoveryReply};
+use crate::recovery::RecoveryRequest;
+
+impl Log {
+    /// Takes the hashes in this node's configuration, each with whether it is known to be in use.
+    pub fn set_configured_keys(&self, keys: BTreeMap<Digest, bool>) {
+        *self.context.configured_keys.lock() = keys;
+    }
+
+    /// It is `None` if this node has no keys, or has yet to confirm that one itself.
+    pub fn uses_key(&self, hash: Digest) -> Option<bool> {
+        let keys = self.context.configured_keys.lock();
+        match keys.get(&hash) {
+            Some(is_confirmed) => is_confirmed.then_some(true),
+            None => (!keys.is_empty()).then_some(false),
+        }
+    }
+
+    /// Whether another node uses the key. It is `None` if none can say.
+    pub async fn others_use_key(&self, hash: Digest, timeout: Duration) -> Option<bool> {
+        let context = &self.context;
+        let mut others = &context.contacts() | &context.bystanders();
+        others.remove(&context.me);
+        let ask = async |node| {
+            tokio::join!(
+                context.ask::<bool>(node, LogRequest::UsesKey(hash), timeout),
+                context.ask::<RecoveryReply>(node, LogRequest::Recover(RecoveryRequest::Survey), timeout),
+            )
+        };
+        let (mut replies, mut verdict) = (FuturesUnordered::from_iter(others.into_iter().map(ask)), None);
+        while let Some(reply) = replies.next().await {
+            match reply {
+                (Ok(true), _) => return Some(true),
+                (Ok(false), _) => verdict = Some(false),
+                // An earlier program can't say, and a cluster of those must be able to grow.
+                (_, Ok(survey)) if survey.report.supports < Version::V6 => verdict = verdict.or(Some(true)),
+                _ => {}
+            }
+        }
+        verdict
+    }
+}

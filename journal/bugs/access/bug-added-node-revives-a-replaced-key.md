@@ -1,0 +1,17 @@
+# An added node revived a replaced root key
+
+**How it showed.** The root key was replaced on all three machines. A node that was added later, from the copy of the cluster's folder, accepted the old key. That read documents, and made an admin key for all nodes.
+
+**Found by** a model that tested the operator's tools.
+
+**Cause.** `cluster add` copies the hashes from that folder, and a node believed its own configuration.
+
+**Fix.** The command also lists them in the new node's `marks/copied-keys`. Such a hash counts only once another node has said that it uses it, and then leaves the file.
+A node that has yet to confirm a hash gives no answer about it, so two new nodes can't vouch for each other. The monitor key had the same fault and has the same cure.
+
+**Tests.** `tests/test_replaced_keys.py`.
+
+**Cost.** An added node refuses both keys with 503 until it has first reached another node. A node of 0.7.0 can't say, and counts as using the key unless an upgraded one denies it.
+
+**What is left.** A machine that is set up again from its own old `node.toml` accepts the key in it, which `test_a_machine_that_is_set_up_again_revives_no_replaced_key` shows.
+Without the file, it looks like the first node to get a new key. `cluster init` could write the file too, but then no node of a new cluster would have another to ask. That was not built.
