@@ -18,7 +18,11 @@ def test_a_resent_load_outlasts_the_hiding_of_a_document_that_it_skipped(cluster
     empty.write([OLD])
     assert load(cluster, empty.name, key) == {"inserted": ["new"], "unchanged": ["old"]}
     mark(empty, "old")
-    assert load(cluster, empty.name, key) == {"inserted": ["new"], "unchanged": ["old"]}
+    assert load(cluster, empty.name, key) == {"inserted": ["new"], "pending": ["old"]}
+    send(
+        cluster, cluster.key, f"POST /v1/collections/{empty.name}/purge", {"ids": ["old"]}
+    ).raise_for_status()
+    assert load(cluster, empty.name, key) == {"inserted": ["new"], "pending": ["old"]}
 
 
 def test_a_resent_load_lists_each_id_once(cluster, empty):

@@ -2,7 +2,7 @@
 
 **Found by** a model that checked a record of requests.
 
-**How it showed.** A load skipped a record as `unchanged`, and its document was then corrected, hidden or removed. The resend listed it as `pending`, so a client would load it again over that change, or be refused.
+**How it showed.** A load skipped a record as `unchanged`, and its document was then corrected or removed. The resend listed it as `pending`, so a client would load it again over that change.
 
 **Cause.** A resend judged the records that the first try hadn't written at the newest snapshot.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Such a resend looks its documents up twice, and is `outcome_unknown` if that fails.
 
-A record stays `pending` if its document has been purged since and the key's filter tests an attribute. The purge has erased what the first try compared, and that key must not learn of the purge.
+A record stays `pending` if its document is now hidden from the key. At first it got its old verdict too, and a model that tested the fix found that this showed whether the hidden document had been purged. A purge erases what the first try compared, so only `pending` can be said of both.

@@ -574,7 +574,16 @@ impl<'a> Loader<'a> {
         let look_back = async {
             let collection = cluster_state.collection_by_id(self.collection.id)?;
             let purged = self.node.replication.purged_after(collection, number).await?;
-            Ok((self.plan_in(&cluster_state, Some(number)).await?, purged))
+            let now = match self.target.access_filter {
+                Some(_) => self.plan_in(&cluster_state, None).await?.verdicts,
+                None => Vec::new(),
+            };
+            let mut then = self.plan_in(&cluster_state, Some(number)).await?;
+            // The verdict on a document that is hidden now would show whether it has been purged.
+            for (old, new) in then.verdicts.iter_mut().zip(now).filter(|(_, new)| new.1.is_err()) {
+                *old = new;
+            }
+            Ok((then, purged))
         };
         let (mut then, purged) = Box::pin(look_back).await.map_err(|error: Error| {
             let message =
