@@ -484,3 +484,48 @@ def test_an_old_position_tells_a_reviewer_of_no_purge(cluster, empty):
         headers={"Authorization": f"Bearer {key}", "Tideline-Position": "0"},
     )
     assert reply.status_code == 404
+
+
+@KNOWN_ISSUE
+def test_a_first_write_outlasts_a_restart_behind_a_gateway_that_drops_headers(own_cluster):
+    others = own_cluster.client()
+    others.create_collection("cases")
+    others.drop_collection("cases")
+    others.create_collection("cases")
+    time.sleep(1)
+
+    def restart_and_hang_up(*_):
+        own_cluster.stop(1)
+        own_cluster.start(1)
+        own_cluster.wait_until_ready()
+
+    number = None
+    with Proxy(own_cluster, restart_and_hang_up) as proxy, suppress(tideline.OutcomeUnknown):
+        client = own_cluster.client([proxy.url, own_cluster.urls[1]])
+        client._inner._transport._nodes.current = 0
+        number = client.collection("cases").write([{"id": "a"}])
+    assert number is not None
+
+
+@KNOWN_ISSUE
+def test_an_old_position_tells_a_confined_writer_of_no_purge(cluster, empty):
+    key = cluster.new_key(empty.name, role="write", filter={"eq": {"privileged": False}})
+    empty.write({"id": id, "attributes": {"privileged": True}} for id in ("deleted", "purged"))
+    post(cluster, 0, f"{empty.name}/write", {"delete": ["deleted"]})
+    post(cluster, 0, f"{empty.name}/purge", {"ids": ["purged"]})
+    url = f"{cluster.urls[0]}/v1/collections/{empty.name}/write"
+    headers = {"Authorization": f"Bearer {key}", "Tideline-Position": "0"}
+    replies = [cluster.http.post(url, json={"delete": [id]}, headers=headers) for id in ("deleted", "purged")]
+    assert replies[0].status_code == replies[1].status_code
+
+
+def test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents(own_cluster):
+    cases = own_cluster.client().create_collection("cases", shards=1, attributes={"note": "keyword"})
+    cases.write([{"id": "a"}, {"id": "b"}])
+    others = own_cluster.client().create_collection("others", replicas=1)
+    go_on = held_up(own_cluster, "cases/patch", {"filter": {"eq": {"_id": "a"}}, "set": {"note": "hot"}})
+    post(own_cluster, 1, "cases/purge", {"ids": ["b"]})
+    for _ in range(11):
+        others.write(delete=[str(number) for number in range(100_000)])
+    eventually("the erasure", lambda: not cases.describe()["erasing"])
+    assert go_on() == 200

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_late_write_brings_no_purged_text_back_to_the_disks`.
 
-**What is left,** from reading. Parts that were sent before the purge, and reach a replica only after its sweep, stay until they expire. So do those of a write that a client sends again after the purge.
+**What is left.** Parts that were sent before the purge, and reach a replica only after its sweep, stay until they expire. With a coordinator that was paused while it sent 30 MB, that took 34 seconds. `a_part_that_comes_after_the_erasure_brings_no_content_back` is expected to fail, and no cure has been tried. The same goes for those of a write that a client sends again after the purge.

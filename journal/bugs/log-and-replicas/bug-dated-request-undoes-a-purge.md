@@ -11,6 +11,6 @@ The key's permission for the documents is checked first, so that a reviewer lear
 
 **Tests.** `test_dated_requests_that_waited_in_the_network_undo_no_purge` and `test_an_old_position_tells_a_reviewer_of_no_purge`.
 
-**Cost.** A client that hasn't heard of a purge sends a write of that id twice. A confined key that may write an id can find out when it was purged, for as long as the window has that.
+**Cost.** A client that hasn't heard of a purge sends a write of that id twice. A confined key that may write an id can find out when it was purged, for as long as the window has that: `test_an_old_position_tells_a_confined_writer_of_no_purge` is expected to fail.
 
 **What is left.** The window forgets a purge after 10 to 20 minutes, or when it is full. There is none before cluster version 5.

@@ -12,4 +12,4 @@
 
 **Cost.** A client that hadn't heard of a drop just before its try also gives up after a lost answer.
 
-**A later find,** by a model that tested this fix. A node that has restarted since the try can't tell the drop's age, and any node knows it only to within 200 ms. So a new Python client's first write gave up needlessly. That client now gets a position with a `HEAD` request before it writes. The command line reads the collection first anyway. The test is `test_a_first_write_outlasts_a_lost_answer_although_its_name_was_just_dropped`.
+**A later find,** by a model that tested this fix. A node that has restarted since the try can't tell the drop's age, and any node knows it only to within 200 ms. So a new Python client's first write gave up needlessly. That client now gets a position with a `HEAD` request before it writes. The command line reads the collection first anyway. The test is `test_a_first_write_outlasts_a_lost_answer_although_its_name_was_just_dropped`. That doesn't help if a gateway drops the position's header, so `test_a_first_write_outlasts_a_restart_behind_a_gateway_that_drops_headers` is expected to fail.

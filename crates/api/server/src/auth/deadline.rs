@@ -26,6 +26,9 @@ use crate::body::DISCARD_WITHIN;
 const LOOK_AFTER: Duration = Duration::from_millis(20);
 const MAX_LOOKED_AT_BYTES: usize = 64 << 10;
 static LOOKS: Semaphore = Semaphore::const_new(64);
+/// A few refused searches at a time are read further. More would take the memory of those that are allowed.
+const MAX_LONG_LOOK_BYTES: usize = 1 << 20;
+static LONG_LOOKS: Semaphore = Semaphore::const_new(4);
 
 /// How long a request waited for its key to be found.
 #[derive(Clone, Copy, Default)]
@@ -85,7 +88,9 @@ pub(super) async fn time_refused_search(app: &App, request: &mut Request) {
         waited.note_timeout(json, &context);
         Ok(())
     };
-    let bodies = app.other_bodies.for_binary(tideline_api::MAX_BODY_BYTES);
+    let place = LONG_LOOKS.try_acquire();
+    let most_bytes = if place.is_ok() { MAX_LONG_LOOK_BYTES } else { MAX_LOOKED_AT_BYTES };
+    let bodies = app.other_bodies.for_binary(most_bytes);
     _ = timeout_at(Instant::now() + DISCARD_WITHIN, bodies.read(take(request.body_mut()), note)).await;
 }
 

@@ -135,7 +135,10 @@ impl ChangeCondition for Change {
             !ids.zip(after).is_some_and(|(ids, after)| state.has_purged_none(collection, ids, before, after))
         });
         let own = stalls.map(|(before, _)| before).chain(prompt).min()?;
-        Some(own).max(self.stated.map(|it| it.min(state.position())))
+        let since = Some(own).max(self.stated.map(|it| it.min(state.position())));
+        // A patch by filter asks the shards about the purges since its choice, so a full window needn't stop it.
+        let needs_proof = prompt.is_some() && self.route.as_str().ends_with("/patch");
+        since.filter(|&since| !needs_proof || state.recalls_purge(collection, ids, since))
     }
 }
 

@@ -193,3 +193,21 @@ async fn a_purge_ends_on_a_disk_that_has_no_room_to_copy_the_parts_that_stay() {
         assert_eq!(view.document(&stranger.as_str().into()).unwrap().unwrap().text, long);
     }
 }
+
+/// A known issue: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late part has the secret")]
+async fn a_part_that_comes_after_the_erasure_brings_no_content_back() {
+    let (mut cluster, _) = with_a_secret().await;
+    cluster.hold(SPARE, [3], Service::Replication);
+    let again = Write::new(vec![upsert("a", SECRET)]);
+    cluster.node(SPARE).replication.write("cases", again, None).await.unwrap();
+    purge(&mut cluster, ["a".into()]).await;
+    await_erasure(&cluster).await;
+    cluster.release(SPARE, [3], Service::Replication);
+    sleep(Duration::from_millis(50)).await;
+    assert!(
+        !has(&cluster.node(3).disk, SECRET) || !erasing(&cluster).is_empty(),
+        "the late part has the secret"
+    );
+}
