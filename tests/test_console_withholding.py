@@ -291,3 +291,15 @@ def test_quoted_words_that_begin_no_withheld_text_stop_no_package(cluster):
     cluster.run("purge", firm.name, "a", "--yes")
     cluster.run(*disclosing("list price"))
     assert "text of a purged document" in cluster.refuse(*disclosing("Price fixing is unlawful says counsel"))
+
+
+def test_withholding_keeps_to_the_example_as_it_was(visit, cluster):  # noqa: F811
+    documents = {"text": "price", "privileged": True}, {"text": "price"}, {"text": "lunch"}
+    cases = collection_of(cluster, {"privileged": "boolean"}, *documents)
+    page = visit(cluster, cases)
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&like=a")
+    expect(page.locator("#count")).to_contain_text("2 documents")
+    cases.write([{"id": "a", "text": "lunch price", "privileged": True}])
+    page.click("#export")
+    withhold(page)
+    assert shown(page) == ["b"]

@@ -167,13 +167,37 @@ def test_a_family_stays_withheld_if_its_marked_member_went_before_the_search(sma
     assert "annex" in words_in(small.disclose(export(small, "annex.csv", "--match=annex*")))
 
 
-def test_the_message_of_a_purged_attachment_is_withheld_until_that_is_written_again(small):
-    attachment = {"id": "c.0001", "attributes": {"matter": "acme", "family": "c"}}
-    small.write(upsert=[attachment])
-    small.cluster.run("purge", small.name, "c.0001", "--yes")
-    assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
-    small.write(upsert=[attachment])
-    assert "opinion" in words_in(small.disclose(export(small, "again.csv", "--match=list")))
+@pytest.mark.parametrize("id", ["c", "c.0001"])
+def test_an_earlier_purge_withholds_its_family_unless_privilege_is_included(small, id):
+    sheet = {"id": id, "attributes": {"matter": "acme", "family": "c"}}
+    small.write(upsert=[sheet])
+    small.cluster.run("purge", small.name, id, "--yes")
+    for file in ["purged.csv", "written-again.csv"]:
+        receipts = export(small, file, "--match=list")
+        package, command = small.disclosing(receipts, "--accept")
+        assert "relatives of purged documents" in small.cluster.run(*command)
+        assert words_in(package) == ["list", "lunch"]
+        assert_verdict(small.disclose(receipts, "--include-privileged"), 0)
+        small.write(upsert=[sheet])
+
+
+def test_an_earlier_purge_of_unknown_family_stops_a_package(small):
+    def after_purging(id, family):
+        small.write(upsert=[{"id": id, "attributes": {"matter": "acme", "family": family}}])
+        small.cluster.run("purge", small.name, id, "--yes")
+        return small.disclosing(export(small, f"{id}.csv", "--match=list"), "--accept")[1]
+
+    message = "M-3f9a1c0b7d2e4a6188c01e5b"
+    small.cluster.run(*after_purging(message, message))
+    command = after_purging("ABC-3", "c")
+    assert "relatives of purged documents (1 in all" in small.cluster.refuse(*command)
+    small.cluster.run(*command, "--accept-contents")
+
+
+def test_a_withheld_value_of_a_deleted_document_withholds_its_family(small):
+    small.write(delete=["c"], patch=[{"id": "e", "set": {"custodian": "counsel"}}])
+    receipts = export(small, "hits.csv", "--match=list")
+    assert words_in(small.disclose(receipts, "--withhold=custodian=counsel")) == ["list"]
 
 
 @pytest.mark.parametrize("words", [{}, {"text": "price"}])

@@ -77,6 +77,10 @@ def test_the_consoles_load_file_is_not_tidied(visit, into):  # noqa: F811
     assert "--cells exported" in into.refuse("P.dat", content)
     assert into.read("P.dat", None, "--cells=exported") == {"a": UNTIDY}
     assert Importer(into.cluster).read("P.dat", None, "--cells=edited")["a"]["from"] == "bob@firm.com"
+    page.click("#export")
+    page.uncheck("#export-text")
+    content = Path(downloaded(page, "#export-dat", ".dat")).read_bytes()
+    assert "--cells exported" in Importer(into.cluster).refuse("bare.dat", content, "--no-text")
 
 
 def test_columns_that_are_added_to_a_load_file_without_texts_are_read_as_usual(cluster):

@@ -6,9 +6,11 @@
 
 **Cause.** Families were judged only by the versions that the receipts' first snapshot or a later one has.
 
-**Fix.** A removed document counts however long ago it went. A deleted one withholds its family if its last state was marked. A purged one withholds the family that is named after it, or after its message if it has an attachment's id.
-An earlier purge whose id names no family withholds nothing and stops nothing, since otherwise one purged loose message would stop every later package of its matter.
+**Fix.** A removed document counts however long ago it went. A deleted one withholds its family if its last state would be withheld. A purged one withholds the family that is named after it, or after its message if it has an attachment's id.
+If there is no such family, and it is no imported message, the package needs `--accept-contents`. `--include-privileged` lifts both for an earlier purge.
 
-**Test.** `test_a_family_stays_withheld_if_its_marked_member_went_before_the_search` and `test_the_message_of_a_purged_attachment_is_withheld_until_that_is_written_again`.
+**Later finds,** by a model that tested the first fix. No flag lifted it, and the summary didn't give the cause. It missed a deleted document that only `--withhold` named, an id that was written again after its purge, and an attachment with a Bates number.
 
-**Cost.** One more reading of the history of a scope with families.
+**Test.** `test_a_family_stays_withheld_if_its_marked_member_went_before_the_search` and the three tests after it.
+
+**Cost.** One more reading of the history of a scope with families. After the purge of a load file's loose document, every package of its matter needs `--accept-contents`.

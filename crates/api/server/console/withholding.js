@@ -13,7 +13,7 @@ export async function planWithholding(result, query, field, key, signal) {
   const [{ filter }] = withholdingsOf(new URLSearchParams([[field, key]]), result.layout);
   const { hits } = await fetchAll(result, { attributes: [] }, PAGE_OF_IDS, undefined, signal);
   // The newest snapshot has all the marks, so its receipts needn't name any withheld document.
-  const mustStay = result.sample || result.window || result.request.collapse || query.has("snapshot") || query.has("drawn_at");
+  const mustStay = result.sample || result.window || result.like || result.request.collapse || query.has("snapshot") || query.has("drawn_at");
   const snapshot = mustStay ? undefined : await newestWithoutOthers(result, hits, filter, signal);
   if (snapshot === undefined) await withholdInPlace(result, hits, filter, fields, signal);
   return { fields, snapshot };

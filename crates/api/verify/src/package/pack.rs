@@ -360,6 +360,11 @@ impl Packed {
         stretches.find(|(stretch, _)| stretch.contains(&self.index_of(snapshot))).map(|(_, values)| values)
     }
 
+    /// The purged documents whose families are withheld for their sake.
+    pub fn purged_of_withheld_family(&self) -> &BTreeSet<DocId> {
+        &self.packer.screen.of_withheld_family
+    }
+
     pub(super) fn purged_of_unknown_family(&self) -> &BTreeSet<DocId> {
         &self.packer.screen.of_unknown_family
     }

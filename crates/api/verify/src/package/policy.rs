@@ -23,6 +23,8 @@ pub struct Policy {
     /// A document is also withheld if it shares a value of one of these attributes with one that is withheld for those
     /// reasons, unless it is spared.
     pub families: BTreeSet<String>,
+    /// Whether a document that was purged before the receipts' snapshots counts as marked, for its family.
+    pub suspects_earlier_purges: bool,
     /// This is given each of those states of the documents that are not withheld.
     pub on_shown: Box<dyn Fn(&Document) + Send + Sync>,
 }
@@ -39,6 +41,8 @@ pub(super) struct Screen {
     withheld_families: Keys,
     /// Purged documents that may have been in any of the families.
     pub of_unknown_family: BTreeSet<DocId>,
+    /// Purged documents whose families are withheld for their sake.
+    pub of_withheld_family: BTreeSet<DocId>,
     /// The relatives that are not withheld for their families' sake.
     pub spared: BTreeSet<DocId>,
 }
@@ -65,8 +69,28 @@ impl Screen {
             withheld_families.extend(own.iter().cloned());
             own.is_empty() && !all.is_empty()
         });
-        withheld_families.extend(&states.families_of_removed(histories, &policy)? & &all);
-        Ok(Self { policy, states, withheld_families, of_unknown_family, spared: BTreeSet::new() })
+        let (purged, of_deleted) = states.removed(histories, &policy)?;
+        withheld_families.extend(&of_deleted & &all);
+        let mut of_withheld_family = BTreeSet::new();
+        for id in purged.into_iter().filter(|_| policy.suspects_earlier_purges && !all.is_empty()) {
+            let names = Vec::from_iter([id.as_str()].into_iter().chain(message_of_attachment(id.as_str())));
+            let keys = names.iter().flat_map(|name| policy.families_named(name));
+            let own = Vec::from_iter(keys.filter(|key| all.contains(key)));
+            if !own.is_empty() {
+                withheld_families.extend(own);
+                of_withheld_family.insert(id);
+            } else if !names.into_iter().any(is_imported_message) {
+                of_unknown_family.insert(id);
+            }
+        }
+        Ok(Self {
+            policy,
+            states,
+            withheld_families,
+            of_unknown_family,
+            of_withheld_family,
+            spared: BTreeSet::new(),
+        })
     }
 
     pub fn withholds(&self, history: &History) -> bool {
@@ -92,11 +116,8 @@ impl Screen {
 
 impl Policy {
     fn withholds(&self, state: &mut Analyzed) -> bool {
-        self.is_marked(&state.document) || meets(&self.filter, state)
-    }
-
-    fn is_marked(&self, document: &Document) -> bool {
-        document.attributes.iter().any(|(name, value)| (self.is_mark)(name, value))
+        state.document.attributes.iter().any(|(name, value)| (self.is_mark)(name, value))
+            || meets(&self.filter, state)
     }
 
     fn families_named(&self, id: &str) -> impl Iterator<Item = (String, Vec<u8>)> {
@@ -108,6 +129,13 @@ impl Policy {
 fn message_of_attachment(id: &str) -> Option<&str> {
     let (message, number) = id.rsplit_once('.')?;
     (number.len() >= 4 && number.bytes().all(|it| it.is_ascii_digit())).then_some(message)
+}
+
+/// An import names a message's family after its id, so that can't have been in another.
+fn is_imported_message(id: &str) -> bool {
+    id.strip_prefix("M-")
+        .and_then(|it| it.get(..24))
+        .is_some_and(|hash| hash.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 fn meets(filter: &Filter, state: &mut Analyzed) -> bool {
@@ -165,31 +193,30 @@ impl States {
         Ok((purged.into_inner(), all.into_inner()))
     }
 
-    /// The families of the documents that have been purged, or were marked when they were deleted, however long ago.
-    fn families_of_removed(&self, histories: &dyn Histories, policy: &Policy) -> Result<Keys> {
-        let all = Mutex::new(Keys::new());
+    /// However long ago it was: the ids that have been purged, and the families of the documents that the policy would
+    /// have withheld when they were deleted.
+    fn removed(&self, histories: &dyn Histories, policy: &Policy) -> Result<(BTreeSet<DocId>, Keys)> {
+        let (purged, families) = (Mutex::new(BTreeSet::new()), Mutex::new(Keys::new()));
         let note = |history: &History| {
-            let Some(last) = versions_of(history).pop() else { return };
-            let Change::Upsert(mut document) = last.upsert else {
-                let id = history[0].1.id().as_str();
-                let names = [id].into_iter().chain(message_of_attachment(id));
-                return all.lock().extend(names.flat_map(|name| policy.families_named(name)));
-            };
-            last.patches.iter().flat_map(|it| &it.1).for_each(|edit| edit.apply(&mut document.attributes));
-            if policy.is_marked(&document) {
-                all.lock().extend(keys_of(&document, &policy.families));
+            if history.iter().any(|it| matches!(it.1, Change::Erased { .. })) {
+                purged.lock().insert(history[0].1.id().clone());
             }
-        };
-        let is_removed = |history: &History| {
-            changes_by_version(history).last().is_some_and(|it| !matches!(it.0[0].1, Change::Upsert(_)))
+            let Some(([(_, Change::Delete(_)), ..], _)) = changes_by_version(history).last() else { return };
+            let Some(last) = versions_of(history).pop() else { return };
+            let Change::Upsert(mut document) = last.upsert else { return };
+            last.patches.iter().flat_map(|it| &it.1).for_each(|edit| edit.apply(&mut document.attributes));
+            let mut state = Analyzed { written: last.written, ..Analyzed::unread(document, self.rule) };
+            if policy.withholds(&mut state) {
+                families.lock().extend(keys_of(&state.document, &policy.families));
+            }
         };
         if !policy.families.is_empty() {
             histories.read(&|histories| {
-                histories.iter().filter(|it| is_removed(it)).for_each(|it| note(it));
+                histories.iter().for_each(|it| note(it));
                 Ok(())
             })?;
         }
-        Ok(all.into_inner())
+        Ok((purged.into_inner(), families.into_inner()))
     }
 
     /// Whether a version that was there at the first snapshot, or later, has been purged.

@@ -84,10 +84,16 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
     privilege::refuse(&doubts.lock().expect("a panic ends the process"), "nothing was written", false)?;
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
     let revealed = block_in_place(|| Revelations::of(&packed, &histories))?;
+    let purged = packed.purged_of_withheld_family().first().cloned();
     let manifest = block_in_place(|| draft.finish(packed))?;
     let accepted = arguments.accept(revealed)?;
     draft.persist(output)?;
     print_summary(&manifest, &schema, output, withheld);
+    if let Some(id) = purged.filter(|_| withheld > 0) {
+        println!(
+            "Withheld unless a search returned them: the relatives of purged documents, such as {id}, which may have been privileged"
+        );
+    }
     for condition in exclusions.filters.keys() {
         println!("Withheld since a receipt excludes it, unless you give --include-excluded: {condition}");
     }

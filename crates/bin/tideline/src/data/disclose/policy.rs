@@ -79,7 +79,8 @@ impl PolicyArguments {
         let is_mark = Box::new(move |name: &str, value: &Value| {
             marks_in(&marks, name, value).iter().any(|mark| mark.verdict == Verdict::Privileged)
         });
-        Ok((Policy { attributes, filter: Filter::Or(filters), is_mark, families, on_shown }, doubts))
+        let (filter, suspects_earlier_purges) = (Filter::Or(filters), !self.privilege.include_privileged);
+        Ok((Policy { attributes, filter, is_mark, families, suspects_earlier_purges, on_shown }, doubts))
     }
 
     fn attributes(&self, schema: &Schema, scope: &Scope, chains: &ScopeChains) -> Result<BTreeSet<String>> {

@@ -19,7 +19,7 @@ pub struct PrivilegeArguments {
     // documents. Turn it on for a file that stays with you. See journal/safe-exports.md.
     /// Also export the documents that are marked as privileged
     #[arg(long)]
-    include_privileged: bool,
+    pub include_privileged: bool,
     /// Don't take this attribute, or this value of it, for a mark of privilege. Such as responsive, or
     /// privilege_status=waived. A tag that mentions privilege stays a mark unless you name it, or give 'NAME~*'
     #[arg(long, value_name = "NAME[=VALUE]")]

@@ -145,7 +145,7 @@ impl Input {
                 Some(Cells::Exported) => Provenance::UneditedExport,
                 Some(Cells::Edited) => Provenance::Edited,
                 Some(Cells::Own) => Provenance::Own,
-                None => provenance(&source.path),
+                None => provenance(&source.path, !self.no_text),
             };
         }
         for file in skipped {
@@ -203,10 +203,10 @@ impl Input {
 }
 
 /// The signed list of an export has its file's digest. The console saves only receipts.
-fn provenance(table: &Path) -> Provenance {
+fn provenance(table: &Path, has_text: bool) -> Provenance {
     let Ok(list) = File::open(table.with_added_extension(SIGNED_LIST)) else {
         let has_receipts = table.with_extension("receipts.jsonl").exists();
-        return if has_receipts || has_consoles_heading(table) {
+        return if has_receipts || has_consoles_heading(table, has_text) {
             Provenance::BesideReceipts
         } else {
             Provenance::Unknown
@@ -221,14 +221,14 @@ fn provenance(table: &Path) -> Provenance {
 }
 
 /// The console's load file has neither ranks nor paths. Its heading shows only that it may be an export, as receipts do.
-fn has_consoles_heading(table: &Path) -> bool {
+fn has_consoles_heading(table: &Path, has_text: bool) -> bool {
     let (start, mut heading) = ("\u{feff}þidþ\x14", String::new());
     let Some(mut file) = table.is_file().then(|| File::open(table).ok()).flatten().map(BufReader::new) else {
         return false;
     };
     file.fill_buf().is_ok_and(|it| it.starts_with(start.as_bytes()))
         && file.read_line(&mut heading).is_ok()
-        && heading.ends_with("\x14þtextþ\r\n")
+        && heading.ends_with(if has_text { "\x14þtextþ\r\n" } else { "þ\r\n" })
 }
 
 fn pair(argument: &str) -> Result<(String, String)> {
