@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::TryFutureExt;
 use tideline_model::{
     AccessFilter, DocId, Error, ErrorCode, Grant, Hiding, LeftOut, Result, RevisionQuery, Revisions, Scope,
     Snapshot, Value, Version,
@@ -92,6 +93,8 @@ impl Searcher {
                 RevisionQuery { access_filter: grant.access_filter_in(&schema)?, schema, before, limit };
             Ok((now.snapshot, now.ask_about(&Task::Revisions(Box::new(query)), &[id]).await?.pop().flatten()))
         };
+        let began = self.log.cluster_state().position();
+        let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, None, began)));
         self.supervise(&trace, Options::default(), Box::pin(work)).await
     }
 

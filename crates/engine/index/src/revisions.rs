@@ -15,7 +15,7 @@ use crate::segment::Kind;
 const LOOK_UP_EFFORT: usize = 2000;
 
 impl View {
-    /// A page of a document's history up to the snapshot. It begins with the last purge, even if that is beyond.
+    /// A page of a document's history up to the snapshot. It begins with the last purge, and fails if that is beyond.
     pub async fn revisions(
         &self,
         id: &DocId,
@@ -23,6 +23,10 @@ impl View {
         pace: &mut Pacer,
     ) -> Result<Option<Revisions>> {
         let changes = self.changes_from_last_purge(id, &Kind::ALL)?;
+        // A caller with a filter is told of no purge, and must not learn from a failure that there was a document.
+        if changes.is_empty() && query.access_filter.is_none() && self.has_had_document(id)? {
+            return Err(purge::refusal(self.snapshot()));
+        }
         let _held = pace.room.hold(size_of_val(&changes[..]))?;
         let mut collector = RevisionCollector::new(query)?;
         for found @ (number, ..) in changes {
@@ -30,6 +34,12 @@ impl View {
             collector.add(number, self.author_of(found)?, change, pace).await?;
         }
         Ok(collector.finish())
+    }
+
+    fn has_had_document(&self, id: &DocId) -> Result<bool> {
+        let kinds = [Kind::Upsert, Kind::Erased];
+        let versions = purge::changes_to(self.all_segments(), id.as_str(), &kinds, Snapshot(0))?;
+        Ok(versions.iter().any(|version| version.0 <= self.snapshot()))
     }
 
     /// For each id, whether its document is in a grant's filter only by the person's own patches.
