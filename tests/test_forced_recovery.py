@@ -207,3 +207,18 @@ def test_a_purge_ends_beside_the_files_of_a_collection_that_the_log_has_lost(tmp
         given_up_at = time.monotonic() + (5 if purged == "in-both" else TIMEOUT_S)
         eventually("the erasure", lambda: not case.ok("GET", "")["erasing"] or time.monotonic() > given_up_at)
         assert not case.ok("GET", "")["erasing"] and kept("shards/*/unexplained")
+
+
+def test_a_lost_purge_and_a_later_hold_are_repeated_in_their_order(own_cluster):
+    cases, _ = load(own_cluster)
+
+    def purge_and_hold():
+        own_cluster.run("purge", "cases", "D00001", "--yes", "--no-wait")
+        own_cluster.run("hold", "cases", "trial")
+
+    force_without(own_cluster, purge_and_hold)
+    own_cluster.run("cluster", "confirm", "holds")
+    purge_and_hold()
+    own_cluster.run("cluster", "confirm", "access")
+    assert cases.ranking().count == 99
+    assert "trial" in own_cluster.refuse("purge", "cases", "D00002", "--yes")
