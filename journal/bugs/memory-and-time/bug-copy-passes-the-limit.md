@@ -15,4 +15,4 @@ At first the whole node then acted as if its limit had been lowered. A model tha
 
 **Tests.** `a_node_opens_no_copy_that_only_its_larger_peers_have_room_for`. `a_full_node_gets_its_replicas_back_from_peers_with_the_same_limit` guards the other side.
 
-**Cost.** Such a replica stays closed until there is room, and its shard has one fewer that serves. A purge of that shard doesn't end meanwhile, and `erasing` names the node.
+**Cost.** Such a replica stays closed until there is room, and its shard has one fewer that serves. A purge [empties it](../archives-and-purges/bug-unfitting-copy-holds-up-a-purge.md).

@@ -1,4 +1,5 @@
 //! Empties a replica whose disk has no room to erase a purge, if no other node can take it. Deleting needs no room.
+//! The same goes for a peer's copy that doesn't fit in memory, since only an open index can erase.
 //!
 //! 1. The replica is closed, so that its files get no further writes.
 //! 2. A majority of the shard's replicas, not counting this one, report checkpoints with every write so far.
@@ -23,6 +24,8 @@ use crate::messages::Supply;
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 /// Emptying costs the shard a replica for a while, so a disk that is full only for a moment is waited for.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A copy that doesn't fit serves nothing, so emptying it costs only another copy.
+const PATIENCE_WITH_A_COPY: Duration = Duration::from_secs(30);
 
 /// A replica that has no room to erase a purge. Later purges change neither field, or they could put it off for ever.
 #[derive(Clone, Copy)]
@@ -43,19 +46,20 @@ impl Replication {
                 Some((it.shard_ref, self.look_at(it, stuck.get(&it.shard_ref).copied())?))
             };
             stuck = replicas.iter().filter_map(look).collect();
-            let longest =
-                stuck.iter().filter_map(|(&shard_ref, it)| Some((it.since?, shard_ref, it.purge))).min();
-            let Some((_, shard_ref, purge)) = longest.filter(|(since, ..)| since.elapsed() >= PATIENCE)
-            else {
-                continue;
-            };
+            let is_copy = |shard_ref| self.replica(shard_ref).is_some_and(|it| self.is_unfitting_copy(&it));
+            let patience = |shard_ref| if is_copy(shard_ref) { PATIENCE_WITH_A_COPY } else { PATIENCE };
+            let all = stuck.iter().filter_map(|(&shard_ref, it)| Some((it.since?, shard_ref, it.purge)));
+            let longest = all.filter(|&(since, shard_ref, _)| since.elapsed() >= patience(shard_ref)).min();
+            let Some((_, shard_ref, purge)) = longest else { continue };
             // A job that is running may yet make room.
             if self.space.is_in_use() || replicas.iter().any(|it| it.state.borrow().emptying_for.is_some()) {
                 continue;
             }
             stuck.remove(&shard_ref);
             let spare_room = self.spare_room_everywhere().await;
-            if !can_move_to_erase(&self.log.cluster_state(), &spare_room, shard_ref, self.me())
+            // The leader moves a replica for this reason only off a full disk.
+            if (is_copy(shard_ref)
+                || !can_move_to_erase(&self.log.cluster_state(), &spare_room, shard_ref, self.me()))
                 && let Some(replica) = self.replica(shard_ref)
             {
                 replica.state.send_modify(|state| state.emptying_for = Some(purge));
@@ -68,14 +72,24 @@ impl Replication {
     fn look_at(&self, replica: &Replica, earlier: Option<Stuck>) -> Option<Stuck> {
         let newest = Stuck { purge: replica.goal()?.shard.last_purge, since: None };
         let Stuck { purge, since } =
-            earlier.into_iter().chain([newest]).find(|it| replica.lacks_disk_to_erase(it.purge))?;
+            earlier.into_iter().chain([newest]).find(|it| self.lacks_room_to_erase(replica, it.purge))?;
         let since = self.is_worth_emptying(replica, purge).then(|| since.unwrap_or_else(Instant::now));
         Some(Stuck { purge, since })
     }
 
-    /// Whether only a full disk keeps the replica from erasing the purge, which enough live peers have erased.
+    fn lacks_room_to_erase(&self, replica: &Replica, purge: Snapshot) -> bool {
+        replica.owes(purge) && (replica.lacks_disk_to_erase(purge) || self.is_unfitting_copy(replica))
+    }
+
+    /// The replicas that a lowered limit has left closed stay untouched.
+    fn is_unfitting_copy(&self, replica: &Replica) -> bool {
+        let state = replica.state.borrow();
+        state.index.is_none() && state.shortage.is_some() && !self.lowered_limit.applies()
+    }
+
+    /// Whether only a lack of room keeps the replica from erasing the purge, which enough live peers have erased.
     fn is_worth_emptying(&self, replica: &Replica, purge: Snapshot) -> bool {
-        if !replica.lacks_disk_to_erase(purge) || self.quarantine.holds(replica.shard_ref) {
+        if !self.lacks_room_to_erase(replica, purge) || self.quarantine.holds(replica.shard_ref) {
             return false;
         }
         let (state, me) = (self.log.cluster_state(), self.me());
@@ -88,13 +102,14 @@ impl Replication {
 }
 
 impl Replica {
+    fn owes(&self, purge: Snapshot) -> bool {
+        let holder = self.goal.borrow().as_ref().and_then(|goal| goal.shard.holder(self.me).copied());
+        holder.is_some_and(|it| it.emptied_through.max(it.durable.unwrap_or_default()) < purge)
+    }
+
     /// Whether the next step towards erasing the purge has failed with `disk_full`. The steps are to catch up
     /// with the purge, to save it, and to rewrite the files.
     fn lacks_disk_to_erase(&self, purge: Snapshot) -> bool {
-        let holder = self.goal.borrow().as_ref().and_then(|goal| goal.shard.holder(self.me).copied());
-        if holder.is_none_or(|it| it.emptied_through.max(it.durable.unwrap_or_default()) >= purge) {
-            return false;
-        }
         let has_saved_purge = self.serving_index().map(|index| index.durable() >= purge);
         let state = self.state.borrow();
         let failure = match has_saved_purge {
@@ -142,7 +157,7 @@ impl ReplicaDriver {
         let (disk, folder) = (self.node.env.disk.clone(), self.replica.folder());
         let delete = move || delete_folder(&*disk, &folder);
         self.node.env.blocking(delete).await.map_err(|error| Error::disk("deleting the files", &error))?;
-        self.holds_copy = false;
+        (self.holds_copy, self.refused_bytes) = (false, None);
         self.replica.state.send_modify(|state| state.is_damaged = false);
         self.node.collect_parts(self.node.state_with_noted_commits().await?).await
     }

@@ -547,31 +547,41 @@ fn one_large_write_of_patches() -> Write {
 
 /// The second node is filled before it has applied the patches. It then needs a copy, which doesn't fit.
 #[tokio::test(start_paused = true)]
-async fn a_purge_on_full_nodes_waits_only_for_the_one_that_has_no_room_for_its_replica() {
+async fn a_copy_that_does_not_fit_holds_up_no_purge_and_serves_once_it_does() {
     let (cluster, _full) = full_with_one_large_write_of_patches().await;
-    let purge = Write::new(vec![Change::Purge("0".into())]);
-    cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
-    sleep(Duration::from_secs(60)).await;
-    let erasing =
-        || Vec::from_iter(cluster.node(SPARE).log.cluster_state().erasing(&cluster.collection("wide")));
-    assert_eq!(erasing(), [NodeId(2)]);
+    for id in ["0", "never written"] {
+        let purge = Write::new(vec![Change::Purge(id.into())]);
+        cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.node(SPARE).log.cluster_state().erasing(&cluster.collection("wide")), [].into());
+    }
+    let serves_all = || phases(&cluster, 2).iter().all(|phase| *phase == ReplicaPhase::Serving);
     let memory = cluster.node(2).env.memory.clone();
     let limit_bytes = memory.limit_bytes();
+    assert!(!serves_all() && memory.used_bytes() <= limit_bytes);
     memory.set_limit(u64::MAX);
-    until("the purge ends", || erasing().is_empty()).await;
+    until("the replica serves", serves_all).await;
     assert!(memory.used_bytes() > limit_bytes, "the replica would have fitted");
 }
 
 /// With more memory the erasure ends, so nothing else holds it up.
 #[tokio::test(start_paused = true)]
 async fn a_full_node_erases_a_purged_document_from_a_large_file_of_patches() {
+    require_erasure_without_more_memory(full_with_one_large_write_of_patches().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_nodes_that_have_all_saved_the_patches_erase_a_purged_document() {
     let cluster = patched_with(one_large_write_of_patches()).await;
     let is_saved_everywhere = || {
         let wide = cluster.collection("wide");
         wide.shards[0].replicas.iter().all(|it| it.durable >= Some(wide.last_write))
     };
     until("every replica has saved the patches", is_saved_everywhere).await;
-    let (cluster, _full) = filled(cluster);
+    require_erasure_without_more_memory(filled(cluster)).await;
+}
+
+async fn require_erasure_without_more_memory((cluster, _full): (Cluster, [Charge; 3])) {
     let purge = Write::new(vec![Change::Purge("0".into())]);
     cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
     let is_erased_in_time = async || {
