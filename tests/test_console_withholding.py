@@ -12,7 +12,7 @@ from test_console_reruns_and_waits import exported, rerun
 from test_disclose import Firm
 from test_export_safety import collection_of
 from test_meaning import endpoint, node  # noqa: F401
-from test_sign_on import mark
+from test_sign_on import UNMARKED, mark
 
 
 def withhold(page, label="Withhold them"):
@@ -168,6 +168,7 @@ def test_withholding_brings_nothing_into_the_window_of_rank_fusion(visit, node):
     expect(page.locator("#count")).to_contain_text("1,000 documents in rank fusion's window")
     page.click("#export")
     withhold(page)
+    assert "only its window" in page.text_content("#export-warnings")
     assert set(exported_ids(page)) == found - {"D0000", "D0001", "D0002"}
 
 
@@ -303,3 +304,15 @@ def test_withholding_keeps_to_the_example_as_it_was(visit, cluster):  # noqa: F8
     page.click("#export")
     withhold(page)
     assert shown(page) == ["b"]
+
+
+def test_a_reviewer_exports_the_rerun_of_threads_that_she_has_withheld_from(visit, cluster):  # noqa: F811
+    kinds = {"privileged": "boolean", "redact": "boolean", "thread": "keyword"}
+    cases = collection_of(cluster, kinds, {"thread": "1", "redact": True}, {"thread": "1"}, {"thread": "2"})
+    page = visit(cluster, cases, cluster.new_key(cases.name, role="read", filter=UNMARKED))
+    page.goto(f"{cluster.urls[0]}/#search?collection={cases.name}&collapse=thread")
+    expect(page.locator("#count")).to_contain_text("one for each")
+    page.click("#export")
+    withhold(page)
+    rerun(page, downloaded(page, "#save-receipt", ".receipt.json"))
+    assert exported(page) == ["c"]

@@ -18,3 +18,7 @@ There a withheld hit takes its group along, and a window is confined to the ids 
 **Test.** `test_withholding_brings_in_no_other_document_of_a_thread`, and `test_a_withheld_hits_copy_stays_out_of_the_next_search_too` with the four tests after it.
 
 **Cost.** Withholding reads the result's ids once more. With one hit for each group, the receipts name the withheld hits.
+
+**Later finds,** by a model that tested this fix. A search for documents like one that had been replaced found others, and now keeps its snapshot (`test_withholding_keeps_to_the_example_as_it_was`).
+The warning about the window vanished, since what was left didn't fill it, so the address now remembers it. A rerun took the withheld groups for withheld families, which a key with a filter may not export
+(`test_a_reviewer_exports_the_rerun_of_threads_that_she_has_withheld_from`).

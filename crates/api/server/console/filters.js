@@ -66,7 +66,9 @@ export function withheldBy(filter = {}, forced = toJson(filter.and?.at(-1))) {
   if (!filter.not) return [];
   // A withheld value reads like any other negation, such as "not yet reviewed". Only the user can tell them apart.
   if (!filter.not.related) return [{ filter: unconfined(filter, forced), mayWaive: true }];
-  return [{ filter: unconfined(filter, forced), familiesOf: "in a way that this search withholds" }];
+  const whole = unconfined(filter, forced);
+  // The groups of withheld hits go by ids, and not by a mark that a hidden document might have.
+  return [{ filter: whole, familiesOf: whole.not.related.to.in?._id ? undefined : "in a way that this search withholds" }];
 }
 
 function unconfined(filter, forced) {

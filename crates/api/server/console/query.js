@@ -64,7 +64,7 @@ export async function plan(query, layout, newest, signal) {
   const page = { k: Math.min(PAGE, sampleSize ?? PAGE), count: true, profile: true, watch: true };
   const content = { include: request.vector ? ["excerpt", "passage"] : ["excerpt"], attributes: neededBy(columnsOf(layout), layout) };
   const { sample, snapshot } = sampleSize === undefined ? request : await draw(collection, { ...request, sort }, sampleSize, signal);
-  return { collection, ...reading, sample, like: query.get("like"), relatedBy: by, withholdings, beforeWithholding, request: { ...request, snapshot, sort, collapse, ...page, ...content } };
+  return { collection, ...reading, sample, like: query.get("like"), isCut: query.has("cut"), relatedBy: by, withholdings, beforeWithholding, request: { ...request, snapshot, sort, collapse, ...page, ...content } };
 }
 
 async function counted(collection, search, signal) {

@@ -214,7 +214,7 @@ function show(planned, { snapshot, count, receipt, profile, hits: page }, basis)
   // The count is of documents, so the number of groups is unknown.
   const rows = request.collapse ? undefined : count;
   const total = sample?.size ?? rows;
-  const window = filledWindow(request, count);
+  const window = planned.isCut ? windowOf(request) : filledWindow(request, count);
   const own = layouts.find(({ name }) => name === collection) ?? layoutOf({ name: collection, attributes: {} });
   shown = { ...planned, request: { ...request, snapshot }, layout: own, count, total, window, receipt, hits, selected: 0 };
   byId("count").textContent = headline(shown) + (request.collapse && count ? `; one for each ${caption(request.collapse.by).toLowerCase()} is shown` : "");

@@ -39,11 +39,13 @@ async function withholdInPlace(result, hits, filter, fields, signal) {
   const withheld = new Set([...then, ...later]);
   const left = hits.map(({ id }) => id).filter((id) => !withheld.has(id));
   if (left.length === 0) throw new Error("That would withhold every document, so there is nothing to export.");
-  // Unlike a named snapshot, this lasts only until the next search. So does `among`.
+  // Unlike a named snapshot, this lasts only until the next search. So do `among` and `cut`.
   if (!fields.has("snapshot")) fields.set("drawn_at", snapshot);
   if (later.length > 0) fields.append("withhold", toJson(["_id", ...later]));
   // In a sample, a group or a window, the next document would move up. Under rank fusion, any other group's may too.
   if (result.sample) fields.set("size", left.length);
   if (collapse && withheld.size > 0) fields.append("withhold_groups", toJson([collapse.by, ...withheld]));
   if (result.window || (collapse && windowOf(result.request))) fields.set("among", toJson(left));
+  // What is left may no longer fill the window, but the page must go on saying that other matches lie beyond it.
+  if (result.window) fields.set("cut", "yes");
 }
