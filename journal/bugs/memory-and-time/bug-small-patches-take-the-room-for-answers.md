@@ -8,6 +8,8 @@
 
 **Fix.** It first asks for 1,000. Only if there are more does it reserve full pages, and list them again.
 
+A model that tested this found that thousands of patches then left a small node no room even for small searches. So a node runs one for each 4 MiB of its memory, up to 3,072, and refuses more.
+
 **Test.** `test_small_patches_by_filter_do_not_take_the_room_for_large_answers`.
 
 **Cost.** A patch of over 1,000 documents takes one more search.

@@ -20,6 +20,8 @@ const HIGHLIGHT_BYTES: usize = 50;
 const NUMBER_BYTES: usize = 16;
 /// A response of up to this size is covered by what its connection or its stream has reserved.
 const SMALL_BYTES: usize = 16 << 10;
+/// One patch by filter may run for so much of the budget. Small ones could otherwise fill it to the last byte.
+const BYTES_PER_PATCH: u64 = 1 << 20;
 
 /// The memory that is set aside for responses. A request that finds too little is refused as
 /// `overloaded`.
@@ -32,6 +34,7 @@ pub struct ResponseMemory {
     /// The responses that had to be sent although there was no room for them.
     overdraft: ByteAccount,
     max_overdraft_bytes: u64,
+    patches: ByteAccount,
     scheduler: Scheduler,
 }
 
@@ -61,6 +64,7 @@ impl ResponseMemory {
             most_bytes: bytes,
             max_share_bytes: bytes / 4 * 3,
             overdraft: ByteAccount::default(),
+            patches: ByteAccount::default(),
             max_overdraft_bytes: memory.least_for_a_budget(),
             scheduler,
         }
@@ -69,6 +73,11 @@ impl ResponseMemory {
     /// Reserves memory for the candidates that a search holds while it runs.
     pub fn reserve(&self, search: &Search) -> Result<Portion> {
         self.charge(search.k.min(Search::MAX_K) as usize * HIT_BYTES)
+    }
+
+    /// Takes one of the places for patches by filter.
+    pub fn admit_patch(&self) -> Result<Charge> {
+        self.patches.charge_within(BYTES_PER_PATCH, self.most_bytes as u64).ok_or_else(spent)
     }
 
     /// Builds a response from the JSON that `make` returns, which should be about `bytes` long.

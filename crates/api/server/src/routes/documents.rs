@@ -169,7 +169,7 @@ pub async fn patch(
     let prepared: Result<_> = prepared.await;
     let shared = app.clone();
     let reserve_page = move |k| shared.responses.reserve(&Search::top(k, Ranking::Listing));
-    let candidates = reserve_page(WriteTarget::FEW_DOCUMENTS)?;
+    let candidates = (app.responses.admit_patch()?, reserve_page(WriteTarget::FEW_DOCUMENTS)?);
     let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
     let node = app.node.clone();
     let task = ChangeGuard::current().scope(async move {
