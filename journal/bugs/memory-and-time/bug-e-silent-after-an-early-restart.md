@@ -15,3 +15,5 @@ passed on no close, and accepted connections for a node that was down. In 40 run
 **With stalled handshakes.** In 36 runs on three or five nodes, a seed was killed within three seconds of the first start. The proxies passed on no close, and swallowed connections to a node that was down.
 In a third of the runs they also froze each new connection of the next three seconds after its first few packets. Every node was ready and took a write within 11.8 s of the restart.
 That fits the code: the TLS handshake has a limit of 3 s, and a connection that falls silent after it is replaced within 7 s.
+
+**Test.** `test_a_node_that_restarts_early_behind_a_proxy_answers_its_peers` stages the restart behind proxies that pass on no close. It passes.

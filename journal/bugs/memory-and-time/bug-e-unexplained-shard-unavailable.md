@@ -31,3 +31,5 @@ mended. That any of them was the cause here is not shown.
 
 In the last two, the previous node often failed `/readyz` when the next was struck. That does no harm, since a call waits a second for a node to register, and is then made once more.
 A start must therefore outlast the gap by two seconds to fail a write. These nodes held little data, while those of the first run had 100,000 documents on two busy cores. That remains the likely cause, and is not shown.
+
+**Test.** `test_no_write_finds_its_shard_unavailable_while_its_replicas_fail_in_turn` stages kills and pauses in turn on five nodes, without relays. It passes.
