@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tideline_api::{Attribute, PurgePreview, SnapshotRange};
 use tideline_archive::wire::WAIT_FOR_A_BACKUP;
-use tideline_client::{Client, CollectionBody, Failover, Failure, retry};
-use tideline_model::{AttributeKind, DocId, ErrorCode};
+use tideline_client::{Client, CollectionBody, Failover, Failure};
+use tideline_model::{AttributeKind, DocId, ErrorCode, Snapshot};
 
 use crate::connection::ConnectionArguments;
 
@@ -58,7 +58,7 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
         bail!("nothing was purged. A purge can't be undone: add --yes to go ahead");
     }
     // A second purge would also erase what has been written under these ids since the first.
-    let send = |node: Client| async move { retry(|_| node.purge(collection, ids), waits_for_backup).await };
+    let send = |node| purge_after_backup(node, collection, ids);
     let number = nodes.once(send).await?;
     println!("purged by write {number}");
     // Ask after the purge, so that the list covers every version that was written up to it.
@@ -81,14 +81,19 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
     Ok(())
 }
 
-/// Such a refusal comes before the purge has had any effect, and ends when the backup has caught up or died.
-fn waits_for_backup(failures: usize, failure: &Failure) -> bool {
-    let Failure::Refused(error) = failure else { return false };
-    let waits = error.code == ErrorCode::Overloaded && error.message.contains(WAIT_FOR_A_BACKUP);
-    if waits && failures == 1 {
-        println!("not purged yet: waiting for a backup to catch up");
+/// Sends the purge again for as long as a backup holds it back. That refusal takes seconds, and comes before any effect.
+async fn purge_after_backup(node: Client, collection: &str, ids: &[DocId]) -> Result<Snapshot, Failure> {
+    let mut has_waited = false;
+    loop {
+        match node.purge(collection, ids).await {
+            Err(Failure::Refused(error))
+                if error.code == ErrorCode::Overloaded && error.message.contains(WAIT_FOR_A_BACKUP) => {}
+            outcome => return outcome,
+        }
+        if !std::mem::replace(&mut has_waited, true) {
+            println!("not purged yet: waiting for a backup to catch up");
+        }
     }
-    waits
 }
 
 async fn describe(nodes: &Failover, collection: &str) -> Result<CollectionBody> {
