@@ -21,6 +21,7 @@ In the other it had no filter, so it must be shown. A patch stores only its auth
 New patches could store their grant's filter. That takes a new format of segments and archives, an index by author, and receipts whose answer depends on data that no digest covers. It has not been built, and would leave a conflict.
 With `escalated` for `hot`, the test's requests are those of a reviewer who hands a document on to a privilege review in which she also works. There the marked document must stay in her privilege log. A node can't tell the two apart.
 Only the admin can, by putting `not privileged` into the second group's filter or leaving it out.
+The guide of 0.7.0 also says that the second group shows her the document "for as long as it passes that group's filter". The test demands the opposite answer to the same requests, so no rule meets both.
 
 **Other cures that were weighed.**
 

@@ -16,6 +16,6 @@ It may still follow the log, by which it learns of its removal and of what it mu
 
 **Cost.** A client whose only address is a removed node stops working. Requests that run on a node during its removal can time out.
 
-**What is left.** The log shows settings, and digests of keys and writes. While there is no leader, a program that forges Raft's messages with the certificate is still heard. To refuse it then, a node would have to trust a list of members that a force or an old disk may have undone.
+**What is left.** The log shows settings, and digests of keys and writes. While there is no leader, a program that forges Raft's messages with the certificate [is still heard](bug-removed-node-gets-a-vote.md). To refuse it then, a node would have to trust a list of members that a force or an old disk may have undone.
 
 A model that tested the fix gave `status` only a removed node's address, and it retried for two minutes. It now asks each node once for the replicas and their use.
