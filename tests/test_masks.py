@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -144,10 +145,12 @@ def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(old_case, c
     new = receipt_of_a_hidden_write(moved, seen)
     assert not is_guessable(moved, new)
     again = seen.search(snapshot=idle).receipt
-    moved.backup("moved")
-    assert_proven(cluster, [old, new, again], "moved")
-    moved.drop_and_restore()
     assert_proven(cluster, [old])
+    shutil.copytree("archive", "early")
+    moved.backup()
+    assert_proven(cluster, [old, new, again])
+    moved.drop_and_restore("early")
+    assert_proven(cluster, [old], "early")
     assert cluster.client().rerun(again).receipt == again
 
 
