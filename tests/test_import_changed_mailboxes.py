@@ -227,6 +227,14 @@ def test_a_mailbox_that_was_purged_whole_stays_out_under_another_name(cluster, m
     assert not texts(mail)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_purged_file_of_one_message_stays_out_under_another_name(cluster, mail):  # noqa: F811
+    cluster.run("import", mail.name, save("a.eml", message(b"clawback")), "--create", LAY)
+    cluster.run("purge", mail.name, *texts(mail), "--yes")
+    cluster.run("import", mail.name, save("b.eml", message(b"clawback")), LAY, "--rejects=rejects.jsonl")
+    assert not texts(mail)
+
+
 def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
     cases.write([{"id": "M-" + digit * 24, "source": "Inbox.mbox#3", "custodian": "lay"} for digit in "01"])
@@ -286,8 +294,9 @@ def test_a_filtered_key_sets_aside_only_the_mail_that_may_have_been_purged(clust
 
 
 @pytest.mark.parametrize("flags", [[], ["--replace"]])
-def test_mail_that_comes_again_keeps_a_text_that_another_tool_has_extracted(cluster, mail, flags):  # noqa: F811
-    parts = multipart(b"mixed", b"\nSee this", attached(b"application/pdf", b"%PDF-1.4"))
+@pytest.mark.parametrize("kind", [b"application/pdf", b"text/plain; charset=x-unknown"])
+def test_mail_that_comes_again_keeps_a_text_that_another_tool_has_extracted(cluster, mail, flags, kind):  # noqa: F811
+    parts = multipart(b"mixed", b"\nSee this", attached(kind, b"\xe0\xff\x81 zz"))
     cluster.run("import", mail.name, save("Inbox.mbox", ENVELOPE + HEADERS + parts), "--create", LAY)
     [pdf] = texts(mail, filter={"eq": {"text_missing": True}})
     cluster.run("import", mail.name, save("ocr.csv", f"id,text\n{pdf},rig the bids\n"), "--replace")

@@ -298,6 +298,14 @@ def test_an_edited_row_takes_no_attribute_for_its_text_unasked(cluster, file, te
         assert documents(cluster, cases.name) == {"a": found}
 
 
+def test_a_typed_attribute_overwrites_no_text_that_reads_like_a_flag(cluster):
+    cases = collection_of(cluster, {"ocr_text": "keyword"}, {"text": "Yes"})
+    command = ["import", cases.name, save("new.csv", "id,ocr_text,text\na,Ves,Yes\n"), "--replace"]
+    assert "--cells edited" in cluster.refuse(*command)
+    cluster.run(*command, "--cells=edited")
+    assert documents(cluster, cases.name) == {"a": {"text": "Yes", "ocr_text": "Ves"}}
+
+
 def test_an_exported_attribute_of_any_kind_stays_out_of_the_text(cluster):
     cases = collection_of(cluster, {"ocr_text": "boolean"}, {"text": "", "ocr_text": True})
     cluster.run("import", cases.name, save("new.csv", "id,ocr_text,text\na,TRUE,\n"), "--replace")

@@ -10,6 +10,8 @@
 
 **What no import can know.** If a mailbox was purged whole, no document has its name. The collection then has only hashes of a name that the input lacks, so that input can't be told from any new mailbox. The same holds for an `.eml` file that was itself renamed, and for a numbered id whose [unusual flags](bug-purged-mail-with-other-flags.md) have changed as well. The only safe answer would be to refuse all new mail after any purge.
 
-**Test.** `test_a_renamed_mailbox_brings_no_purged_mail_back` and the four tests after it. `test_a_mailbox_that_was_purged_whole_stays_out_under_another_name` is expected to fail.
+**Tried, and undone.** The file's name was left out of the ids of mailboxes and `.eml` files. A mailbox that was purged whole then stayed out. But copies in two folders got one id, so the record of who had a message was lost, and 14 tests of mail failed that had passed.
+
+**Test.** `test_a_renamed_mailbox_brings_no_purged_mail_back` and the four tests after it. `test_a_mailbox_that_was_purged_whole_stays_out_under_another_name` and `test_a_purged_file_of_one_message_stays_out_under_another_name` are expected to fail.
 
 **Cost.** Once a collection has had a purge, each new message takes one more lookup of an id for each known mailbox or folder, up to 100 of them, and several hundred more if those have numbered ids. A key whose filter hides such a copy, purged or not, gets that message as a bad record.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
 use tideline_api::{Attribute, DocumentBody, LoadRequest};
 use tideline_files::{AS_WRITTEN, Doubts, Provenance, UntidyCell};
@@ -199,17 +199,22 @@ fn supplies_text(record: &Record, held: &Attributes) -> bool {
     is_from_other_column && taken_for_text(record).is_none_or(|(name, cell)| held.get(name) != Some(cell))
 }
 
-/// Refuses to take a text from the cell of an attribute that the document has, if either cell has changed.
+/// Refuses to take a text from an attribute's cell if the row has changed, and its document has that attribute, or
+/// has the row's own text, such as `Yes`.
 fn check_text_column(record: &Record, held: &Attributes, is_same_text: bool) -> Result<()> {
-    match taken_for_text(record) {
-        Some((name, cell)) if held.get(name).is_some_and(|value| value != cell || !is_same_text) => bail!(
-            "{}, {}: {name}: it may be an exported attribute, or the row's text; give --cells edited to keep it an \
-             attribute, or --cells own to make it the text",
-            record.place.file,
-            record.place.place
-        ),
-        _ => Ok(()),
-    }
+    let Some((name, cell)) = taken_for_text(record) else { return Ok(()) };
+    let is_doubtful = match held.get(name) {
+        Some(value) => value != cell || !is_same_text,
+        None => is_same_text && exported_text(record).is_some_and(|text| !text.is_empty()),
+    };
+    ensure!(
+        !is_doubtful,
+        "{}, {}: {name}: it may be an exported attribute, or the row's text; give --cells edited to keep it an \
+         attribute, or --cells own to make it the text",
+        record.place.file,
+        record.place.place
+    );
+    Ok(())
 }
 
 /// Refuses a cell that may have a guard, if its document has it neither with nor without that.

@@ -19,13 +19,13 @@ use tideline_api::{
     Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, VersionsRequest,
 };
 use tideline_files::{Fields, MailOrigin};
-use tideline_model::{DocId, Snapshot, Value};
+use tideline_model::{AttributeKind, DocId, Snapshot, Value};
 
 use super::purged::PurgedCopies;
 use super::recognition::{Known, Recognizer, name_and_number, names_custodian};
 use super::records::{BATCH_BYTES, Held, Record, family_of};
 use super::relabelled::{Relabelled, home_of};
-use super::standing::{RECORDS_A_LOOKUP, Standing, outline, standings};
+use super::standing::{RECORDS_A_LOOKUP, Standing, documents_passing, outline, standings};
 use crate::data::Remote;
 
 pub const CUSTODIANS_HINT: &str = "import each custodian's mail with its own --set custodian=NAME, \
@@ -61,6 +61,8 @@ pub struct Findings {
     pub verdicts: Vec<(DocId, Record, Verdict)>,
     /// The ids that messages have in the collection, by their own.
     pub held_ids: BTreeMap<DocId, Held>,
+    /// The documents that are marked `text_missing`, as their records are.
+    pub kept_texts: Vec<DocId>,
 }
 
 pub struct MailCheck<'a> {
@@ -204,7 +206,8 @@ impl<'a> MailCheck<'a> {
         let is_new = |it: &Record| is_checked && standings[&it.document.id] == Standing::New;
         let purged =
             self.purged_copies.among(&Vec::from_iter(records.chunk_by(is_same_family)), is_new).await?;
-        let mut findings = Findings { verdicts: Vec::new(), held_ids };
+        let kept_texts = self.kept_texts(&records, &standings).await?;
+        let mut findings = Findings { verdicts: Vec::new(), held_ids, kept_texts };
         let mut message_id = None;
         for ((id, record), verdict) in own_ids.into_iter().zip(records).zip(verdicts) {
             if record.family() == id {
@@ -227,6 +230,32 @@ impl<'a> MailCheck<'a> {
             }
         }
         Ok(findings)
+    }
+
+    async fn kept_texts(
+        &self,
+        records: &[Record],
+        standings: &BTreeMap<DocId, Standing>,
+    ) -> Result<Vec<DocId>> {
+        let name = self.fields.attribute_of("text_missing");
+        let is_partial = |it: &&Record| {
+            it.has_text_field && it.document.attributes.get(name) == Some(&Value::Boolean(true))
+        };
+        let ids = records.iter().filter(is_partial).map(|it| &it.document.id);
+        let ids = Vec::from_iter(ids.filter(|&id| standings[id] == Standing::Exists));
+        let mut kept = Vec::new();
+        if self.remote.schema.attributes.get(name) == Some(&AttributeKind::Boolean) {
+            for chunk in ids.chunks(RECORDS_A_LOOKUP) {
+                let filter = json!({"and": [{"in": {"_id": chunk}}, {"eq": {name: true}}]});
+                kept.extend(
+                    documents_passing(self.remote, filter, None, vec![name.into()])
+                        .await?
+                        .into_iter()
+                        .map(|it| it.id),
+                );
+            }
+        }
+        Ok(kept)
     }
 
     /// Without a custodian it may be another's copy, which is not left out unnamed.

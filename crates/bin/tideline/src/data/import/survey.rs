@@ -26,6 +26,8 @@ pub struct Survey {
     last: HashMap<[u8; 16], LastRecord>,
     /// The ids that messages have in the collection, by their own.
     held_ids: HashMap<DocId, Held>,
+    /// The ids of mail that lacks some of its words, as its document did. Another tool may have supplied those since.
+    kept_texts: HashSet<DocId>,
     threads: Threads,
     edits: Edits,
 }
@@ -51,6 +53,7 @@ impl Survey {
             digest: Digest::default(),
             last: HashMap::new(),
             held_ids: HashMap::new(),
+            kept_texts: HashSet::new(),
             threads: Threads::new(&records.options.fields),
             edits: Edits::new(arguments.check, arguments.replace),
         };
@@ -122,6 +125,7 @@ impl Survey {
 
     fn hold_back(&mut self, findings: Findings, totals: &mut Totals) -> Result<()> {
         self.held_ids.extend(findings.held_ids);
+        self.kept_texts.extend(findings.kept_texts);
         for (id, record, verdict) in findings.verdicts {
             let last = self.last.get_mut(&short_hash(&id)).expect("it has been added");
             if last.number != record.number {
@@ -158,6 +162,8 @@ impl Survey {
         if let Some(held) = held.filter(|held| !self.last.contains_key(&short_hash(&held.id))) {
             record.move_to_family(held);
         }
+        record.has_text_field &=
+            record.mail_origin.is_none() || !self.kept_texts.contains(&record.document.id);
     }
 
     pub fn count_to_be_sent(&self) -> u64 {
