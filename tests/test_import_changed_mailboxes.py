@@ -342,3 +342,16 @@ def test_mail_that_the_same_import_adds_meanwhile_is_not_refused(cluster, mail):
     with Proxy(cluster, overtake) as proxy:
         cluster.run(*words, "--url", proxy.url)
     assert not rivals and len(texts(mail)) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+@pytest.mark.parametrize("change", ["a part came first", "another folder", "a first custodian"])
+def test_purged_mail_stays_out_whatever_changes_beside_set(cluster, mail, change):  # noqa: F811
+    file, words = save("ken/Inbox.mbox", mailbox(b"lunch clawback")), ["import", mail.name, "--create"]
+    cluster.run(
+        *words, "ken" if change == "another folder" else file, *[LAY] * (change != "a first custodian")
+    )
+    cluster.run("purge", mail.name, *texts(mail, text="clawback"), "--yes")
+    for content in [b"golf"] * (change == "a part came first") + [b"lunch clawback golf"]:
+        cluster.run(*words, save(file, mailbox(content)), LAY, "--set=batch=feb", "--rejects=rejects.jsonl")
+    assert not texts(mail, text="clawback")

@@ -99,3 +99,15 @@ def test_another_column_supplies_the_text_of_an_empty_file(into):
     )
     assert [it["text"] for it in found.values()] == ["scanned", "native", "\r\n"]
     assert into.read("in.csv", None, "--replace") == found
+
+
+@pytest.mark.parametrize("column, cell", [("OCRPath", "OCR/a.txt"), ("OCRPath", "N/A"), ("OCR Text", "N/A")])
+def test_an_empty_file_stays_the_text_if_no_other_can_be_read(into, column, cell):
+    found = into.read("in.csv", f"id,Text Path,{column}\nA,{save('T/empty.txt', '')},{cell}\n")
+    assert found["A"]["text"] == ""
+
+
+def test_an_overlay_that_is_no_table_overwrites_no_text_either(into):
+    into.read("in.csv", "id,text\nA,Hold the price\n")
+    file = save("overlay.jsonl", jsonl({"id": "A", "Text": "Y"}))
+    assert "--ignore" in into.cluster.refuse("import", into.name, file, "--replace", "--no-text")

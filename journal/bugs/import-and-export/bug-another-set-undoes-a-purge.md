@@ -11,3 +11,5 @@
 **Test.** `test_the_same_mail_with_other_values_of_set_is_refused`.
 
 **Cost.** One search for each 1,000 messages of a new mailbox. Mailboxes of one name that share a message, and that only an attribute such as `owner` tells apart, need `--new-mail` once. A mailbox that was [purged whole](bug-renamed-mailbox-brings-purged-mail-back.md) leaves no copy to find.
+
+**Still open.** A second tester got past the check in three ways: a part of the mailbox had already come with the new values, the file was given by another folder, or the first import had set no custodian. There was no time to try a cure. `test_purged_mail_stays_out_whatever_changes_beside_set` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Another column was tried only if the cell itself was empty.
 
-**Fix.** It is also tried if the file is blank.
+**Fix.** It is also tried if the file is blank. At first a second file that couldn't be read, or a cell such as `N/A`, then got the volume refused, as another tester found. The text now stays empty in those cases.
 
-**Test.** `test_another_column_supplies_the_text_of_an_empty_file`.
+**Test.** `test_another_column_supplies_the_text_of_an_empty_file` and the test after it.

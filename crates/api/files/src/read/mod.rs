@@ -416,7 +416,8 @@ impl Reader {
             if let Some((column, cell)) =
                 self.records.take_spare_text().filter(|_| untyped.text.trim().is_empty())
             {
-                untyped.text = self.text_files.text(cell, &column, &untyped.id).context(column)?;
+                // The record is whole without that file, which may not have been delivered.
+                untyped.text = self.text_files.text(cell, &column, &untyped.id).unwrap_or(untyped.text);
             }
         }
         untyped.keep_digits(&self.schema, || self.records.written_numbers());

@@ -17,7 +17,7 @@ use self::rows::Splitter;
 use super::cells::lists::Backslashes;
 use super::cells::names::{normalized, squashed};
 use super::cells::numbers::{self, Number};
-use super::cells::{Spelling, boolean_word, trimmed};
+use super::cells::{Spelling, boolean_word, is_placeholder, trimmed};
 use super::exports::{Guards, Provenance};
 use super::text_files::looks_like_path;
 use super::{Fields, Options, Record, Records, Source, exports, text};
@@ -213,9 +213,9 @@ impl Rows {
         let cell = |column: &String| record.get(column)?.as_str().filter(|it| boolean_word(it).is_none());
         let is_in_file = cell(&self.text_column).is_some_and(looks_like_path);
         let mut spares = self.other_text_columns.iter().filter(|_| is_in_file);
-        self.spare_text = spares.find_map(|column| {
-            Some((column.clone(), cell(column).filter(|it| !it.starts_with(LONG_TEXT_MARK))?.to_owned()))
-        });
+        let is_text = |it: &&str| !it.starts_with(LONG_TEXT_MARK) && !is_placeholder(trimmed(it));
+        self.spare_text =
+            spares.find_map(|column| Some((column.clone(), cell(column).filter(is_text)?.to_owned())));
         ensure!(
             !is_withheld || self.last_text_column.is_some(),
             "Relativity left its text out; export the texts as files"

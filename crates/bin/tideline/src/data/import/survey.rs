@@ -69,7 +69,7 @@ impl Survey {
             if arguments.replace
                 && records.options.has_no_text
                 && record.has_text_field
-                && sources[record.source].is_table()
+                && record.mail_origin.is_none()
             {
                 bail!(
                     "{}: despite --no-text it has a column such as Text or Extracted Text, which would replace the \
