@@ -25,3 +25,11 @@ def test_small_patches_by_filter_do_not_take_the_room_for_large_answers(own_clus
         for reply in replies:
             reply.begin()
             assert b"large answers" not in reply.read()
+
+
+def test_simultaneous_purges_of_one_id_all_succeed(cluster, empty):
+    empty.write([{"id": "shared"}])
+    words = "purge", empty.name, "shared", "--yes", "--no-wait", "--url", cluster.urls[0]
+    with ExitStack() as stack:
+        children = [stack.enter_context(cluster.spawn(*words)) for _ in range(16)]
+        assert [child.wait() for child in children] == [0] * 16

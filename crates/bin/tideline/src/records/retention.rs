@@ -11,6 +11,7 @@ use tideline_model::{AttributeKind, DocId, ErrorCode, Snapshot};
 use crate::connection::ConnectionArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const PAUSES_IF_OVERLOADED: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Purge {
@@ -83,11 +84,18 @@ pub async fn purge(Purge { collection, ids, yes, no_wait, connection }: Purge) -
 
 /// Sends the purge again for as long as a backup holds it back. That refusal takes seconds, and comes before any effect.
 async fn purge_after_backup(node: Client, collection: &str, ids: &[DocId]) -> Result<Snapshot, Failure> {
-    let mut has_waited = false;
+    let (mut has_waited, mut pauses) = (false, 0..PAUSES_IF_OVERLOADED);
     loop {
         match node.purge(collection, ids).await {
             Err(Failure::Refused(error))
                 if error.code == ErrorCode::Overloaded && error.message.contains(WAIT_FOR_A_BACKUP) => {}
+            // Rival purges of the same id make this one late again and again.
+            Err(Failure::Refused(error))
+                if error.code == ErrorCode::Overloaded && pauses.next().is_some() =>
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
             outcome => return outcome,
         }
         if !std::mem::replace(&mut has_waited, true) {
