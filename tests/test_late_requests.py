@@ -519,13 +519,23 @@ def test_an_old_position_tells_a_confined_writer_of_no_purge(cluster, empty):
     assert replies[0].status_code == replies[1].status_code
 
 
-def test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents(own_cluster):
+def status_of_a_patch_behind_a_million_changes(own_cluster, purged):
     cases = own_cluster.client().create_collection("cases", shards=1, attributes={"note": "keyword"})
     cases.write([{"id": "a"}, {"id": "b"}])
     others = own_cluster.client().create_collection("others", replicas=1)
     go_on = held_up(own_cluster, "cases/patch", {"filter": {"eq": {"_id": "a"}}, "set": {"note": "hot"}})
-    post(own_cluster, 1, "cases/purge", {"ids": ["b"]})
+    post(own_cluster, 1, "cases/purge", {"ids": [purged]})
+    cases.write([{"id": purged}])
     for _ in range(11):
         others.write(delete=[str(number) for number in range(100_000)])
     eventually("the erasure", lambda: not cases.describe()["erasing"])
-    assert go_on() == 200
+    return go_on()
+
+
+def test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents(own_cluster):
+    assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="b") == 200
+
+
+@KNOWN_ISSUE
+def test_a_late_patch_undoes_no_purge_behind_a_million_changes(own_cluster):
+    assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="a") in (429, 503)

@@ -11,3 +11,5 @@
 A model that tested this found large patches refused for unrelated purges, once they had filled the window of recent ids. So the guard stops a patch only for a purge that the window still has: see `test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents`.
 
 **Test.** `test_a_late_patch_by_filter_undoes_no_purge`.
+
+**What is left.** A purge that has left the window goes unnoticed. `test_a_late_patch_undoes_no_purge_behind_a_million_changes` is expected to fail.
