@@ -250,7 +250,7 @@ def beside_a_memo(cluster, text):
 
 MEMOS = {
     "short": "Shred the list",
-    "mixed": "The price isn't 3.5% in 東京, and the Café's price is unlawful",
+    "mixed": "The price isn't 3.5% in 東京, and the Café's price is un\u00adlaw\u200cful",
     "cut": "the " + " ".join(f"word{n:04}" for n in range(600)),
 }
 
@@ -269,9 +269,11 @@ def test_the_text_of_a_withheld_example_leaves_in_no_receipt_unasked(visit, clus
     expect(consent).to_be_visible()
     page.check("#export-text")
     withhold(page)
-    page.click("#export-csv")
-    expect(page.locator("#search-error")).to_contain_text("the receipts would hold a part of a")
-    page.click("#export")
+    for button in ["#export-csv", "#save-receipt"]:
+        clear_the_coding(page)
+        page.click(button)
+        expect(page.locator("#search-error")).to_contain_text("the receipts would hold a part of a")
+        page.click("#export")
     consent.check()
     receipts = [json.loads(Path(downloaded(page, "#export-csv", ".receipts.jsonl")).read_text())]
     command = Firm(cluster, cases.name).disclosing(receipts, "--accept")[1]
@@ -282,16 +284,20 @@ def test_the_text_of_a_withheld_example_leaves_in_no_receipt_unasked(visit, clus
 def test_quoted_words_that_begin_no_withheld_text_stop_no_package(cluster):
     firm = Firm(cluster, beside_a_memo(cluster, "Price fixing is unlawful, says counsel").name)
 
-    def disclosing(words):
+    def searched(words):
         listed = {"match": " OR ".join(f'"{word}"' for word in words.split())}
-        search = {"filter": {"and": [listed, {"not": {"eq": {"_id": "a"}}}]}}
-        return firm.disclosing(firm.receipts([("search", search)]), "--accept")[1]
+        return firm.receipts([("search", {"filter": {"and": [listed, {"not": {"eq": {"_id": "a"}}}]}})])
+
+    def disclosing(receipts):
+        return firm.disclosing(receipts, "--accept")[1]
 
     for words in ["price", "price fixing", "counsel unlawful price bid rig"]:
-        cluster.run(*disclosing(words))
+        cluster.run(*disclosing(searched(words)))
+    *short, memo = map(searched, ["bid rig", "bob.roe@firm.com", "Price fixing is unlawful says counsel"])
     cluster.run("purge", firm.name, "a", "--yes")
-    cluster.run(*disclosing("list price"))
-    assert "text of a purged document" in cluster.refuse(*disclosing("Price fixing is unlawful says counsel"))
+    for receipts in [*short, searched("counsel unlawful price bid rig")]:
+        cluster.run(*disclosing(receipts))
+    assert "text of a purged document" in cluster.refuse(*disclosing(memo))
 
 
 def test_withholding_keeps_to_the_example_as_it_was(visit, cluster):  # noqa: F811

@@ -346,3 +346,11 @@ def test_a_short_purged_text_is_kept_back_although_other_documents_have_its_word
     receipts = firm.receipts([("search", {"text": text, "filter": {"not": {"eq": {"privileged": True}}}})])
     cluster.run("purge", firm.name, "b", "--yes")
     assert "may be text of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document(small):
+    mark(small, "c")
+    small.write(delete=["c"])
+    small.write(upsert=[{"id": "c", "attributes": {"matter": "acme", "family": "c"}}])
+    assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]

@@ -14,3 +14,6 @@ If there is no such family, and it is no imported message, the package needs `--
 **Test.** `test_a_family_stays_withheld_if_its_marked_member_went_before_the_search` and the three tests after it.
 
 **Cost.** One more reading of the history of a scope with families. After the purge of a load file's loose document, every package of its matter needs `--accept-contents`.
+
+**What is left.** The family is disclosed if a slip sheet took the id of a deleted document, or that of a purged attachment and has a family of its own. No cure has been tried, and
+`test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document` is expected to fail.

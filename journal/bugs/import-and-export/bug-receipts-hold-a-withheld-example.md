@@ -8,7 +8,9 @@ With families, `disclose --accept` put them into the package too.
 **Cause.** The dialog looked only at the hits. `disclose` compared only the words that a search ranks by, but for families, sorts and samples the console rewrites those as a filter.
 
 **Fix.** If the example's text is not exported, the console saves nothing until the user agrees to such receipts. `disclose` also compares each `match` that only lists quoted words with the distinct words at the start of each document.
-After a purge, such a list that no remaining document explains needs `--accept-contents`.
+After a later purge, such a list of four or more that no remaining document explains needs `--accept-contents`.
+
+**Later finds,** by a model that tested this fix. Any purge stopped any quoted word. A soft hyphen hid the example from `disclose`, and Save receipt didn't ask.
 
 **What is left.** A receipt doesn't name its example, so the export of a rerun doesn't ask. Nor does `tideline export --like`, whose receipts hold a vector. `disclose` guards both.
 

@@ -33,7 +33,13 @@ export function askToExport(result, { run, onWithhold, keepsChoices }) {
   }
   byId("save-receipt").onclick = () => {
     dialog.close();
-    saveReceipt(`${result.collection}-${result.request.snapshot}`, result.receipt);
+    const save = () => saveReceipt(`${result.collection}-${result.request.snapshot}`, result.receipt);
+    if (!result.like) return save();
+    return run(async () => {
+      const all = await warned;
+      refuseExample(result, all.get("like")?.hits ?? [], true, all);
+      save();
+    });
   };
   dialog.querySelector(".cancel").onclick = () => dialog.close();
   dialog.showModal();
@@ -82,7 +88,7 @@ async function warnOfPrivilege(result, onWithhold) {
   if (result.like && box.isConnected) {
     const consent = element("input", { type: "checkbox" });
     box.append(warningOfExample(result, hits, consent));
-    warned.set("like", { consent });
+    warned.set("like", { hits, consent });
   }
   if (box.isConnected) byId("export-formats").inert = false;
   return warned;
@@ -120,6 +126,11 @@ function warningOfNegation({ filter }, ids, consent) {
 
 // A search for documents like an example has that one's words or vector, and so do its receipts.
 const exportsExample = ({ like }, hits, hasText) => hasText && hits.some(({ id }) => id === like);
+
+function refuseExample(result, hits, hasText, warned) {
+  if (!result.like || exportsExample(result, hits, hasText) || warned.get("like")?.consent.checked) return;
+  throw new Error(`Nothing was exported, because the receipts would hold a part of ${result.like}. Export again to choose what to do.`);
+}
 
 function warningOfExample(result, hits, consent) {
   const text = `The receipts hold the first words or the vector of ${result.like}, whose text is not exported. An export stops unless you choose:`;
@@ -235,9 +246,7 @@ async function exportAll(result, format, content, warned, signal) {
   if (receipts.length > 1 && sortedBy !== undefined && !names.includes(sortedBy)) {
     throw new Error(`the receipts would hold values of ${sortedBy}; tick that field, or sort by another`);
   }
-  if (result.like && !exportsExample(result, hits, hasText) && !warned.get("like")?.consent.checked) {
-    throw new Error(`Nothing was exported, because the receipts would hold a part of ${result.like}. Export again to choose what to do.`);
-  }
+  refuseExample(result, hits, hasText, warned);
   await refuseMarked(result, hits, warned, signal);
   await refuseWithheld(result, hits, warned, signal);
   await refuseHidden(result, hits, signal);

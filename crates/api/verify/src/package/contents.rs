@@ -24,6 +24,8 @@ pub(super) struct Contents {
     keywords: Vec<(usize, BTreeSet<String>)>,
     /// The distinct words of each `match` that only lists words in quotes, in their order.
     lists: Vec<(usize, Vec<String>)>,
+    /// The places of the receipts in which such a `match` has enough alternatives for a sentence.
+    long_lists: BTreeSet<usize>,
     /// The attributes whose most frequent values some search lists.
     facets: BTreeSet<String>,
     seen: Mutex<Seen>,
@@ -33,6 +35,8 @@ pub(super) struct Contents {
 struct Seen {
     purged: Option<DocId>,
     purged_versions: u64,
+    /// Whether one of those was there at the first snapshot, or later.
+    has_later_purge: bool,
     has_passages: bool,
     vectors: Owners,
     texts: Owners,
@@ -96,13 +100,14 @@ impl Contents {
         texts.retain(|(_, text)| !text.is_empty());
         let words = texts.iter().map(|(place, text)| (*place, BTreeSet::from_iter(rule.tokens(text))));
         let keywords = words.filter(|it| (1..=MOST_KEYWORDS).contains(&it.1.len())).collect();
-        let mut lists = Vec::new();
+        let (mut lists, mut long_lists) = (Vec::new(), BTreeSet::new());
         for (place, receipt) in receipts.iter().enumerate() {
             let listed = listed_words(&serde_json::from_str(&receipt.request).unwrap_or_default());
             lists.extend(listed.iter().map(|words| (place, distinct_words(rule, words))));
+            long_lists.extend(listed.iter().any(|it| it.split(' ').count() > MOST_KEYWORDS).then_some(place));
         }
         lists.retain(|(_, words)| !words.is_empty());
-        Self { vectors, texts, rule, keywords, lists, facets, seen: Mutex::default() }
+        Self { vectors, texts, rule, keywords, lists, long_lists, facets, seen: Mutex::default() }
     }
 
     /// A search for documents like this one has its vector, or one of its passages', or their mean, or else its text.
@@ -169,6 +174,10 @@ impl Contents {
         seen.purged_versions += versions;
     }
 
+    pub fn note_later_purge(&self) {
+        self.seen.lock().has_later_purge = true;
+    }
+
     pub fn note_values(&self, shown: &Document) {
         for (name, value) in shown.attributes.iter().filter(|(name, _)| self.facets.contains(*name)) {
             let members = value.members();
@@ -208,9 +217,11 @@ impl Contents {
         self.seen.lock().texts.ownerless(&self.texts, place).cloned()
     }
 
-    /// Words that its filter lists, if no remaining document has them in that order.
+    /// Words that its filter lists, if they may be those of an example that has been purged since.
     pub fn ownerless_list(&self, place: usize) -> Option<String> {
-        self.seen.lock().lists.ownerless(&self.lists, place).map(|words| words.join(" "))
+        let seen = self.seen.lock();
+        let is_possible = seen.has_later_purge && self.long_lists.contains(&place);
+        seen.lists.ownerless(&self.lists, place).filter(|_| is_possible).map(|words| words.join(" "))
     }
 
     /// Whether it has only a few search words, and one shown document has them all.
@@ -244,7 +255,9 @@ fn listed_words(request: &serde_json::Value) -> Vec<String> {
 
 fn distinct_words(rule: TokenRule, text: &str) -> Vec<String> {
     let mut seen = BTreeSet::new();
-    rule.tokens(text).into_iter().filter(|word| seen.insert(word.clone())).collect()
+    // Unlike the token rule, the console ends a word at an invisible character such as the soft hyphen.
+    let text = text.replace(|it: char| !it.is_alphanumeric(), " ");
+    rule.tokens(&text).into_iter().filter(|word| seen.insert(word.clone())).collect()
 }
 
 /// The sum of the vectors, scaled to length 1.

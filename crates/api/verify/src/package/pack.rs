@@ -136,6 +136,9 @@ impl Packer {
         if erased > 0 {
             self.contents.note_purged(id, erased);
         }
+        if self.screen.states.is_purged(history) {
+            self.contents.note_later_purge();
+        }
         if shown.contains(&true) {
             self.screen.note_shown(history, &self.contents);
             return Some(Record { id: self.shown_id(id), events });
