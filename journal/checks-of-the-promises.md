@@ -3,6 +3,15 @@
 The promises are checked from outside, by someone who wrote none of the code. [The list of promises](../docs/reference/promises.md#the-fixed-list-and-its-latest-verdicts) keeps only the latest verdicts.
 This entry keeps the runs behind them. The latest come first.
 
+## The check of `e54f176a`
+
+A model that tested the core made thirteen recorded runs, on 4 to 34 nodes. No write was lost. The one wrong answer was [a history beside a purge](bugs/archives-and-purges/bug-history-denies-a-document-beside-a-purge.md).
+Of the 254 promises, 109 held in a record and 21 in a direct trial, and its own five finds broke 9. It did not try the other 115, or the known issues; the check below has those.
+
+It changed the checker of 0.7.0 in six places, three of them after an alarm. Four rules were relaxed to match the manual: a replacing load is `different` if it would undo a patch, and a confined key's load if any state of the document was hidden;
+a later page of `related` is compared without the hidden documents; and a resent load may list as `pending` a record that is now forbidden. `disclose` gets `--accept-contents`, and a package is verified with a list of signers from after it was made.
+Before the change for resent loads, the checker caught 20 of 21 planted lies. The other was in a load that lasted 8 s, and was probably true at some moment.
+
 ## The check of `6326346a`
 
 A model that tested the core judged 254 promises: those of the fixed list, and more from the guides. In eleven recorded runs, no write was lost and no search was answered wrongly.

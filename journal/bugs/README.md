@@ -193,7 +193,12 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A client applied a write again, to a new collection of the same name](log-and-replicas/bug-retry-reaches-a-namesake.md)
 - [A damaged replica that was behind kept a lost shard from being restored](log-and-replicas/bug-unchecked-replica-hides-a-loss.md)
 - [`status` said that any zone can be lost beside a failing disk](log-and-replicas/bug-zone-verdict-beside-a-failing-disk.md)
-- [A write that waited through a stall undoes a purge just after it (open)](log-and-replicas/bug-purge-just-after-a-stall.md)
+- [A write that had waited through a stall undid a purge just after it](log-and-replicas/bug-purge-just-after-a-stall.md)
+- [A dated request that waited in the network undid a purge](log-and-replicas/bug-dated-request-undoes-a-purge.md)
+- [A late patch by filter undid a purge](log-and-replicas/bug-late-patch-undoes-a-purge.md)
+- [The runbook's order after a force kept a lost purge from being repeated](log-and-replicas/bug-runbook-places-holds-before-purges.md)
+- [`status` showed a node with a frozen disk as merely `up`](log-and-replicas/bug-status-gives-no-reason-for-a-zone.md)
+- [An undated write just after a purge was refused needlessly](log-and-replicas/bug-write-after-a-purge-is-refused.md)
 
 ## Import and export
 
@@ -229,7 +234,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [An envelope at the end of a line joined two messages](import-and-export/bug-b-envelope-within-a-line.md)
 - [A pasted envelope cut a message's attachments off](import-and-export/bug-b-envelope-within-a-part.md)
 - [The console named only the last failed save](import-and-export/bug-b-failed-saves.md)
-- [A key with a filter is refused some honest resumes](import-and-export/bug-b-filtered-key-cannot-always-resume.md)
+- [B: A key with a filter is refused some honest resumes (open)](import-and-export/bug-b-filtered-key-cannot-always-resume.md)
 - [A resume took the next custodian's mail for the same, if no acknowledgment had been saved](import-and-export/bug-b-first-resume-merges-custodians.md)
 - [After a fork, the Python client returned another process's answer](import-and-export/bug-b-forked-clients-swap-answers.md)
 - [A formula after a space of no width got no apostrophe](import-and-export/bug-b-formula-after-a-space-of-no-width.md)
@@ -274,7 +279,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [An import resumed into another cluster that had the same ids](import-and-export/bug-b-resume-into-a-copy.md)
 - [A suspended import wiped tags when it woke after its resume](import-and-export/bug-b-resume-of-a-live-import.md)
 - [A resume mistook which records were in](import-and-export/bug-b-resume-of-moved-records.md)
-- [A resume removes the tags of what another command has imported far ahead](import-and-export/bug-b-resume-overwrites-far-ahead.md)
+- [B: A resume removes the tags of what another command has imported far ahead (open)](import-and-export/bug-b-resume-overwrites-far-ahead.md)
 - [A reviewer's tag blocked a resume](import-and-export/bug-b-resume-refused-after-a-tag.md)
 - [A resume wiped tags and brought purged mail back](import-and-export/bug-b-resume-replays-a-write.md)
 - [A late resume skipped a write that never committed](import-and-export/bug-b-resume-skips-a-lost-write.md)
@@ -365,8 +370,8 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The rerun of a sample exported the whole population](import-and-export/bug-rerun-of-a-sample-exports-all.md)
 - [A phone's messages were not embedded](import-and-export/bug-sent-and-received-are-not-embedded.md)
 - [A spreadsheet's term with a comma ran as a phrase](import-and-export/bug-term-with-a-comma-runs-as-a-phrase.md)
-- [The export of a reviewer's rerun search has a family that was marked since (open)](import-and-export/bug-rerun-of-a-filtered-receipt-exports-a-family.md)
-- [A chat's message of three numbers is not embedded (open)](import-and-export/bug-three-numbers-pass-for-a-time.md)
+- [The export of a reviewer's rerun search had a family that was marked since](import-and-export/bug-rerun-of-a-filtered-receipt-exports-a-family.md)
+- [A chat's message of numbers was not embedded](import-and-export/bug-three-numbers-pass-for-a-time.md)
 - [`AsyncClient` failed in a fork](import-and-export/bug-async-client-in-another-loop.md)
 - [The Python client kept a dead connection of HTTP/2](import-and-export/bug-http2-keeps-a-dead-connection.md)
 - [JavaScript that paged by a huge integer ended short](import-and-export/bug-javascript-rounds-a-pages-end.md)
@@ -384,7 +389,21 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The console exported a document with a value that its user had withheld](import-and-export/bug-withheld-value-is-added-later.md)
 - [“Withhold them” brought other documents and fields into an export](import-and-export/bug-withholding-replaces-the-result.md)
 - [An export that was saved anew overwrote texts](import-and-export/bug-export-saved-anew-overwrites-texts.md)
-- [Tag all leaves the page at a sample's snapshot (open)](import-and-export/bug-tag-all-stays-at-a-samples-snapshot.md)
+- [Tag all left the page at a sample's snapshot](import-and-export/bug-tag-all-stays-at-a-samples-snapshot.md)
+- [Another `--set` brought purged mail back](import-and-export/bug-another-set-undoes-a-purge.md)
+- [A day that was a number lost its time](import-and-export/bug-counted-day-loses-its-time.md)
+- [A denial anywhere in a value cleared a mark of privilege](import-and-export/bug-denial-anywhere-clears-a-mark.md)
+- [An empty text file hid the text in another column](import-and-export/bug-empty-text-file-hides-another.md)
+- [The console's export of a rerun had documents with a withheld value](import-and-export/bug-export-of-a-rerun-forgets-withheld-values.md)
+- [Importing mail again emptied a text that another tool had extracted](import-and-export/bug-mail-again-empties-an-extracted-text.md)
+- [`--omit bcc` left the addresses in another column](import-and-export/bug-omit-leaves-addresses-as-written.md)
+- [An overlay with `--no-text` overwrote texts](import-and-export/bug-overlay-overwrites-texts.md)
+- [A package had the family of a message that was purged before the search](import-and-export/bug-package-has-the-family-of-an-earlier-purge.md)
+- [After “More like this”, the receipts held a withheld document's text](import-and-export/bug-receipts-hold-a-withheld-example.md)
+- [A resent load listed records as pending that its first try had skipped](import-and-export/bug-resent-load-asks-for-skipped-records.md)
+- [Sorting a page's hits made a ranking skip matches](import-and-export/bug-sorted-page-moves-the-cursor.md)
+- [A `!=` on a boolean hid a later mark from an export](import-and-export/bug-unequal-hides-a-later-mark.md)
+- [“Withhold them” let another document move up into the export](import-and-export/bug-withholding-lets-the-next-move-up.md)
 
 ## Archives, receipts and purges
 
@@ -459,7 +478,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A full node with a very small limit lacks the memory to erase a purge](archives-and-purges/bug-f-no-memory-to-erase.md)
 - [Peers kept purged text for a replica whose disk was full](archives-and-purges/bug-f-peers-keep-purged-parts.md)
 - [With two replicas, a full one kept purged text on the other](archives-and-purges/bug-f-purge-beside-a-full-fellow.md)
-- [A purge doesn't reach the files that are kept after a force](archives-and-purges/bug-f-purges-miss-kept-files.md)
+- [F: A purge doesn't reach the files that are kept after a force (open)](archives-and-purges/bug-f-purges-miss-kept-files.md)
 - [`verify` accepts changes to an archive's idempotency keys](archives-and-purges/bug-f-unsigned-idempotency-keys.md)
 - [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
 - [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
@@ -506,6 +525,13 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A purge didn't reach the files that a force had kept before cluster version 5](archives-and-purges/bug-purge-misses-old-kept-replicas.md)
 - [With two archives, repeating a purge for one made the other's backups fail](archives-and-purges/bug-two-archives-owe-each-others-purge.md)
 - [An undone purge counted as repeated although some of its documents were back](archives-and-purges/bug-undone-purge-is-sampled.md)
+- [An honest backup was called untrusted after a restore elsewhere and a drop](archives-and-purges/bug-dropped-restore-is-untrusted.md)
+- [After a force, only some nodes knew that a purge had not ended](archives-and-purges/bug-erasing-depends-on-who-answers.md)
+- [A history that a purge overtook said that there had been no document](archives-and-purges/bug-history-denies-a-document-beside-a-purge.md)
+- [A late write put purged text back on the disks](archives-and-purges/bug-late-write-stores-purged-text.md)
+- [`tideline purge` gave up while a backup held purges back](archives-and-purges/bug-purge-command-gives-up-beside-a-backup.md)
+- [A copy that didn't fit in memory kept a purge from ending](archives-and-purges/bug-unfitting-copy-holds-up-a-purge.md)
+- [Notes of uploads pile up where nothing may be deleted](archives-and-purges/bug-upload-notes-pile-up.md)
 
 ## Access and connections
 
@@ -577,9 +603,12 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A provider's new key under an old id was refused for a minute](access/bug-new-key-under-an-old-id.md)
 - [A confined key overrode a patch that was made while it could not see the document](access/bug-override-after-a-lifted-mark.md)
 - [A repeated change could undo a colleague's](access/bug-repeated-change-undoes-a-colleagues.md)
-- [Restarts on a full disk used up the root key's room in the audit log](access/bug-restarts-shrink-the-audit-reserve.md)
+- [Restarts on a full disk use up the root key's room in the audit log (open)](access/bug-restarts-shrink-the-audit-reserve.md)
 - [A search that was refused early waited past its deadline for the audit log](access/bug-early-refusal-waits-for-the-audit-disk.md)
 - [A removed node could still read and write documents](access/bug-removed-node-reads-documents.md)
+- [An added node revived a replaced root key](access/bug-added-node-revives-a-replaced-key.md)
+- [Without `cluster_by`, a receipt confirmed a guess at a hidden write](access/bug-receipt-confirms-a-hidden-write.md)
+- [A removed node's certificate gets a vote while there is no leader](access/bug-removed-node-gets-a-vote.md)
 
 ## Memory and time
 
@@ -666,7 +695,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The backlog of a short stall was shed](memory-and-time/bug-f-short-stall-is-shed.md)
 - [Writes are refused for a moment of lag](memory-and-time/bug-f-writes-refused-for-a-moment-of-lag.md)
 - [Threads that shared a Python client closed each other's connections](memory-and-time/bug-threads-share-a-pool.md)
-- [The admission model's tests pass only with some seeds (open)](memory-and-time/bug-admission-depends-on-chance.md)
+- [With about 100 coordinators, searches can be refused by chance (partly open)](memory-and-time/bug-admission-depends-on-chance.md)
 - [A batch overloaded its own idle node](memory-and-time/bug-batch-overloads-its-idle-node.md)
 - [The copies of a key's filter took a node past its memory limit](memory-and-time/bug-copies-of-a-keys-filter.md)
 - [A load read all of a document's earlier versions into memory](memory-and-time/bug-earlier-versions.md)
@@ -677,7 +706,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A hung disk took its node past the memory limit](memory-and-time/bug-notes-pile-up-behind-a-hung-disk.md)
 - [Searches of old snapshots took a node past its memory limit](memory-and-time/bug-old-snapshots-outgrow-memory.md)
 - [The spare file kept no room on a file system that compresses](memory-and-time/bug-spare-file-compresses.md)
-- [A split makes requests fail (open)](memory-and-time/bug-split-fails-requests.md)
+- [A split under load got writes refused, and can get searches refused (partly open)](memory-and-time/bug-split-fails-requests.md)
 - [Three tests passed by trying again](memory-and-time/bug-tests-that-tried-again.md)
 - [Most routes didn't count their unread answers](memory-and-time/bug-unread-answers.md)
 - [A nearly full node never reran an old receipt](memory-and-time/bug-full-node-refuses-old-receipts.md)
@@ -700,3 +729,5 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A small cluster's node doesn't reach a replica behind a broken link (open)](memory-and-time/bug-no-relay-round-a-broken-link.md)
 - [An overload during faults left very little served (partly open)](memory-and-time/bug-overload-outlasts-a-fault.md)
 - [A heavy user's rounds steered other users' searches](memory-and-time/bug-heavy-users-rounds-steer-others.md)
+- [A burst of small writes on one connection was refused](memory-and-time/bug-burst-of-small-writes-is-refused.md)
+- [Small patches by filter took all the room for large answers](memory-and-time/bug-small-patches-take-the-room-for-answers.md)
