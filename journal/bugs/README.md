@@ -234,7 +234,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [An envelope at the end of a line joined two messages](import-and-export/bug-b-envelope-within-a-line.md)
 - [A pasted envelope cut a message's attachments off](import-and-export/bug-b-envelope-within-a-part.md)
 - [The console named only the last failed save](import-and-export/bug-b-failed-saves.md)
-- [B: A key with a filter is refused some honest resumes (open)](import-and-export/bug-b-filtered-key-cannot-always-resume.md)
+- [B: A key with a filter is refused some honest resumes](import-and-export/bug-b-filtered-key-cannot-always-resume.md)
 - [A resume took the next custodian's mail for the same, if no acknowledgment had been saved](import-and-export/bug-b-first-resume-merges-custodians.md)
 - [After a fork, the Python client returned another process's answer](import-and-export/bug-b-forked-clients-swap-answers.md)
 - [A formula after a space of no width got no apostrophe](import-and-export/bug-b-formula-after-a-space-of-no-width.md)
@@ -279,7 +279,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [An import resumed into another cluster that had the same ids](import-and-export/bug-b-resume-into-a-copy.md)
 - [A suspended import wiped tags when it woke after its resume](import-and-export/bug-b-resume-of-a-live-import.md)
 - [A resume mistook which records were in](import-and-export/bug-b-resume-of-moved-records.md)
-- [B: A resume removes the tags of what another command has imported far ahead (open)](import-and-export/bug-b-resume-overwrites-far-ahead.md)
+- [B: A resume removes the tags of what another command has imported far ahead](import-and-export/bug-b-resume-overwrites-far-ahead.md)
 - [A reviewer's tag blocked a resume](import-and-export/bug-b-resume-refused-after-a-tag.md)
 - [A resume wiped tags and brought purged mail back](import-and-export/bug-b-resume-replays-a-write.md)
 - [A late resume skipped a write that never committed](import-and-export/bug-b-resume-skips-a-lost-write.md)
@@ -478,7 +478,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A full node with a very small limit lacks the memory to erase a purge](archives-and-purges/bug-f-no-memory-to-erase.md)
 - [Peers kept purged text for a replica whose disk was full](archives-and-purges/bug-f-peers-keep-purged-parts.md)
 - [With two replicas, a full one kept purged text on the other](archives-and-purges/bug-f-purge-beside-a-full-fellow.md)
-- [F: A purge doesn't reach the files that are kept after a force (open)](archives-and-purges/bug-f-purges-miss-kept-files.md)
+- [F: A purge doesn't reach the files that are kept after a force](archives-and-purges/bug-f-purges-miss-kept-files.md)
 - [`verify` accepts changes to an archive's idempotency keys](archives-and-purges/bug-f-unsigned-idempotency-keys.md)
 - [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
 - [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
