@@ -6,27 +6,44 @@ from pathlib import Path
 
 import pytest
 
-from support import eventually
+from support import PROGRAM, Cluster, eventually
 from test_sign_on import send
+from test_upgrade import install, program_of
+
+known_issue = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
 
 
 def status_with(cluster, key, node):
     return send(cluster, key, "GET /v1/cluster", node=node).status_code
 
 
-def restart_with(cluster, index, name, hashed):
+def settled_status(cluster, key, node):
+    return eventually("a verdict", lambda: {status_with(cluster, key, node)} - {503}).pop()
+
+
+def set_hash(cluster, index, name, hashed):
     config = Path(cluster.nodes[index]["command"][-1])
     config.write_text(re.sub(f'{name}_key_hash = ".*"', f'{name}_key_hash = "{hashed}"', config.read_text()))
+
+
+def restart_with(cluster, index, name, hashed):
+    set_hash(cluster, index, name, hashed)
     cluster.stop(index)
     cluster.start(index)
     cluster.wait_until_ready()
 
 
-def replace_key(cluster, name):
-    """Keeps a copy of the folder first. Returns the old key, the new one, and its hash."""
+def keep_folder(cluster):
     shutil.copytree(
         cluster.folder, "safe", ignore=shutil.ignore_patterns("data", "marks", "audit", "cluster-id*")
     )
+
+
+def replace_key(cluster, name):
+    """Keeps a copy of the folder first. Returns the old key, the new one, and its hash."""
+    keep_folder(cluster)
     hashed = cluster.run("key", "root", "new.key").strip()
     for index in range(3):
         restart_with(cluster, index, name, hashed)
@@ -53,7 +70,7 @@ def test_added_nodes_revive_no_replaced_key(own_cluster, name, other):
     kept = Path(f"safe/{other}.key").read_text().strip()
 
     def verdict(key, node):
-        return eventually("a verdict", lambda: {status_with(own_cluster, key, node)} - {503}).pop()
+        return settled_status(own_cluster, key, node)
 
     assert [verdict(key, node) for node in (3, 4) for key in (old, kept)] == [401, 200] * 2
     restart_with(own_cluster, 3, name, hashed)
@@ -73,7 +90,47 @@ def test_an_added_node_needs_the_others_only_once_to_accept_the_root_key(own_clu
     assert status_with(own_cluster, own_cluster.key, 3) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_an_added_node_confirms_a_new_key_that_the_others_get_later(own_cluster):
+    hashed = own_cluster.run("key", "root", "new.key").strip()
+    set_hash(own_cluster, 0, "root", hashed)
+    add_node(own_cluster, own_cluster.folder)
+    eventually("the denial", lambda: "refuses its root" in own_cluster.nodes[3]["log"].read_text())
+    restart_with(own_cluster, 0, "root", hashed)
+    eventually(
+        "the confirmation", lambda: hashed not in (own_cluster.folder / "n4/marks/copied-keys").read_text()
+    )
+    for index in range(3):
+        own_cluster.stop(index)
+    assert status_with(own_cluster, Path("new.key").read_text().strip(), 3) == 200
+
+
+@known_issue
+def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cluster.run("cluster", "remove", "n4")
+        hashed = cluster.run("key", "root", "new.key").strip()
+        keep_folder(cluster)
+        for index in range(3):
+            set_hash(cluster, index, "root", hashed)
+            cluster.install(index, PROGRAM)
+            cluster.wait_until_ready(0, 1, 2)
+        add_node(cluster, "safe")
+        assert settled_status(cluster, cluster.key, 4) != 200, "the replaced key works"
+
+
+@known_issue
+def test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key(tmp_path):
+    with Cluster(tmp_path / "cluster", program=program_of("0.7.0")) as cluster:
+        old, _, _ = replace_key(cluster, "root")
+        cluster.nodes[0]["command"][0] = PROGRAM
+        add_node(cluster, "safe")
+        settled_status(cluster, old, 3)
+        for index in range(3):
+            install(cluster, index, PROGRAM)
+        assert settled_status(cluster, old, 3) != 200, "the replaced key works"
+
+
+@known_issue
 def test_a_machine_that_is_set_up_again_revives_no_replaced_key(own_cluster):
     old, _, _ = replace_key(own_cluster, "root")
     own_cluster.stop(2)

@@ -9,9 +9,15 @@
 **Fix.** The command also lists them in the new node's `marks/copied-keys`. Such a hash counts only once another node has said that it uses it, and then leaves the file.
 A node that has yet to confirm a hash gives no answer about it, so two new nodes can't vouch for each other. The monitor key had the same fault and has the same cure.
 
+A model that tested the fix found that the node stopped asking after one denial. A new key that the others got later was then refused in an outage, so it now asks every second.
+The refusal also advised deleting the file, which revived the key.
+
 **Tests.** `tests/test_replaced_keys.py`.
 
 **Cost.** An added node refuses both keys with 503 until it has first reached another node. A node of 0.7.0 can't say, and counts as using the key unless an upgraded one denies it.
 
 **What is left.** A machine that is set up again from its own old `node.toml` accepts the key in it, which `test_a_machine_that_is_set_up_again_revives_no_replaced_key` shows.
 Without the file, it looks like the first node to get a new key. `cluster init` could write the file too, but then no node of a new cluster would have another to ask. That was not built.
+
+The same model found two more gaps, for which no cure was tried. One node's word is enough, even that of a removed one that still runs with the old key (`test_a_removed_node_vouches_for_no_replaced_key`).
+And a hash that was taken on trust beside nodes of 0.7.0 stays confirmed after their upgrade (`test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key`).

@@ -13,6 +13,8 @@ use tokio::sync::Mutex;
 
 const ASK_WITHIN: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A denied key may be a new one that the others have yet to get.
+const RETRY_AFTER_DENIAL: Duration = Duration::from_secs(1);
 
 pub struct CopiedKeys {
     configured: BTreeSet<Digest>,
@@ -43,14 +45,22 @@ impl CopiedKeys {
     }
 
     async fn confirm(&self, node: &Node, hash: Digest) -> Result<()> {
-        let refusal = |code, why| {
-            let remedy = format!("give it the others' hash, or delete its marks/{MARK}, and restart it");
-            Err(Error::new(code, format!("`cluster add` copied this key to this node, but {why}: {remedy}")))
+        let refusal = |code, why: &str| {
+            Err(Error::new(code, format!("`cluster add` copied this key to this node, but {why}")))
         };
         match node.log.others_use_key(hash, ASK_WITHIN).await {
             Some(true) => {}
-            Some(false) => return refusal(ErrorCode::Unauthorized, "the other nodes have replaced it"),
-            None => return refusal(ErrorCode::NoQuorum, "no other node answers to confirm it"),
+            Some(false) => {
+                let why = "the other nodes don't use it: give this node their hash, and restart it";
+                return refusal(ErrorCode::Unauthorized, why);
+            }
+            None => {
+                let remedy = format!("only if it was never replaced, delete marks/{MARK} and restart");
+                return refusal(
+                    ErrorCode::NoQuorum,
+                    &format!("no other node answers to confirm it: {remedy}"),
+                );
+            }
         }
         let mut unconfirmed = self.unconfirmed.lock().await;
         unconfirmed.remove(&hash);
@@ -67,12 +77,13 @@ impl CopiedKeys {
     /// Asks without waiting for a request, so that the keys work if the node is cut off later.
     pub async fn confirm_all(&self, node: &Node) -> ! {
         for &hash in &self.configured {
+            let mut pause = RETRY_AFTER;
             while let Err(error) = self.require_in_use(node, hash).await {
-                if error.code == ErrorCode::Unauthorized {
+                if error.code == ErrorCode::Unauthorized && pause != RETRY_AFTER_DENIAL {
                     tracing::warn!(%error, "this node refuses its root or monitor key");
-                    break;
+                    pause = RETRY_AFTER_DENIAL;
                 }
-                tokio::time::sleep(RETRY_AFTER).await;
+                tokio::time::sleep(pause).await;
             }
         }
         std::future::pending().await
