@@ -322,3 +322,14 @@ def test_a_reviewer_exports_the_rerun_of_threads_that_she_has_withheld_from(visi
     withhold(page)
     rerun(page, downloaded(page, "#save-receipt", ".receipt.json"))
     assert exported(page) == ["c"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_the_export_of_a_rerun_warns_of_a_withheld_examples_words(visit, cluster):  # noqa: F811
+    cases = beside_a_memo(cluster, MEMOS["short"])
+    Path("receipt.json").write_text(json.dumps(cases.search(text=MEMOS["short"], filter=UNMARKED).receipt))
+    page = visit(cluster, cases)
+    rerun(page, "receipt.json")
+    page.click("#export")
+    clear_the_coding(page)
+    assert "receipts" in page.text_content("#export-warnings")

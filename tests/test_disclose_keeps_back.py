@@ -348,9 +348,28 @@ def test_a_short_purged_text_is_kept_back_although_other_documents_have_its_word
     assert "may be text of a purged document" in cluster.refuse(*firm.disclosing(receipts, "--accept")[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document(small):
     mark(small, "c")
     small.write(delete=["c"])
     small.write(upsert=[{"id": "c", "attributes": {"matter": "acme", "family": "c"}}])
     assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
+
+
+def test_a_slip_sheet_says_nothing_of_the_family_of_a_purged_document(small):
+    small.cluster.run("purge", small.name, "d", "--yes")
+    small.write(upsert=[{"id": "d", "attributes": {"matter": "acme", "family": "d"}}])
+    command = small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1]
+    assert "relatives of purged documents" in small.cluster.refuse(*command)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_family_that_was_purged_whole_stops_no_package(small):
+    small.cluster.run("purge", small.name, "c", "d", "--yes")
+    small.cluster.run(*small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_an_exports_receipts_have_no_vector_of_a_withheld_example_unasked(cluster):
+    records = {"vector": [1, 0], "privileged": True}, {"vector": [0, 1]}
+    cases = collection_of(cluster, {"privileged": "boolean"}, *records, dimensions=2)
+    cluster.refuse("export", cases.name, "--like=a", "--withhold=privileged=true", "-o", "out.csv")

@@ -15,5 +15,8 @@ If there is no such family, and it is no imported message, the package needs `--
 
 **Cost.** One more reading of the history of a scope with families. After the purge of a load file's loose document, every package of its matter needs `--accept-contents`.
 
-**What is left.** The family is disclosed if a slip sheet took the id of a deleted document, or that of a purged attachment and has a family of its own. No cure has been tried, and
-`test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document` is expected to fail.
+**Slip sheets.** Another model found the family disclosed if a slip sheet took the id of a deleted document, or that of a purged attachment with a family of its own. Now every deleted version counts,
+and only ids that were never purged show that a family exists (`test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document` and the test after it).
+
+**What is left.** A load file's family that was purged whole stops packages too, since its ids look like attachments of a family that remains. Letting such ids pass was the first fix, and leaked.
+`test_a_family_that_was_purged_whole_stops_no_package` is expected to fail.

@@ -13,5 +13,6 @@ After a later purge, such a list of four or more that no remaining document expl
 **Later finds,** by a model that tested this fix. Any purge stopped any quoted word. A soft hyphen hid the example from `disclose`, and Save receipt didn't ask.
 
 **What is left.** A receipt doesn't name its example, so the export of a rerun doesn't ask. Nor does `tideline export --like`, whose receipts hold a vector. `disclose` guards both.
+No cure has been tried. `test_the_export_of_a_rerun_warns_of_a_withheld_examples_words` and `test_an_exports_receipts_have_no_vector_of_a_withheld_example_unasked` are expected to fail.
 
 **Test.** `test_the_text_of_a_withheld_example_leaves_in_no_receipt_unasked` and `test_quoted_words_that_begin_no_withheld_text_stop_no_package`.

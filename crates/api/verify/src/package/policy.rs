@@ -47,6 +47,16 @@ pub(super) struct Screen {
     pub spared: BTreeSet<DocId>,
 }
 
+/// What has been purged or deleted, however long ago.
+#[derive(Default)]
+struct Removed {
+    purged: BTreeSet<DocId>,
+    /// The families of all other ids. What was written under a purged id says nothing of the family that it was in.
+    of_unpurged: Keys,
+    /// The families of the documents that the policy would have withheld when they were deleted.
+    of_deleted: Keys,
+}
+
 /// Goes through the states of a document by which it is judged.
 pub(super) struct States {
     /// The receipts' snapshots, ascending and without repeats.
@@ -69,13 +79,13 @@ impl Screen {
             withheld_families.extend(own.iter().cloned());
             own.is_empty() && !all.is_empty()
         });
-        let (purged, of_deleted) = states.removed(histories, &policy)?;
+        let Removed { purged, of_unpurged, of_deleted } = states.removed(histories, &policy)?;
         withheld_families.extend(&of_deleted & &all);
         let mut of_withheld_family = BTreeSet::new();
         for id in purged.into_iter().filter(|_| policy.suspects_earlier_purges && !all.is_empty()) {
             let names = Vec::from_iter([id.as_str()].into_iter().chain(message_of_attachment(id.as_str())));
             let keys = names.iter().flat_map(|name| policy.families_named(name));
-            let own = Vec::from_iter(keys.filter(|key| all.contains(key)));
+            let own = Vec::from_iter(keys.filter(|key| of_unpurged.contains(key)));
             if !own.is_empty() {
                 withheld_families.extend(own);
                 of_withheld_family.insert(id);
@@ -193,21 +203,35 @@ impl States {
         Ok((purged.into_inner(), all.into_inner()))
     }
 
-    /// However long ago it was: the ids that have been purged, and the families of the documents that the policy would
-    /// have withheld when they were deleted.
-    fn removed(&self, histories: &dyn Histories, policy: &Policy) -> Result<(BTreeSet<DocId>, Keys)> {
-        let (purged, families) = (Mutex::new(BTreeSet::new()), Mutex::new(Keys::new()));
+    fn removed(&self, histories: &dyn Histories, policy: &Policy) -> Result<Removed> {
+        let removed = Mutex::new(Removed::default());
         let note = |history: &History| {
+            let Some(id) = history.first().map(|it| it.1.id()) else { return };
             if history.iter().any(|it| matches!(it.1, Change::Erased { .. })) {
-                purged.lock().insert(history[0].1.id().clone());
+                removed.lock().purged.insert(id.clone());
+            } else {
+                self.for_each(history, |it| {
+                    removed.lock().of_unpurged.extend(keys_of(&it.document, &policy.families))
+                });
             }
-            let Some(([(_, Change::Delete(_)), ..], _)) = changes_by_version(history).last() else { return };
-            let Some(last) = versions_of(history).pop() else { return };
-            let Change::Upsert(mut document) = last.upsert else { return };
-            last.patches.iter().flat_map(|it| &it.1).for_each(|edit| edit.apply(&mut document.attributes));
-            let mut state = Analyzed { written: last.written, ..Analyzed::unread(document, self.rule) };
-            if policy.withholds(&mut state) {
-                families.lock().extend(keys_of(&state.document, &policy.families));
+            let deletes = Vec::from_iter(
+                history.iter().filter(|it| matches!(it.1, Change::Delete(_))).map(|it| Some(it.0)),
+            );
+            if deletes.is_empty() {
+                return;
+            }
+            for version in versions_of(history).into_iter().filter(|it| deletes.contains(&it.ended)) {
+                let Change::Upsert(mut document) = version.upsert else { continue };
+                version
+                    .patches
+                    .iter()
+                    .flat_map(|it| &it.1)
+                    .for_each(|edit| edit.apply(&mut document.attributes));
+                let mut state =
+                    Analyzed { written: version.written, ..Analyzed::unread(document, self.rule) };
+                if policy.withholds(&mut state) {
+                    removed.lock().of_deleted.extend(keys_of(&state.document, &policy.families));
+                }
             }
         };
         if !policy.families.is_empty() {
@@ -216,7 +240,7 @@ impl States {
                 Ok(())
             })?;
         }
-        Ok((purged.into_inner(), families.into_inner()))
+        Ok(removed.into_inner())
     }
 
     /// Whether a version that was there at the first snapshot, or later, has been purged.

@@ -41,7 +41,7 @@ impl Revelations {
         contents.extend(purged.first().map(|id| {
             format!(
                 "all receipts: perhaps the relatives of purged documents ({} in all, such as {:?}), whose families can't \
-                 be told any more. Name those in --withhold",
+                 be told any more. Name any that remain in --withhold before you accept this",
                 purged.len(),
                 id.as_str()
             )
