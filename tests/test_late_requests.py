@@ -387,7 +387,7 @@ def test_a_late_patch_by_filter_undoes_no_purge(own_cluster):
     waiting = [held_up(own_cluster, "cases/patch", patch) for patch in patches]
     post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
     cases.write([{"id": "a", "text": "redacted"}])
-    assert [go_on() for go_on in waiting] == [429, 200]
+    assert [go_on() for go_on in waiting] == [503, 200]
     assert [cases.document(id).attributes for id in "ab"] == [{}, {"note": "secret"}]
 
 
@@ -536,6 +536,5 @@ def test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents(
     assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="b") == 200
 
 
-@KNOWN_ISSUE
 def test_a_late_patch_undoes_no_purge_behind_a_million_changes(own_cluster):
     assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="a") in (429, 503)

@@ -12,4 +12,4 @@ A model that tested this found large patches refused for unrelated purges, once 
 
 **Test.** `test_a_late_patch_by_filter_undoes_no_purge`.
 
-**What is left.** A purge that has left the window goes unnoticed. `test_a_late_patch_undoes_no_purge_behind_a_million_changes` is expected to fail.
+Another found that a purge which had left the window then went unnoticed. So the patch asks the shards about all purges since its arrival: see `test_a_late_patch_undoes_no_purge_behind_a_million_changes`.

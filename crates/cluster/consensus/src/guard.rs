@@ -13,6 +13,9 @@ pub trait ChangeCondition: Send + Sync {
 
     /// The position after which a purge of one of the request's documents must stop it. `ids` are those, if known.
     fn unpurged_at(&self, cluster_state: &ClusterState, ids: Option<&IdHashes>) -> Option<Snapshot>;
+
+    /// The same for a request that has yet to choose its documents. Only its wait in this node counts.
+    fn waits_since(&self, cluster_state: &ClusterState) -> Option<Snapshot>;
 }
 
 #[derive(Clone, Default)]
@@ -39,6 +42,11 @@ impl ChangeGuard {
     /// Applies the current guard to the state from which a command is made, or to a later one.
     pub fn check(cluster_state: &ClusterState) -> Result<()> {
         Self::current().0.map_or(Ok(()), |condition| condition.check(cluster_state))
+    }
+
+    /// The current guard's [`ChangeCondition::waits_since`].
+    pub fn waits_since(cluster_state: &ClusterState) -> Option<Snapshot> {
+        Self::current().0?.waits_since(cluster_state)
     }
 
     /// The current guard's [`ChangeCondition::unpurged_at`]. A commit carries it, so that the log decides.

@@ -186,6 +186,8 @@ impl Node {
             self.searcher.check_snapshot(collection, snapshot, &grant).await?;
         }
         let before = self.collection(collection).await?;
+        let waits_since = crate::ChangeGuard::waits_since(&self.log.cluster_state());
+        let after = waits_since.map_or(before.last_write, |since| since.min(before.last_write));
         let edit = before.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
@@ -198,7 +200,7 @@ impl Node {
             let changes = ids.into_iter().map(|id| Change::Patch(Patch::new(id, patch.edit.clone())));
             let mut write = Write::new(changes.collect());
             write.salt(seed);
-            Ok((write, Choice { collection: before.id, after: before.last_write }, memory))
+            Ok((write, Choice { collection: before.id, after }, memory))
         };
         self.env.compute_in(Lane::Long, patches).await
     }

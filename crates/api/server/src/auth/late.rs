@@ -122,27 +122,37 @@ impl ChangeCondition for Change {
         if !self.changes_documents() {
             return None;
         }
-        // An earlier log knows no ids, and refuses a write for any purge in its shards, so only a stall counts there.
-        let prompt = (state.version() >= tideline_model::Version::V5).then(|| self.prompt_position(state));
         let collection = state.collection(self.parameters.first()?).ok()?;
         // A client's position can be too old for the log to tell ids apart, so it counts only against a known purge.
         if self.stated.is_some_and(|stated| state.recalls_purge(collection, ids, stated)) {
             self.is_refused.store(true, Ordering::Release);
             return self.stated;
         }
+        // A patch by filter asks the shards about the purges since its arrival, so a full window needn't stop it.
+        let needs_proof =
+            state.version() >= tideline_model::Version::V5 && self.route.as_str().ends_with("/patch");
+        self.arrival(state, ids).filter(|&since| !needs_proof || state.recalls_purge(collection, ids, since))
+    }
+
+    fn waits_since(&self, state: &ClusterState) -> Option<Snapshot> {
+        self.arrival(state, None)
+    }
+}
+
+impl Change {
+    /// The position after which a purge of these documents may have come while the request waited in this node.
+    fn arrival(&self, state: &ClusterState, ids: Option<&IdHashes>) -> Option<Snapshot> {
+        // An earlier log knows no ids, and refuses a write for any purge in its shards, so only a stall counts there.
+        let prompt = (state.version() >= tideline_model::Version::V5).then(|| self.prompt_position(state));
+        let collection = state.collection(self.parameters.first()?).ok()?;
         let stalls = self.app.stalls.with_purges(collection.id, self.read_at).into_iter();
         let stalls = stalls.filter(|&(before, after)| {
             !ids.zip(after).is_some_and(|(ids, after)| state.has_purged_none(collection, ids, before, after))
         });
         let own = stalls.map(|(before, _)| before).chain(prompt).min()?;
-        let since = Some(own).max(self.stated.map(|it| it.min(state.position())));
-        // A patch by filter asks the shards about the purges since its choice, so a full window needn't stop it.
-        let needs_proof = prompt.is_some() && self.route.as_str().ends_with("/patch");
-        since.filter(|&since| !needs_proof || state.recalls_purge(collection, ids, since))
+        Some(own).max(self.stated.map(|it| it.min(state.position())))
     }
-}
 
-impl Change {
     /// A restore doesn't count, since nothing can be purged until it has ended.
     fn changes_documents(&self) -> bool {
         matches!(self.route.as_str().strip_prefix(COLLECTION), Some("/purge" | "/load" | "/write" | "/patch"))
