@@ -10,7 +10,7 @@
 
 **Test.** `test_a_late_write_brings_no_purged_text_back_to_the_disks`.
 
-**What is left.** Parts that were sent before the purge, and reach a replica only after its sweep, stay until they expire. With a coordinator that was paused while it sent 30 MB, that took 34 seconds. `a_part_that_comes_after_the_erasure_brings_no_content_back` is expected to fail. The same goes for those of a write that a client sends again after the purge.
+**A second case.** Parts that were sent before the purge could reach a replica after its sweep. With a coordinator that was paused while it sent 30 MB, the text stayed for 34 seconds.
+A replica now refuses a part if the window of recent ids has a purge of one of its documents since it was sent, and the coordinator begins again. The test is `a_part_that_comes_after_the_erasure_brings_no_content_back`.
 
-One cure was built: a replica refuses a part if the window has a purge of one of its ids since the part was sent, and the coordinator stores it anew. That test and 86 others of purges passed with it.
-It was left out because it changes every write that races a purge, and had been through neither the simulation nor real processes.
+The time of sending is read from the part's expiry, so a part that has already expired once is not recognized. Nor is a write that a client sends anew after the purge. The guide states both.

@@ -123,6 +123,18 @@ impl Replication {
         }
         let bulk = parts.iter().zip(&decoded).filter(|(_, decoded)| decoded.is_bulk());
         try_join_all(bulk.map(|(part, _)| self.await_space_to_checkpoint(part, all_bytes))).await?;
+        // `erasing` waits only for the parts that came before a purge. A coordinator that still wants this sends it anew.
+        let state = self.log.cluster_state();
+        let sent_at = tideline_model::Snapshot(expires.0.saturating_sub(self.settings.part_lifetime));
+        for (part, decoded) in parts.iter().zip(&decoded) {
+            if state.shard(part.shard).is_some_and(|shard| shard.last_purge > sent_at)
+                && let Ok(collection) = state.collection_by_id(part.shard.collection)
+                && state.recalls_purge(collection, Some(&decoded.ids_with_content()), sent_at)
+            {
+                let code = tideline_model::ErrorCode::ShardUnavailable;
+                return Err(tideline_model::Error::new(code, "a purge has overtaken this part"));
+            }
+        }
         let index = |(part, decoded): (&Part, DecodedPart)| {
             self.prepared.fill(part.name, decoded.cached_bytes(), self.make_ready(decoded, is_small))
         };

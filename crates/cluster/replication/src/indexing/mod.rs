@@ -73,6 +73,12 @@ impl DecodedPart {
         changes.any(|change| change.document().is_some() || change.patch().is_some())
     }
 
+    pub fn ids_with_content(&self) -> tideline_state::IdHashes {
+        let changes = self.shares.iter().flat_map(|share| &share.changes);
+        let changes = changes.filter(|change| change.document().is_some() || change.patch().is_some());
+        tideline_state::IdHashes::of_all(changes.map(|change| change.id()))
+    }
+
     /// What this counts in the cache of prepared parts. A small part takes many times its size there, and its
     /// memory may have been granted without a look at the limit.
     pub fn cached_bytes(&self) -> u64 {

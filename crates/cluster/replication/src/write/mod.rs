@@ -294,7 +294,7 @@ impl Replication {
                 Ok::<_, Error>((commit, turn.await, self.scope_links(id, split, false).await))
             };
             let (commit, _turn, linked) = match stored.await {
-                // A node refuses the part of a shard that it has lost since.
+                // A node refuses the part of a shard that it has lost since, or one that a purge has overtaken.
                 Err(error)
                     if error.code == ErrorCode::ShardUnavailable
                         && round < MAX_ROUNDS
@@ -325,10 +325,11 @@ impl Replication {
         }
     }
 
-    /// Whether one of the write's shards has changed its nodes, or has been removed, since the state `before`.
+    /// Whether one of the write's shards has changed its nodes, had a purge, or been removed, since the state `before`.
     fn has_moved(&self, split: &Split, before: &ClusterState) -> bool {
         let now = self.log.cluster_state();
-        let placed_at = |state: &ClusterState, shard| state.shard(shard).map(|it| it.placed_at);
+        let placed_at =
+            |state: &ClusterState, shard| state.shard(shard).map(|it| (it.placed_at, it.last_purge));
         split.parts.iter().any(|(part, _)| placed_at(before, part.shard) != placed_at(&now, part.shard))
     }
 

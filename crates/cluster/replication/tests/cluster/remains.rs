@@ -194,9 +194,7 @@ async fn a_purge_ends_on_a_disk_that_has_no_room_to_copy_the_parts_that_stay() {
     }
 }
 
-/// A known issue: see docs/known-issues.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late part has the secret")]
 async fn a_part_that_comes_after_the_erasure_brings_no_content_back() {
     let (mut cluster, _) = with_a_secret().await;
     cluster.hold(SPARE, [3], Service::Replication);
