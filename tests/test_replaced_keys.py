@@ -104,10 +104,13 @@ def test_an_added_node_confirms_a_new_key_that_the_others_get_later(own_cluster)
     assert status_with(own_cluster, Path("new.key").read_text().strip(), 3) == 200
 
 
-@known_issue
 def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         cluster.run("cluster", "remove", "n4")
+        eventually(
+            "n4 to learn of it",
+            lambda: "removed" in send(cluster, cluster.key, "GET /v1/cluster", node=3).text,
+        )
         hashed = cluster.run("key", "root", "new.key").strip()
         keep_folder(cluster)
         for index in range(3):
@@ -115,7 +118,7 @@ def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
             cluster.install(index, PROGRAM)
             cluster.wait_until_ready(0, 1, 2)
         add_node(cluster, "safe")
-        assert settled_status(cluster, cluster.key, 4) != 200, "the replaced key works"
+        assert settled_status(cluster, cluster.key, 4) == 401
 
 
 @known_issue

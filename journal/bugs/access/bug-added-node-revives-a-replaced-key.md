@@ -10,7 +10,7 @@
 A node that has yet to confirm a hash gives no answer about it, so two new nodes can't vouch for each other. The monitor key had the same fault and has the same cure.
 
 A model that tested the fix found that the node stopped asking after one denial. A new key that the others got later was then refused in an outage, so it now asks every second.
-The refusal also advised deleting the file, which revived the key.
+The refusal also advised deleting the file, which revived the key. And a removed node that still ran vouched for its old key, so it now gives no answer.
 
 **Tests.** `tests/test_replaced_keys.py`.
 
@@ -19,5 +19,5 @@ The refusal also advised deleting the file, which revived the key.
 **What is left.** A machine that is set up again from its own old `node.toml` accepts the key in it, which `test_a_machine_that_is_set_up_again_revives_no_replaced_key` shows.
 Without the file, it looks like the first node to get a new key. `cluster init` could write the file too, but then no node of a new cluster would have another to ask. That was not built.
 
-The same model found two more gaps, for which no cure was tried. One node's word is enough, even that of a removed one that still runs with the old key (`test_a_removed_node_vouches_for_no_replaced_key`).
-And a hash that was taken on trust beside nodes of 0.7.0 stays confirmed after their upgrade (`test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key`).
+One node's word is enough, so that no stray denial can lock a valid key out. A member that still has the old key thus vouches for it, and so would a removed node that has yet to learn of its removal.
+A hash that was taken on trust beside nodes of 0.7.0 stays confirmed after their upgrade (`test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key`). No cure for that was tried.

@@ -26,6 +26,11 @@ impl Log {
         }
     }
 
+    /// A removed node doesn't answer, since nobody keeps its keys up to date.
+    pub(crate) fn answer_about_key(&self, hash: Digest) -> Option<bool> {
+        self.uses_key(hash).filter(|_| !self.cluster_state().has_removed(self.context.me))
+    }
+
     /// Whether another node uses the key. It is `None` if none can say.
     pub async fn others_use_key(&self, hash: Digest, timeout: Duration) -> Option<bool> {
         let context = &self.context;
