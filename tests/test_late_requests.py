@@ -538,3 +538,17 @@ def test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents(
 
 def test_a_late_patch_undoes_no_purge_behind_a_million_changes(own_cluster):
     assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="a") in (429, 503)
+
+
+@KNOWN_ISSUE
+def test_a_dated_write_undoes_no_purge_behind_a_million_changes(own_cluster):
+    cases = own_cluster.client().create_collection("cases", shards=1)
+    others = own_cluster.client().create_collection("others", replicas=1)
+    headers = {"Tideline-Position": str(cases.write([{"id": "a"}]))}
+    post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
+    for _ in range(11):
+        others.write(delete=[str(number) for number in range(100_000)])
+    url = f"{own_cluster.urls[0]}/v1/collections/cases/write"
+    # A stall of the node within the last five seconds would get the write refused.
+    time.sleep(6)
+    assert own_cluster.http.post(url, json={"upsert": [{"id": "a"}]}, headers=headers).status_code == 429

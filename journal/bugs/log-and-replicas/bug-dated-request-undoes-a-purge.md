@@ -15,4 +15,4 @@ A model that tested this found that simultaneous purges of one id used up their 
 
 **Cost.** A client that hasn't heard of a purge sends a write of that id twice. A confined key that may write an id can find out when it was purged, for as long as the window has that: `test_an_old_position_tells_a_confined_writer_of_no_purge` is expected to fail.
 
-**What is left.** The window forgets a purge after 10 to 20 minutes, or when it is full. There is none before cluster version 5.
+**What is left.** The window forgets a purge after 10 to 20 minutes, or when it is full. There is none before cluster version 5. `test_a_dated_write_undoes_no_purge_behind_a_million_changes` is expected to fail.
