@@ -344,7 +344,6 @@ def test_mail_that_the_same_import_adds_meanwhile_is_not_refused(cluster, mail):
     assert not rivals and len(texts(mail)) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 @pytest.mark.parametrize("change", ["a part came first", "another folder", "a first custodian"])
 def test_purged_mail_stays_out_whatever_changes_beside_set(cluster, mail, change):  # noqa: F811
     file, words = save("ken/Inbox.mbox", mailbox(b"lunch clawback")), ["import", mail.name, "--create"]
@@ -354,4 +353,16 @@ def test_purged_mail_stays_out_whatever_changes_beside_set(cluster, mail, change
     cluster.run("purge", mail.name, *texts(mail, text="clawback"), "--yes")
     for content in [b"golf"] * (change == "a part came first") + [b"lunch clawback golf"]:
         cluster.run(*words, save(file, mailbox(content)), LAY, "--set=batch=feb", "--rejects=rejects.jsonl")
+    assert not texts(mail, text="clawback")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_purged_mail_stays_out_if_a_value_is_left_out_and_a_part_came_first(cluster, mail):  # noqa: F811
+    words = ["import", mail.name, "Inbox.mbox", "--create", LAY, "--rejects=rejects.jsonl"]
+    save("Inbox.mbox", mailbox(b"lunch clawback"))
+    cluster.run(*words, "--set=batch=jan")
+    cluster.run("purge", mail.name, *texts(mail, text="clawback"), "--yes")
+    for content in [b"golf", b"lunch clawback golf"]:
+        save("Inbox.mbox", mailbox(content))
+        cluster.run(*words)
     assert not texts(mail, text="clawback")

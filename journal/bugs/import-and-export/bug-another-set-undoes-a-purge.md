@@ -12,4 +12,6 @@
 
 **Cost.** One search for each 1,000 messages of a new mailbox. Mailboxes of one name that share a message, and that only an attribute such as `owner` tells apart, need `--new-mail` once. A mailbox that was [purged whole](bug-renamed-mailbox-brings-purged-mail-back.md) leaves no copy to find.
 
-**Still open.** A second tester got past the check in three ways: a part of the mailbox had already come with the new values, the file was given by another folder, or the first import had set no custodian. There was no time to try a cure. `test_purged_mail_stays_out_whatever_changes_beside_set` is expected to fail.
+**Neighbours.** A second tester got past the check in three ways: a part of the mailbox had already come with the new values, the file was given by another folder, or the first import had set no custodian. A copy that lacks a value of this `--set` now counts beside known messages too, and under any folder of that custodian's file. After a purge, so does a copy without a custodian. See `test_purged_mail_stays_out_whatever_changes_beside_set`.
+
+**Still open.** If a value is only left out, the copy's value looks like a reviewer's tag. Beside a known message it then can't be told from an earlier form of a message, such as a draft. `test_purged_mail_stays_out_if_a_value_is_left_out_and_a_part_came_first` is expected to fail.
