@@ -46,4 +46,4 @@ during or after the emptying.
 
 With one or two replicas, or if most of a shard's disks are full, the files in question are needed for a majority. An erasure must then write the rest of a file before it
 deletes the old one, or a power cut would lose confirmed writes, and that takes room. Our own writes can't take that room, because the majority that confirms one keeps it.
-Another program can. The erasure then waits, and `erasing` names the nodes.
+Another program can. The erasure then waits, and `erasing` names the nodes. `a_purge_ends_although_most_of_a_shards_disks_are_full` is expected to fail.

@@ -252,6 +252,20 @@ async fn no_replica_is_emptied_if_a_majority_needs_it_or_during_an_upgrade() {
     }
 }
 
+/// A known issue: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erasure waited for room")]
+async fn a_purge_ends_although_most_of_a_shards_disks_are_full() {
+    let (cluster, _) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let disk = cluster.node(2).disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + 110_000));
+    sleep(Duration::from_secs(150)).await;
+    let was_erased = cluster.collection("cases").erasing().is_empty();
+    (2..=3).for_each(|node| cluster.node(node).disk.set_capacity(None));
+    await_erasure(&cluster).await;
+    assert!(was_erased, "the erasure waited for room");
+}
+
 /// The first pause lets the leader even out the load, so that it has no other reason for a move.
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_has_no_room_to_erase_a_purge_is_moved_to_a_node_that_has() {
