@@ -37,6 +37,14 @@ def test_a_dropped_namesake_refutes_no_honest_backup(elsewhere):
     assert_verdict("second.json", 1, "undecided", ["--archive=second"])
 
 
+def test_a_key_that_has_left_the_list_is_not_refuted_if_the_clusters_own_backup_names_it(elsewhere):
+    elsewhere.cluster.run("restore", "--archive=first")
+    elsewhere.backup("second")
+    elsewhere.ok("DELETE", "")
+    Path("signers.json").write_text(elsewhere.cluster.run("signers"))
+    assert_verdict("first.json", 1, "undecided", ["--archive=second"])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_backup_of_another_cluster_verifies_after_its_restore_was_dropped(elsewhere):
     elsewhere.cluster.run("restore", "--archive=first")

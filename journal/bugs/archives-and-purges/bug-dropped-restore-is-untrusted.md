@@ -11,4 +11,7 @@ A dropped collection's history now only confirms. What it doesn't confirm is `un
 
 **Second cause, open.** The first cluster's keys came with the archive, and leave the list with the collection. They can't stay trusted: a drop is how an operator gets rid of a forgery that was restored by mistake,
 and the log can't tell the two apart. [Keeping such a collection's seals](bug-c-honest-backup-after-a-drop.md) was tried and undone for that reason. The first cluster's list, or one from before the drop, verifies the backup.
-`test_a_backup_of_another_cluster_verifies_after_its_restore_was_dropped` is expected to fail. Listing those keys only to say `undecided` was not tried.
+`test_a_backup_of_another_cluster_verifies_after_its_restore_was_dropped` is expected to fail.
+
+**What could be mended of it.** If a key that is in use sealed the archive, and named the receipt's key there, the verdict is now `undecided`
+(`test_a_key_that_has_left_the_list_is_not_refuted_if_the_clusters_own_backup_names_it`). Otherwise the list and the archive show nothing that a stranger's forgery would lack.

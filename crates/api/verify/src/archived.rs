@@ -115,7 +115,7 @@ impl CheckedArchive<'_> {
         receipt: &Receipt,
         schema: &Schema,
         trusted: Option<&SignerList>,
-    ) -> Result<(Task, Result<KeyTrust, &'static str>)> {
+    ) -> Result<(Task, Result<KeyTrust, String>)> {
         receipt.check()?;
         receipt.require_chain()?;
         ensure!(
@@ -165,10 +165,6 @@ fn compare(receipt: &Receipt, recomputed: Recomputed, counts: DocumentCounts) ->
     })
 }
 
-fn undecided(reason: &str) -> Undecided {
-    Undecided(format!(
-        "the archive gives the receipt's answer, both keys are in the list, and nothing was found \
-         to be false. But a key is no longer in use, and this list can't tell an honest backup from one that \
-         a thief of that key made up: {reason}"
-    ))
+fn undecided(reason: String) -> Undecided {
+    Undecided(format!("the archive gives the receipt's answer, {reason}"))
 }

@@ -22,16 +22,33 @@ pub(crate) fn trust_in(
     list: &SignerList,
     receipt: &Receipt,
     past: ArchivedPast,
-) -> Result<Result<KeyTrust, &'static str>> {
+) -> Result<Result<KeyTrust, String>> {
+    if has_left_the_list(list, receipt, past) {
+        list.check_archive(past)?;
+        return Ok(Err("and nothing was found to be false. But the list lacks the receipt's key, which the cluster knew \
+             when it sealed the archive. That happens after a restored collection's drop: use a list from the time \
+             of the backup"
+            .into()));
+    }
     let key_use = list.check_receipt(receipt, Some(past))?;
     let is_retired = list.check_archive(past)?.retired;
     Ok(match list.check_history(receipt, past)? {
-        Confirmation::Undecided(reason) => Err(reason),
+        Confirmation::Undecided(reason) => Err(format!(
+            "both keys are in the list, and nothing was found to be false. But a key is no longer in use, and this \
+             list can't tell an honest backup from one that a thief of that key made up: {reason}"
+        )),
         Confirmation::ListTooOld => Ok(KeyTrust::Unconfirmed),
         Confirmation::Confirmed if key_use != KeyUse::InUse => Ok(KeyTrust::PerhapsRetired),
         Confirmation::Confirmed if is_retired => Ok(KeyTrust::RetiredSeal),
         Confirmation::Confirmed => Ok(KeyTrust::Listed),
     })
+}
+
+/// Whether a key that is in use has named the receipt's key in the seal, and the list lacks that.
+fn has_left_the_list(list: &SignerList, receipt: &Receipt, ArchivedPast { seal, .. }: ArchivedPast) -> bool {
+    list.is_in_use(&seal.signer)
+        && seal.signers.contains(&receipt.signer)
+        && list.signers.iter().all(|signer| signer.key != receipt.signer)
 }
 
 /// Like [`trust_in`], for a package. A retired key's history counts only if a key that is in use has signed it too, in
