@@ -373,3 +373,13 @@ def test_an_exports_receipts_have_no_vector_of_a_withheld_example_unasked(cluste
     records = {"vector": [1, 0], "privileged": True}, {"vector": [0, 1]}
     cases = collection_of(cluster, {"privileged": "boolean"}, *records, dimensions=2)
     cluster.refuse("export", cases.name, "--like=a", "--withhold=privileged=true", "-o", "out.csv")
+
+
+def test_an_attachment_that_was_purged_and_written_again_goes_with_its_purged_message(small):
+    message = "M-3f9a1c0b7d2e4a6188c01e5b"
+    attributes = {"matter": "acme", "family": message}
+    attachment = {"id": f"{message}.0001", "text": "redactedword", "attributes": attributes}
+    small.write(upsert=[{"id": message, "attributes": attributes}, attachment])
+    small.cluster.run("purge", small.name, message, attachment["id"], "--yes")
+    small.write(upsert=[attachment])
+    assert b"redactedword" not in all_bytes(small.disclose(export(small, "hits.csv", "--match=list")))

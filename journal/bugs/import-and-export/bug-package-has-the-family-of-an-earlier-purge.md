@@ -17,6 +17,7 @@ If there is no such family, and it is no imported message, the package needs `--
 
 **Slip sheets.** Another model found the family disclosed if a slip sheet took the id of a deleted document, or that of a purged attachment with a family of its own. Now every deleted version counts,
 and only ids that were never purged show that a family exists (`test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document` and the test after it).
+That fix at first disclosed a family whose only member had been purged and written again (`test_an_attachment_that_was_purged_and_written_again_goes_with_its_purged_message`).
 
 **What is left.** A load file's family that was purged whole stops packages too, since its ids look like attachments of a family that remains. Letting such ids pass was the first fix, and leaked.
 `test_a_family_that_was_purged_whole_stops_no_package` is expected to fail.

@@ -85,11 +85,13 @@ impl Screen {
         for id in purged.into_iter().filter(|_| policy.suspects_earlier_purges && !all.is_empty()) {
             let names = Vec::from_iter([id.as_str()].into_iter().chain(message_of_attachment(id.as_str())));
             let keys = names.iter().flat_map(|name| policy.families_named(name));
-            let own = Vec::from_iter(keys.filter(|key| of_unpurged.contains(key)));
+            let own = Vec::from_iter(keys.filter(|key| all.contains(key)));
+            let is_known = own.iter().any(|key| of_unpurged.contains(key));
             if !own.is_empty() {
                 withheld_families.extend(own);
-                of_withheld_family.insert(id);
-            } else if !names.into_iter().any(is_imported_message) {
+                of_withheld_family.insert(id.clone());
+            }
+            if !is_known && !names.into_iter().any(is_imported_message) {
                 of_unknown_family.insert(id);
             }
         }
