@@ -4,6 +4,9 @@ import time
 from contextlib import ExitStack
 from http.client import HTTPResponse
 
+import pytest
+
+from support import Cluster
 from test_late_requests import connect, deliver, head_and_body, put_a_follower_first, stall
 
 
@@ -33,3 +36,28 @@ def test_simultaneous_purges_of_one_id_all_succeed(cluster, empty):
     with ExitStack() as stack:
         children = [stack.enter_context(cluster.spawn(*words)) for _ in range(16)]
         assert [child.wait() for child in children] == [0] * 16
+
+
+# It isn't strict, since the bug shows only until the waiting patches reach their deadline.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_one_keys_waiting_patches_leave_a_place_for_anothers(tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELINE_MEMORY_LIMIT", "256MiB")
+    with Cluster(tmp_path / "cluster") as cluster, ExitStack() as stack:
+        put_a_follower_first(cluster)
+        for name, replicas in ("cases", 1), ("healthy", 3):
+            made = cluster.client().create_collection(name, replicas=replicas, attributes={"hot": "boolean"})
+            made.write({"id": str(number)} for number in range(100))
+        headers = {"Authorization": f"Bearer {cluster.new_key('other', role='write')}"}
+        patch = {"filter": {"and": []}, "set": {"hot": True}}
+        cluster.urls.reverse()
+        head, body = head_and_body(cluster, "cases/patch", patch)
+        connections = [deliver(stack.enter_context(connect(cluster)), head) for _ in range(80)]
+        time.sleep(1.1)
+        with stall(cluster):
+            for connection in connections:
+                deliver(connection, body)
+            time.sleep(0.3)
+            reply = cluster.http.post(
+                f"{cluster.urls[0]}/v1/collections/healthy/patch", json=patch, headers=headers
+            )
+        assert "large answers" not in reply.text

@@ -13,3 +13,5 @@ A model that tested this found that thousands of patches then left a small node 
 **Test.** `test_small_patches_by_filter_do_not_take_the_room_for_large_answers`.
 
 **Cost.** A patch of over 1,000 documents takes one more search.
+
+**What is left.** Those places have no share for each key. `test_one_keys_waiting_patches_leave_a_place_for_anothers` is expected to fail.
