@@ -57,18 +57,18 @@ Nodes with a memory limit of up to 256 MiB [pay more](bugs/memory-and-time/bug-e
 
 ## Since version 0.7
 
-Cheap audited searches from 64 clients run 7% slower. A mailbox's import takes 1.4 times as long, and its repetition twice as long. A purge took half a second more in two runs of three.
-A single client's searches and small writes differ by less than the runs' spread.
+A mailbox's import takes 1.6 times as long, and its repetition 2.1 times. A purge takes about half a second more.
+A small write takes about 8% more CPU, though the runs overlap. Searches are no slower in these runs; at `6326346a`, those from 64 clients were 7% slower (13,546 against 14,515 a second).
 
-The two commits ran in turn on 32 cores, with `benchmarks/safeguards.py PROGRAM` and then the small writes as above. These are the costs of all cures together: none was timed alone.
+The two commits ran in turn on 32 cores, with `benchmarks/safeguards.py PROGRAM` and then the small writes as above. These are the costs of all cures together: none was timed alone, and a few small ones came later.
 The wait for the audit log's sync depends on the disk, and we measured only one.
 
-| | `c8e6a4d2` | `6326346a` |
+| | `c8e6a4d2` | `bbcbcbe4` |
 |---|---|---|
-| searches a second, 1 client | 512; 600; 607 | 592; 537; 532 |
-| searches a second, 64 clients | 14,590; 14,158; 14,515 | 13,546; 12,829; 14,016 |
-| seconds to import 20,000 messages | 2.35; 3.05; 2.13 | 3.12; 3.38; 3.41 |
-| seconds to import them again | 2.62; 2.95; 2.60 | 5.21; 6.36; 5.09 |
-| seconds to purge a document | 1.04; 1.05; 1.06 | 1.54; 1.57; 1.04 |
-| ms of CPU for a small write | 2.36; 2.51; 2.08 | 2.37; 2.68; 2.43 |
-| its median, in ms | 19.5; 20.4; 18.3 | 19.8; 21.4; 19.9 |
+| searches a second, 1 client | 542; 619; 505 | 494; 625; 596 |
+| searches a second, 64 clients | 13,674; 13,709; 13,579 | 14,129; 14,234; 14,443 |
+| seconds to import 20,000 messages | 2.23; 2.44; 2.05 | 3.52; 3.90; 3.10 |
+| seconds to import them again | 2.71; 2.93; 2.62 | 5.82; 6.04; 5.31 |
+| seconds to purge a document | 0.53; 1.06; 1.04 | 1.56; 1.55; 1.04 |
+| ms of CPU for a small write | 2.44; 2.29; 2.25 | 2.39; 2.65; 2.48 |
+| its median, in ms | 20.0; 19.1; 19.0 | 19.9; 21.4; 20.2 |
