@@ -107,6 +107,14 @@ def test_an_empty_file_stays_the_text_if_no_other_can_be_read(into, column, cell
     assert found["A"]["text"] == ""
 
 
+def test_a_second_text_file_is_neither_dropped_nor_undone(into):
+    table = f"id,Text Path,OCRPath\nA,{save('T/empty.txt', '')},T/ocr.txt\n"
+    save("T/ocr.txt", "Café".encode("cp1252"))
+    assert "encoding" in into.refuse("in.csv", table)
+    assert into.read("in.csv", None, "--encoding=windows-1252")["A"]["text"] == "Café"
+    assert into.read("in.csv", table.replace("ocr.txt", "lost.txt"), "--replace")["A"]["text"] == "Café"
+
+
 def test_an_overlay_that_is_no_table_overwrites_no_text_either(into):
     into.read("in.csv", "id,text\nA,Hold the price\n")
     file = save("overlay.jsonl", jsonl({"id": "A", "Text": "Y"}))

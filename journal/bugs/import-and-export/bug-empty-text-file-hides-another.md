@@ -6,6 +6,6 @@
 
 **Cause.** Another column was tried only if the cell itself was empty.
 
-**Fix.** It is also tried if the file is blank. At first a second file that couldn't be read, or a cell such as `N/A`, then got the volume refused, as another tester found. The text now stays empty in those cases.
+**Fix.** It is also tried if the file is blank. At first a second file that wasn't delivered, or a cell such as `N/A`, then got the volume refused, as another tester found. The next version overlooked every fault of that file, and so dropped a text in another encoding. Now only a missing file is overlooked, and its record leaves a stored text alone.
 
-**Test.** `test_another_column_supplies_the_text_of_an_empty_file` and the test after it.
+**Test.** `test_another_column_supplies_the_text_of_an_empty_file` and the two tests after it.

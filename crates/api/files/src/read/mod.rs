@@ -416,8 +416,11 @@ impl Reader {
             if let Some((column, cell)) =
                 self.records.take_spare_text().filter(|_| untyped.text.trim().is_empty())
             {
-                // The record is whole without that file, which may not have been delivered.
-                untyped.text = self.text_files.text(cell, &column, &untyped.id).unwrap_or(untyped.text);
+                match self.text_files.text(cell.clone(), &column, &untyped.id) {
+                    // That file wasn't delivered, but the document may have its text from an earlier volume.
+                    Err(_) if !self.text_files.has(&cell, &untyped.id) => self.has_text = false,
+                    text => untyped.text = text.context(column)?,
+                }
             }
         }
         untyped.keep_digits(&self.schema, || self.records.written_numbers());

@@ -118,6 +118,11 @@ impl TextFiles {
         }
     }
 
+    /// Whether there is a file with this path.
+    pub fn has(&mut self, cell: &str, id: &str) -> bool {
+        self.find(unquoted(cell), id).is_some()
+    }
+
     fn read(&mut self, written: &str, id: &str) -> Result<String> {
         let found = self.find(written, id);
         let volume = self.volume.display();
