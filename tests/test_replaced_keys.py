@@ -104,6 +104,17 @@ def test_an_added_node_confirms_a_new_key_that_the_others_get_later(own_cluster)
     assert status_with(own_cluster, Path("new.key").read_text().strip(), 3) == 200
 
 
+@pytest.mark.parametrize("denied", ["0" * 64, "f" * 64])
+def test_a_denied_key_holds_up_no_confirmation_of_the_other(own_cluster, denied):
+    set_hash(own_cluster, 0, "monitor", denied)
+    add_node(own_cluster, own_cluster.folder)
+    mark = own_cluster.folder / "n4/marks/copied-keys"
+    eventually("the confirmation", lambda: mark.read_text().split() == [denied])
+    for index in range(3):
+        own_cluster.stop(index)
+    assert status_with(own_cluster, own_cluster.key, 3) == 200
+
+
 def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         cluster.run("cluster", "remove", "n4")

@@ -9,7 +9,7 @@
 **Fix.** The command also lists them in the new node's `marks/copied-keys`. Such a hash counts only once another node has said that it uses it, and then leaves the file.
 A node that has yet to confirm a hash gives no answer about it, so two new nodes can't vouch for each other. The monitor key had the same fault and has the same cure.
 
-A model that tested the fix found that the node stopped asking after one denial. A new key that the others got later was then refused in an outage, so it now asks every second.
+A model that tested the fix found that the node stopped asking after one denial. A new key that the others got later was then refused in an outage, so it now asks every second. It asks about both keys at once, since a denied one would otherwise hold up the other, as another model found.
 The refusal also advised deleting the file, which revived the key. And a removed node that still ran vouched for its old key, so it now gives no answer.
 
 **Tests.** `tests/test_replaced_keys.py`.

@@ -76,7 +76,7 @@ impl CopiedKeys {
 
     /// Asks without waiting for a request, so that the keys work if the node is cut off later.
     pub async fn confirm_all(&self, node: &Node) -> ! {
-        for &hash in &self.configured {
+        let keep_asking = |hash| async move {
             let mut pause = RETRY_AFTER;
             while let Err(error) = self.require_in_use(node, hash).await {
                 if error.code == ErrorCode::Unauthorized && pause != RETRY_AFTER_DENIAL {
@@ -85,7 +85,8 @@ impl CopiedKeys {
                 }
                 tokio::time::sleep(pause).await;
             }
-        }
+        };
+        futures::future::join_all(self.configured.iter().copied().map(keep_asking)).await;
         std::future::pending().await
     }
 }
