@@ -103,6 +103,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.
 - [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
 - [Cluster version 5](cluster-version-5.md): the facts that the log now records, and the rules for all of them.
+- [Cluster version 7](cluster-version-7.md): one version for the log, segments, archives and receipts of 0.9.0.
 - [Founding with an id](founding-with-an-id.md): a random id in the first log entries, and no more comparing of logs.
 - [Setup ids](setup-ids.md): a random text beside the configuration lets a node refuse both folders of another cluster.
 - [Unproven marks](unproven-marks.md): a lone voter waits unless its configuration, another node or an operator vouches for its folders.

@@ -26,6 +26,9 @@ impl Version {
     /// The rules, commands and fields that mend faults of version 5. A cluster takes it as soon as all its nodes
     /// support it.
     pub const V6: Self = Self(6);
+    /// Names each history, and holds what else `journal/cluster-version-7.md` lists. A cluster takes it as soon as all
+    /// its nodes support it.
+    pub const V7: Self = Self(7);
 }
 
 /// A log that has never recorded a version is of version 1.
@@ -51,7 +54,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V4, newest: Version::V6 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V4, newest: Version::V7 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)
