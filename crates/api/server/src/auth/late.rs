@@ -15,13 +15,14 @@ use axum::extract::{MatchedPath, RawPathParams, Request};
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use tideline_api::{ErrorBody, LATE_HEADER, POSITION_HEADER};
+use tideline_api::{ErrorBody, LATE_HEADER};
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_node::{ChangeCondition, ChangeGuard};
 use tideline_state::{ClusterState, IdHashes};
 use tokio::time::{Instant, sleep_until};
 
 use super::permissions::is_search;
+use super::place::StatedPosition;
 use crate::App;
 use crate::observe::ReadAt;
 use crate::reply::json;
@@ -46,28 +47,21 @@ struct Change {
 
 /// Runs a routed request. Thousands of searches may wait in here, so the future holds no copy of the request, as an
 /// `async fn` or a layer of its own would.
-pub fn run_unless_late(app: &Arc<App>, request: Request, next: Next) -> impl Future<Output = Response> {
+pub fn run_unless_late(
+    app: &Arc<App>,
+    request: Request,
+    next: Next,
+) -> Pin<Box<dyn Future<Output = Response> + Send>> {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    // The other routes are open to strangers, who must not learn how busy the cluster is.
-    let tells_position =
-        route.as_ref().is_some_and(|it| it.as_str().starts_with("/v1/") && it.as_str() != "/v1/sign-in");
-    let change = route.filter(|it| !request.method().is_safe() && !is_search(it.as_str()));
-    let served: Pin<Box<dyn Future<Output = Response> + Send>> = match change {
+    match route.filter(|it| !request.method().is_safe() && !is_search(it.as_str())) {
         Some(route) => Box::pin(guard(app.clone(), route, request, next)),
         None => Box::pin(next.run(request)),
-    };
-    async move {
-        let mut response = served.await;
-        if tells_position {
-            response.headers_mut().insert(POSITION_HEADER, app.node.log.cluster_state().position().0.into());
-        }
-        response
     }
 }
 
 async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Next) -> Response {
     let parameters = request.extract_parts::<RawPathParams>().await;
-    let stated = request.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let stated = request.extensions().get().map(|&StatedPosition(position)| position);
     let &ReadAt(read_at, position) = request.extensions().get().expect("every request is observed");
     let change = Arc::new(Change {
         app,
@@ -76,7 +70,7 @@ async fn guard(app: Arc<App>, route: MatchedPath, mut request: Request, next: Ne
         parameters: parameters.iter().flatten().map(|(_, value)| value.to_owned()).collect(),
         read_at,
         prompt_position: AtomicU64::new(position.0),
-        stated: stated.map(Snapshot),
+        stated,
         first_checked_at: OnceLock::new(),
         is_refused: AtomicBool::new(false),
     });

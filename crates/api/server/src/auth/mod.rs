@@ -16,6 +16,7 @@ mod keyless;
 mod late;
 mod permissions;
 mod person;
+mod place;
 mod suspension;
 
 use std::net::SocketAddr;
@@ -40,8 +41,8 @@ pub use clock::now;
 pub use copied_keys::CopiedKeys;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
-use late::run_unless_late;
 use permissions::{Permission, is_repair, is_search, outlasts_removal, required_permission};
+use place::run_at_place;
 
 use crate::App;
 use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};
@@ -108,7 +109,7 @@ pub async fn authorize(
     let destroys = suspension::destroys(method.as_str(), route.as_str());
     let is_repair = is_repair(method.as_str(), route.as_str());
     if permission == Permission::Nothing {
-        return run_unless_late(&app, request, next).await;
+        return run_at_place(&app, request, next).await;
     }
     // Requests for the cluster's status aren't logged, so that an operator can always see it.
     let audit = app.audit.as_ref().filter(|_| permission != Permission::Overview);
@@ -209,7 +210,7 @@ impl AuthenticatedRequest<'_> {
         let mut response = match entered {
             Ok(allowed) => {
                 request.extensions_mut().insert(allowed.clone());
-                let response = run_unless_late(self.app, request, next).await;
+                let response = run_at_place(self.app, request, next).await;
                 self.leave(&allowed, response)
             }
             Err(error) => {
