@@ -307,6 +307,9 @@ pub struct ArchivedKey {
     /// used before cluster version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain: Option<String>,
+    /// The answer of a load, in base64. It can be read only together with that load's request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answer: Option<String>,
 }
 object!(ArchivedKey);
 

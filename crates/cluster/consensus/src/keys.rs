@@ -1,12 +1,12 @@
-//! Reads a collection's idempotency keys for a backup. Only voters hold them.
+//! Reads a collection's idempotency keys for a backup, and a key's answer for a retry. Only voters hold them.
 
 use std::time::Duration;
 
-use tideline_model::{CollectionId, Result};
-use tideline_state::{IdempotencyHash, KeptKey};
+use tideline_model::{CollectionId, Result, Snapshot};
+use tideline_state::{Commit, IdempotencyHash, KeptAnswer, KeptKey};
 
 use crate::Log;
-use crate::message::{KeysWanted, LogRequest};
+use crate::message::{AnswerWanted, FoundAnswer, KeysWanted, LogRequest};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,6 +31,33 @@ impl Log {
             }
         }
         Err(self.no_quorum())
+    }
+
+    /// The answer that is kept with the key `name`, if it has one. A commit with that key must have had the outcome `number`.
+    pub async fn answer(&self, id: CollectionId, name: &str, number: Snapshot) -> Result<Option<KeptAnswer>> {
+        let cluster_state = self.cluster_state();
+        let inherited_keys = cluster_state.inherited_keys(cluster_state.collection_by_id(id)?, name);
+        let key = IdempotencyHash::chosen(id, name);
+        let keyed = Box::new(Commit { collection: id, key, inherited_keys, ..Commit::default() });
+        let wanted = AnswerWanted { keyed, number };
+        // The leader is the one voter that is sure to have applied the commit.
+        let (mut voters, leader) = (Vec::from_iter(self.status().voters), self.leader());
+        voters.sort_by_key(|&node| (node != self.context.me, Some(node) != leader, !self.seems_alive(node)));
+        for node in voters {
+            let found = match node == self.context.me {
+                true => Some(self.own_answer(wanted.clone()).await),
+                false => self.context.ask(node, LogRequest::Answer(wanted.clone()), TIMEOUT).await.ok(),
+            };
+            if let Some(FoundAnswer::OfKey(answer)) = found {
+                return Ok(answer);
+            }
+        }
+        Err(self.no_quorum())
+    }
+
+    pub(crate) async fn own_answer(&self, wanted: AnswerWanted) -> FoundAnswer {
+        let Some(voter) = self.voter.get() else { return FoundAnswer::UnknownKey };
+        voter.kept_answer(wanted).await.unwrap_or(FoundAnswer::UnknownKey)
     }
 
     pub(crate) async fn own_keys(&self, wanted: KeysWanted) -> Option<Vec<KeptKey>> {

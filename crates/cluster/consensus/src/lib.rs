@@ -291,6 +291,7 @@ impl Log {
                     Some(encode(&(self.relay(request, position).await, self.context.liveness.leader())))
                 }
                 LogRequest::CatchUp(request) => Some(encode(&catch_up::answer(&self.context, request).await)),
+                LogRequest::Answer(wanted) => Some(encode(&self.own_answer(wanted).await)),
                 LogRequest::Keys(wanted) => Some(encode(&self.own_keys(wanted).await)),
                 LogRequest::Forward(call) => self.context.router.handle(call).await,
                 LogRequest::Meet(membership) => {

@@ -53,6 +53,8 @@ pub enum LogRequest {
     },
     /// The reply is an `Option<Vec<KeptKey>>`.
     Keys(KeysWanted),
+    /// The reply is a [`FoundAnswer`]. It needs version 7.
+    Answer(AnswerWanted),
     /// A call to any service that goes through a relay. The node's router handles it.
     Forward(ForwardedCall),
     /// Asks for more than a `Pull` may bring. The reply is a [`CatchUpReply`].
@@ -90,6 +92,21 @@ pub struct Binding {
 
 /// The receiver's process, and its encoded reply to a [`RaftRequest`] unless that was for another process.
 pub type BoundReply = (ProcessId, Option<Bytes>);
+
+/// Asks a voter for the answer that is kept with an idempotency key, whose write is `number`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AnswerWanted {
+    /// A commit with nothing but the collection and the key's hashes.
+    pub keyed: Box<tideline_state::Commit>,
+    pub number: Snapshot,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum FoundAnswer {
+    /// The node doesn't run Raft, or has not applied the key's commit.
+    UnknownKey,
+    OfKey(Option<tideline_state::KeptAnswer>),
+}
 
 /// Asks a voter that has reached `position` for a page of a collection's idempotency keys.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use tideline_runtime::Env;
 use tideline_state::{Command, KeptKey};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::message::KeysWanted;
+use crate::message::{AnswerWanted, FoundAnswer, KeysWanted};
 use crate::recovery::Tip;
 use crate::store::Store;
 use crate::store::raft_snapshot::{self, Contents};
@@ -77,6 +77,11 @@ impl StateMachine {
         let Contents { cluster_state, keys } = &self.state.contents;
         (cluster_state.position() >= position)
             .then(|| keys.page(cluster_state, collection, after, KEYS_PER_PAGE))
+    }
+
+    pub fn answer(&self, AnswerWanted { keyed, number }: &AnswerWanted) -> FoundAnswer {
+        let Contents { cluster_state, keys } = &self.state.contents;
+        keys.answer(cluster_state, keyed, *number).map_or(FoundAnswer::UnknownKey, FoundAnswer::OfKey)
     }
 
     /// Publishes the cluster state, unless it is from before a forced recovery that this node has heard of.

@@ -289,7 +289,10 @@ impl Command {
             Self::Intend(command) => return command.rough_bytes(),
             Self::Commit(commit) | Self::Purge(commit) => {
                 let links = commit.scopes.as_ref().map_or(0, |scopes| scopes.links.len() / 2);
-                commit.parts.len() + links + commit.ids.as_ref().map_or(0, |ids| ids.bytes() / BYTES_PER_ITEM)
+                let ids = commit.ids.as_ref().map_or(0, |ids| ids.bytes());
+                commit.parts.len()
+                    + links
+                    + (ids + crate::KeptAnswer::bytes_of(&commit.answer)) / BYTES_PER_ITEM
             }
             Self::Split(crate::SplitStep::Begin { placements, .. }) => placements.len() / 8,
             Self::Split(crate::SplitStep::Chain { children, .. }) => children.len() / 2,
@@ -300,7 +303,10 @@ impl Command {
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
             Self::ReportSwept { shards, .. } => shards.len() / 3,
             Self::TrimPurged(shards) => shards.len() / 3,
-            Self::RestoreKeys { keys, .. } => keys.len() / 2,
+            Self::RestoreKeys { keys, .. } => {
+                let answers: usize = keys.iter().map(|key| crate::KeptAnswer::bytes_of(&key.answer)).sum();
+                keys.len() / 2 + answers / BYTES_PER_ITEM
+            }
             Self::AddNodes(nodes) => nodes.iter().map(|node| 1 + node.text_bytes() / BYTES_PER_ITEM).sum(),
             Self::CreateCollection { spec, .. } => spec.schema.attributes.len(),
             Self::BeginRestore { spec, key_ends, .. } => spec.schema.attributes.len() + key_ends.len(),

@@ -49,6 +49,10 @@ pub struct Commit {
     /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with
     /// patches needs this, because each try gives the patches new salts and so has another digest.
     pub fingerprint: Option<Digest>,
+    /// What is remembered with the idempotency key for every try to answer, from version 7 on. A commit that has this
+    /// and no parts only takes its key, and gets the number of the collection's last write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answer: Option<KeptAnswer>,
     /// Overrides [`crate::ShardState::MAX_PENDING`], so that a simulation can reach that limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pending: Option<usize>,
@@ -144,8 +148,24 @@ impl IdempotencyHash {
     }
 }
 
-/// What the log remembers of one idempotency key, on its way to or from an archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The answer to a request, in a form that only the request's own handler reads.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptAnswer(pub Arc<serde_bytes::ByteBuf>);
+
+impl KeptAnswer {
+    pub const MAX_BYTES: usize = 256 << 10;
+
+    pub fn new(bytes: Vec<u8>) -> Self {
+        Self(Arc::new(bytes.into()))
+    }
+
+    pub(crate) fn bytes_of(answer: &Option<Self>) -> usize {
+        answer.as_ref().map_or(0, |it| it.0.len())
+    }
+}
+
+/// What the log remembers of one idempotency key, on its way to or from an archive, or to a retry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeptKey {
     pub hash: IdempotencyHash,
     /// The first half of the write's fingerprint or digest.
@@ -157,6 +177,9 @@ pub struct KeptKey {
     /// archive holds that write. Keys have it from version 5 on, unless it is zero.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain: Option<std::num::NonZero<u64>>,
+    /// See [`Commit::answer`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answer: Option<KeptAnswer>,
 }
 
 /// The first half of a digest. Voters hold a whole day's keys in memory, and 128 bits are enough.

@@ -7,13 +7,13 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_bytes::ByteArray;
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 
 use crate::commit::shorten;
 use crate::tickets::TicketTable;
-use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptKey, Outcome, Ticket};
+use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, Outcome, Ticket};
 
 /// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -36,19 +36,33 @@ pub struct IdempotencyTable {
     /// The commands whose [`Command::Intend`] has been applied, and which have no outcome yet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     intents: Vec<(Ticket, Arc<Command>)>,
+    /// The memory that the keys' answers take, by the tick at which they end.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    answer_bytes: BTreeMap<u64, u64>,
 }
 
 type Keys = BTreeMap<IdempotencyHash, KeyedWrite>;
 type KeysByCollection = BTreeMap<CollectionId, Keys>;
 
-/// The first half of a write's fingerprint or digest, its number, and [`KeptKey::chain`]. It is a tuple to
-/// save the bytes of tags. Before version 5 it has only the first two, as release 0.6.0 expects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The first half of a write's fingerprint or digest, its number, [`KeptKey::chain`] and [`Commit::answer`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 struct KeyedWrite(
     ByteArray<16>,
     Snapshot,
-    #[serde(default, skip_serializing_if = "Option::is_none")] Option<NonZero<u64>>,
+    #[serde(default)] Option<NonZero<u64>>,
+    #[serde(default)] Option<KeptAnswer>,
 );
+
+/// It is a tuple, to save the bytes of tags, and ends with the last field that it has, as earlier releases expect.
+impl Serialize for KeyedWrite {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self(digest, number, None, None) => (digest, number).serialize(serializer),
+            Self(digest, number, chain, None) => (digest, number, chain).serialize(serializer),
+            Self(digest, number, chain, answer) => (digest, number, chain, answer).serialize(serializer),
+        }
+    }
+}
 
 /// The digest of a restored key whose write the history may or may not hold.
 const IN_DOUBT: [u8; 16] = [u8::MAX; 16];
@@ -101,6 +115,9 @@ impl IdempotencyTable {
         if let Command::Commit(commit) | Command::Purge(commit) = command {
             match self.recall(state, commit) {
                 Some(outcome) => return outcome,
+                None if commit.answer.is_some() && commit.parts.is_empty() => {
+                    return self.take_key(state, commit);
+                }
                 None => state.check_scope_links(commit)?,
             }
         }
@@ -125,11 +142,22 @@ impl IdempotencyTable {
                         false => generation.expires <= at,
                     };
                     !(generation.is_old(state) && has_expired)
-                })
+                });
+                let ends = Vec::from_iter(self.groups().map(|(end, _)| end));
+                self.answer_bytes.retain(|end, _| ends.contains(end));
             }
             _ => {}
         }
         Ok(effective)
+    }
+
+    /// A request that has written nothing leaves the collection's snapshot where it is.
+    fn take_key(&mut self, state: &ClusterState, commit: &Commit) -> Outcome {
+        let collection = state.collection_by_id(commit.collection)?;
+        collection.require_whole()?;
+        state.check_commit(commit)?;
+        self.remember(state, commit, collection.last_write);
+        Ok(collection.last_write)
     }
 
     fn intend(&mut self, command: &Arc<Command>) {
@@ -157,10 +185,28 @@ impl IdempotencyTable {
         const BYTES_PER_KEY: u64 = 100;
         let older = self.generations.iter().map(|generation| &generation.writes);
         let all = self.groups().flat_map(|(_, group)| group.values()).chain(older);
-        all.map(|keys| BYTES_PER_KEY * keys.len() as u64).sum()
+        all.map(|keys| BYTES_PER_KEY * keys.len() as u64).chain(self.answer_bytes.values().copied()).sum()
     }
 
-    /// The first `count` keys of the collection's writes whose hashes come after `after`, for an archive.
+    fn count_answer(&mut self, end: u64, answer: &Option<KeptAnswer>) {
+        const BYTES_AROUND_AN_ANSWER: u64 = 64;
+        if let Some(answer) = answer {
+            *self.answer_bytes.entry(end).or_default() += BYTES_AROUND_AN_ANSWER + answer.0.len() as u64;
+        }
+    }
+
+    /// The answer that is kept with the key of `commit`, if it has one. It is `None` unless that key's write is `number`.
+    pub fn answer(
+        &self,
+        state: &ClusterState,
+        commit: &Commit,
+        number: Snapshot,
+    ) -> Option<Option<KeptAnswer>> {
+        self.find(state, commit).filter(|write| write.1 == number).map(|write| write.3.clone())
+    }
+
+    /// The first `count` keys of the collection's writes whose hashes come after `after`, for an archive. They are fewer
+    /// if their answers are large.
     pub fn page(
         &self,
         state: &ClusterState,
@@ -171,18 +217,35 @@ impl IdempotencyTable {
         let mut page = BTreeMap::new();
         for (end, keys, through) in self.keys_of(state, collection) {
             let later = keys.range((after.map_or(Unbounded, Excluded), Unbounded));
-            for (&hash, &KeyedWrite(digest, number, chain)) in later.filter(|(_, write)| write.1 <= through) {
+            for (&hash, KeyedWrite(digest, number, chain, answer)) in
+                later.filter(|(_, write)| write.1 <= through)
+            {
                 if page.len() == count && page.last_key_value().is_some_and(|(last, _)| *last < hash) {
                     break;
                 }
                 let ticks_left = end.saturating_sub(state.ticks());
-                page.insert(hash, KeptKey { hash, digest: *digest, number, ticks_left, chain });
+                page.insert(
+                    hash,
+                    KeptKey {
+                        hash,
+                        digest: **digest,
+                        number: *number,
+                        ticks_left,
+                        chain: *chain,
+                        answer: answer.clone(),
+                    },
+                );
                 if page.len() > count {
                     page.pop_last();
                 }
             }
         }
-        page.into_values().collect()
+        let mut bytes = 0;
+        let has_room = |key: &KeptKey| {
+            bytes += KeptAnswer::bytes_of(&key.answer);
+            bytes <= KeptAnswer::MAX_BYTES
+        };
+        page.into_values().take_while(has_room).collect()
     }
 
     /// Each group of keys that end together, with the tick at which they do.
@@ -205,14 +268,12 @@ impl IdempotencyTable {
         })
     }
 
-    fn find(&self, state: &ClusterState, commit: &Commit) -> Option<KeyedWrite> {
+    fn find<'a>(&'a self, state: &'a ClusterState, commit: &Commit) -> Option<&'a KeyedWrite> {
         let mut hashes = once((commit.key, Snapshot(u64::MAX))).chain(commit.inherited_keys.iter().copied());
         hashes.find_map(|(hash, through)| {
             let older = self.generations.iter().map(|generation| (&generation.writes, through));
             let newer = self.keys_of(state, commit.collection).map(|(_, keys, through)| (keys, through));
-            older
-                .chain(newer)
-                .find_map(|(keys, through)| keys.get(&hash).copied().filter(|it| it.1 <= through))
+            older.chain(newer).find_map(|(keys, through)| keys.get(&hash).filter(|it| it.1 <= through))
         })
     }
 
@@ -221,18 +282,20 @@ impl IdempotencyTable {
             // Rounding up to whole generations keeps the groups few.
             let ticks_left = key.ticks_left.min(TICKS_KEPT + TICKS_IN_GENERATION);
             let end = (state.ticks() + ticks_left).next_multiple_of(TICKS_IN_GENERATION);
+            let answer = key.answer.clone().filter(|_| state.version() >= Version::V7);
+            self.count_answer(end, &answer);
             let group = Arc::make_mut(self.restored.entry(end).or_default());
             let chain = key.chain.filter(|_| state.version() >= Version::V5);
             group
                 .entry(collection)
                 .or_default()
-                .insert(key.hash, KeyedWrite(key.digest.into(), key.number, chain));
+                .insert(key.hash, KeyedWrite(key.digest.into(), key.number, chain, answer));
         }
     }
 
     /// The outcome for a commit whose key is known. It is a conflict if the key was used for a different write.
     fn recall(&self, state: &ClusterState, commit: &Commit) -> Option<Outcome> {
-        let KeyedWrite(digest, number, _) = self.find(state, commit)?;
+        let &KeyedWrite(digest, number, ..) = self.find(state, commit)?;
         if *digest == shorten(commit.fingerprint.unwrap_or(commit.digest)) {
             return Some(Ok(number));
         }
@@ -262,6 +325,8 @@ impl IdempotencyTable {
         let collection = state.collections.get(&commit.collection).filter(|_| state.version() >= Version::V5);
         let chain = collection.and_then(|it| NonZero::new(u64::from_be_bytes(*it.chain.0.first_chunk()?)));
         let digest = shorten(commit.fingerprint.unwrap_or(commit.digest));
-        keys.insert(commit.key, KeyedWrite(digest.into(), number, chain));
+        keys.insert(commit.key, KeyedWrite(digest.into(), number, chain, commit.answer.clone()));
+        let end = newest.ends_at_tick + TICKS_KEPT;
+        self.count_answer(end, &commit.answer);
     }
 }

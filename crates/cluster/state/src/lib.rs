@@ -52,7 +52,9 @@ pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Orig
 pub use command::{
     CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,
 };
-pub use commit::{AttributeBits, Commit, IdBits, IdempotencyHash, KeptKey, PartCopies, ScopeLinks};
+pub use commit::{
+    AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
+};
 pub use credentials::{ApiKey, COPIED_KEYS_MARK, Safeguard, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};

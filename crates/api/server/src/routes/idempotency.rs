@@ -7,10 +7,11 @@ use std::time::SystemTime;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::Deserialize;
 use tideline_api::{ArchivedKey, Done, IdempotencyKeys, parse};
 use tideline_model::{CollectionId, Error, Result};
-use tideline_state::{IdempotencyHash, KeptKey, TICK_INTERVAL};
+use tideline_state::{IdempotencyHash, KeptAnswer, KeptKey, TICK_INTERVAL};
 use utoipa::IntoParams;
 
 use super::Shared;
@@ -70,21 +71,29 @@ pub async fn restore(
     if numbers.any(|number| number > MAX_NUMBER) {
         return Err(Error::invalid(format!("the numbers in a page are at most {MAX_NUMBER}")).into());
     }
-    let keys = keys.iter().map(kept).collect::<Result<_>>()?;
+    let keys: Vec<_> = keys.iter().map(kept).collect::<Result<_>>()?;
+    let most = KeptAnswer::MAX_BYTES;
+    if keys.iter().flat_map(|key| &key.answer).map(|answer| answer.0.len()).sum::<usize>() > most {
+        return Err(Error::invalid(format!("the answers in a page take at most {most} bytes")).into());
+    }
     app.node.restore_idempotency_keys(&name, salts.into_iter().map(CollectionId).collect(), keys).await?;
     Ok(json(&Done {}))
 }
 
-fn archived(KeptKey { hash, digest, number, ticks_left, chain }: KeptKey) -> ArchivedKey {
+fn archived(KeptKey { hash, digest, number, ticks_left, chain, answer }: KeptKey) -> ArchivedKey {
     let ends_at = now() + ticks_left * TICK_INTERVAL.as_secs();
     let chain = chain.map(|chain| format!("{chain:016x}"));
-    ArchivedKey { hash: to_hex(hash.0), digest: to_hex(digest), number, ends_at, chain }
+    let answer = answer.map(|answer| BASE64_STANDARD.encode(&answer.0[..]));
+    ArchivedKey { hash: to_hex(hash.0), digest: to_hex(digest), number, ends_at, chain, answer }
 }
 
 fn kept(key: &ArchivedKey) -> Result<KeptKey> {
     let chain = key.chain.as_ref().map(|digits| u64::from_str_radix(digits, 16)).transpose();
     let chain = chain.map_err(|_| Error::invalid("the chain of a key is 16 hex digits"))?;
+    let answer = key.answer.as_ref().map(|text| BASE64_STANDARD.decode(text)).transpose();
+    let answer = answer.map_err(|_| Error::invalid("the answer of a key is in base64"))?;
     Ok(KeptKey {
+        answer: answer.map(KeptAnswer::new),
         hash: IdempotencyHash(from_hex(&key.hash)?),
         digest: from_hex(&key.digest)?,
         number: key.number,

@@ -13,7 +13,7 @@ use tideline_state::{Command, Health, KeptKey};
 use tokio::time::sleep;
 
 use super::{Voter, metrics};
-use crate::message::KeysWanted;
+use crate::message::{AnswerWanted, FoundAnswer, KeysWanted};
 use crate::state_machine::Raft;
 use crate::store::Image;
 
@@ -33,6 +33,10 @@ impl Voter {
     /// Returns `None` if this node doesn't run Raft, or is behind the asker.
     pub async fn keys(&self, wanted: KeysWanted) -> Option<Vec<KeptKey>> {
         self.raft()?.with_state_machine(move |it| Box::pin(async move { it.keys(wanted) })).await.ok()?
+    }
+
+    pub async fn kept_answer(&self, wanted: AnswerWanted) -> Option<FoundAnswer> {
+        self.raft()?.with_state_machine(move |it| Box::pin(async move { it.answer(&wanted) })).await.ok()
     }
 
     /// Fails with `memory_full` if the commands would add keys, and the keys have filled a voter. None may

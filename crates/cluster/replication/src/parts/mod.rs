@@ -118,10 +118,11 @@ pub(crate) struct ShardChanges {
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
-    /// This and the next three fields are explained in [`tideline_state::Commit`].
+    /// This and the next four fields are explained in [`tideline_state::Commit`].
     pub ids: Option<IdHashes>,
     pub patched: Option<AttributeBits>,
     pub fingerprint: Option<Digest>,
+    pub answer: Option<tideline_state::KeptAnswer>,
     pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
     /// The parts in the order of their shards, each with the digest of its changes and a summary of their ids.
     pub parts: Vec<(Part, (Digest, Option<IdBits>))>,

@@ -17,7 +17,9 @@ use futures::stream::FuturesUnordered;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Version, Write};
 use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Purpose};
 use tideline_scheduler::{RequestContext, charged};
-use tideline_state::{ClusterState, Command, Commit, IdHashes, IdempotencyHash, PartCopies, Refusal};
+use tideline_state::{
+    ClusterState, Command, Commit, IdHashes, IdempotencyHash, KeptAnswer, PartCopies, Refusal,
+};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use self::calls::Call;
@@ -41,12 +43,14 @@ pub struct IdempotencyKey<'a> {
     name: &'a str,
     /// See [`Commit::fingerprint`].
     fingerprint: Option<Digest>,
+    /// See [`Commit::answer`].
+    answer: Option<&'a KeptAnswer>,
 }
 
 impl<'a> IdempotencyKey<'a> {
     /// The key of a write that is the same on every try.
     pub fn new(name: &'a str) -> Self {
-        Self { name, fingerprint: None }
+        Self { name, fingerprint: None, answer: None }
     }
 
     /// The key of a write that differs from try to try, although the `request` that it is made from doesn't.
@@ -54,7 +58,12 @@ impl<'a> IdempotencyKey<'a> {
     /// The name is hashed into the fingerprint. Otherwise anyone who could read the log could confirm a guess
     /// at the request's content.
     pub fn for_request(name: &'a str, request: Digest) -> Self {
-        Self { name, fingerprint: Some(Digest::of_fields([name.as_bytes(), &request.0])) }
+        Self { name, fingerprint: Some(Digest::of_fields([name.as_bytes(), &request.0])), answer: None }
+    }
+
+    /// If this try takes the key, the log keeps `answer` with it. That needs version 7.
+    pub fn with_answer(self, answer: &'a KeptAnswer) -> Self {
+        Self { answer: Some(answer), ..self }
     }
 }
 
@@ -173,7 +182,8 @@ impl Replication {
             validate(&collection.schema, write).map(|write| Split::new(&collection, write, salt, version))
         };
         let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
-        let split = Split { fingerprint: key.and_then(|key| key.fingerprint), inherited_keys, ..split };
+        let (fingerprint, answer) = key.map_or((None, None), |key| (key.fingerprint, key.answer.cloned()));
+        let split = Split { fingerprint, answer, inherited_keys, ..split };
         let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
         let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
             Some(key) => self.commit_once(id, &split, key, check, &mut group).await?,
@@ -402,6 +412,7 @@ impl Replication {
             purges: split.purges,
             patched: split.patched,
             fingerprint: split.fingerprint,
+            answer: split.answer.clone(),
             ..Commit::default()
         })
     }

@@ -199,12 +199,12 @@ fn keys_have_their_chains_from_version_5_on_also_when_they_are_restored() {
         story.write_on(&[1]).unwrap();
         let chain = std::num::NonZero::new(u64::from_be_bytes(*story.cases().chain.0.first_chunk().unwrap()));
         let page = |story: &Story| story.keys.page(&story.state, story.cases().id, None, 9);
-        let [key] = page(&story)[..] else { panic!("one key") };
+        let [key] = &page(&story)[..] else { panic!("one key") };
         assert_eq!(key.chain, chain.filter(|_| version == Version::V5));
 
         story.log(&Command::DropCollection(story.cases().id)).unwrap();
         story.log(&beginning(&story, origin())).unwrap();
-        let (collection, keys) = (story.cases().id, vec![KeptKey { chain, ..key }]);
+        let (collection, keys) = (story.cases().id, vec![KeptKey { chain, ..key.clone() }]);
         story.log(&Command::RestoreKeys { collection, salts: Vec::new(), keys }).unwrap();
         assert_eq!(page(&story)[0].chain, key.chain);
         story.log(&Command::DropCollection(collection)).unwrap();
