@@ -1,7 +1,9 @@
 """An archive that is ahead of its cluster, because the cluster's log has gone back since the backup."""
 
+import os
 import shutil
 import signal
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -27,12 +29,19 @@ def restart(cluster, meanwhile):
     cluster.wait_until_ready()
 
 
-def go_back(cluster):
-    def put_back():
-        shutil.rmtree(cluster.folder / "n1")
-        shutil.copytree("earlier", cluster.folder / "n1")
+def put_back(cluster):
+    shutil.rmtree(cluster.folder / "n1")
+    shutil.copytree("earlier", cluster.folder / "n1")
 
-    restart(cluster, put_back)
+
+def forget_places():
+    shutil.rmtree(Path(os.environ["XDG_STATE_HOME"], "tideline/places"), ignore_errors=True)
+
+
+def go_back(cluster):
+    """The command line's user gives up the lost writes too, as the runbook says."""
+    restart(cluster, lambda: put_back(cluster))
+    forget_places()
 
 
 def require_writes_to_outlast_a_restore(case):

@@ -97,6 +97,7 @@ def test_a_resume_sends_again_what_the_cluster_has_lost_meanwhile(tmp_path, late
         restart(cluster, lambda: shutil.copytree(cluster.folder / "n1", "earlier"))
         stop_after(cluster, cases, RECORDS, 20)
         go_back(cluster)
+        cases = cluster.client().collection("cases")
         for _ in range(later_writes):
             cases.write(delete=["absent"])
         assert resume(cluster, cases)["inserted"] == 60 and texts(cases) == as_texts(RECORDS)

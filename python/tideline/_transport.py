@@ -4,11 +4,13 @@ import copy
 import json
 import os
 import random
+import re
 import ssl
+import threading
 import time
 import uuid
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date
 from functools import cache, lru_cache
 from itertools import chain
@@ -25,6 +27,8 @@ DEFAULT_URL = "http://127.0.0.1:7700"
 PLACEHOLDER = uuid.uuid4().hex
 GROUP_HEADER = "Tideline-Group"
 POSITION_HEADER = "Tideline-Position"
+#: A position in the log, perhaps with the names of that log and of its moment.
+PLACE = re.compile(r"[0-9]+(\.\w+\.\w+)?")
 #: A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
 RESENDS_IF_LATE = 3
 FIRST_PAUSE_S = 0.05
@@ -45,15 +49,24 @@ class Nodes:
     current: int
     has_connected: bool = False
     has_answered: bool = False
-    #: The last position of the log that a node has given. Until then it is one from before any change.
-    position: str | None = "0"
+    #: The highest place in the log that a node has given. Until then it is one from before any change.
+    position: str = "0"
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def note_answer(self, sent: str, given: str) -> None:
+        """A node gives a place of another log only if that replaces the log of the one that was `sent`."""
+        with self.lock:
+            if _log_of(given) == _log_of(self.position):
+                self.position = max(self.position, given, key=lambda place: int(place.partition(".")[0]))
+            elif _log_of(sent) == _log_of(self.position):
+                self.position = given
 
 
 @dataclass
 class Dating:
     """The position with which a request was last sent. A write keeps it once a try may have taken effect."""
 
-    position: str | None = None
+    position: str = "0"
     sent_at: float = 0
     is_in_doubt: bool = False
 
@@ -177,13 +190,16 @@ class Transport:
             status, headers, reply = await self.io.request(method, url, dated, content, timeout_s)
             self._nodes.has_answered = True
             newer, age_s = _lateness(reply) if status == 429 else (None, 0)
-            self._nodes.position = newer or headers.get(POSITION_HEADER) or self._nodes.position
+            place = headers.get(POSITION_HEADER, "")
+            # A gateway may have dropped the header.
+            place = place if PLACE.fullmatch(place) else newer or dating.position
+            self._nodes.note_answer(dating.position, place)
             if newer is None:
                 break
             # A new collection of the same name doesn't know the first try's idempotency key.
             if dating.is_in_doubt and age_s <= time.monotonic() - dating.sent_at:
                 raise Conflict("the collection may have been dropped since the first try")
-            dating.position = newer
+            dating.position = place
         return status, reply, headers.get("tideline-fingerprint")
 
     async def _send(
@@ -207,6 +223,10 @@ class Transport:
             )
         except (ValueError, LookupError, TypeError) as fault:
             raise NoAnswer(f"status {status} from {url}, but not from a node") from fault
+
+
+def _log_of(place: str) -> list[str]:
+    return place.split(".")[1:2]
 
 
 def _lateness(refusal: bytes) -> tuple[str | None, float]:

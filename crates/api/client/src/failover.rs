@@ -1,15 +1,17 @@
 //! Retries and failover. Reads and writes with an idempotency key are repeated on one node after another. Any other
 //! change goes to a node that answers, and is never repeated once it may have taken effect.
 
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
-use tideline_model::{Error, ErrorCode};
+use tideline_model::{Error, ErrorCode, Place};
 use tokio::time::{sleep, timeout};
 
+use crate::witness::Witness;
 use crate::{Client, Failure, Result};
 
 /// A node is sent a change that can't be repeated only if it has just answered within this time.
@@ -112,9 +114,17 @@ pub struct Failover {
 impl Failover {
     pub fn new(nodes: Vec<Client>) -> Self {
         assert!(!nodes.is_empty(), "there is a node to ask");
-        let position = nodes[0].position.clone();
-        let nodes = nodes.into_iter().map(|node| Client { position: position.clone(), ..node }).collect();
+        let witness = nodes[0].witness.clone();
+        let nodes = nodes.into_iter().map(|node| Client { witness: witness.clone(), ..node }).collect();
         Self { nodes, current: Arc::default(), has_connected: Arc::default() }
+    }
+
+    /// Keeps in `folder` how far it has seen the log come, and goes on from what it finds there for these nodes.
+    pub fn remembering_in(self, folder: &Path) -> Self {
+        let witness = Arc::new(Witness::saved_in(folder, self.nodes.iter().map(|it| &it.node)));
+        let nodes =
+            self.nodes.iter().map(|node| Client { witness: witness.clone(), ..node.clone() }).collect();
+        Self { nodes, ..self }
     }
 
     /// Repeats `send` for up to two minutes while its failure is retryable. It gives up at once if
@@ -199,14 +209,14 @@ impl Failover {
         &self,
         send: impl Fn(Client) -> F,
         may_go_on: impl Fn(&Failure) -> bool,
-        in_doubt_since: &OnceLock<(u64, Instant)>,
+        in_doubt_since: &OnceLock<(Place, Instant)>,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let (first, mut reason) = (self.current.load(Relaxed), None);
         for place in (first..self.nodes.len()).chain(0..first) {
-            let sent = (self.nodes[place].position.load(Relaxed), Instant::now());
+            let sent = (self.nodes[place].witness.place(), Instant::now());
             let dated = |node| send(Client { in_doubt_since: in_doubt_since.get().copied(), ..node });
             let outcome = self.ask_at(place, dated).await;
             if outcome.as_ref().is_err_and(Failure::leaves_doubt) {

@@ -10,10 +10,10 @@ mod failover;
 mod protocol;
 mod request;
 mod retention;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tideline_api::{EmbedRequest, EmbedResponse};
 
@@ -28,12 +28,15 @@ pub use tideline_api::{
     BatchRequest, BatchResponse, ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings,
     LoadRequest, LoadResponse, PatchRequest, PatchResponse, Receipt, SearchOptions, Secret,
 };
-use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
+use tideline_model::{
+    Answer, AttributeKind, DocId, Document, Error, ErrorCode, Place, Search, Snapshot, Write,
+};
 
 pub use crate::failover::{Failover, retry};
 use crate::protocol::Connections;
 pub use crate::protocol::Protocol;
 use crate::request::Request;
+use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -90,8 +93,8 @@ pub struct Client {
     user: Option<String>,
     group: Option<String>,
     timeout: Duration,
-    position: Arc<AtomicU64>,
-    in_doubt_since: Option<(u64, std::time::Instant)>,
+    witness: Arc<Witness>,
+    in_doubt_since: Option<(Place, std::time::Instant)>,
 }
 
 impl Client {
@@ -106,7 +109,7 @@ impl Client {
             user: None,
             group: None,
             timeout: DEFAULT_TIMEOUT,
-            position: Arc::default(),
+            witness: Arc::default(),
             in_doubt_since: None,
         })
     }
@@ -395,7 +398,7 @@ impl Client {
         let is_keyed = matches!(segments, ["v1", "collections", _, "write" | "load" | "patch"]);
         Request {
             builder,
-            position: self.position.clone(),
+            witness: self.witness.clone(),
             in_doubt_since: self.in_doubt_since.filter(|_| is_keyed),
         }
     }

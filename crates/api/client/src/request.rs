@@ -1,14 +1,14 @@
 //! A request that says which position of the log its client has seen, so that a node can tell if it is late.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use reqwest::{Body, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use tideline_api::{ErrorBody, POSITION_HEADER};
-use tideline_model::{Error, ErrorCode};
+use tideline_model::{Error, ErrorCode, Place, Snapshot};
 
+use crate::witness::Witness;
 use crate::{Failure, Result};
 
 /// A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
@@ -16,10 +16,9 @@ const RESENDS_IF_LATE: usize = 3;
 
 pub(crate) struct Request {
     pub builder: RequestBuilder,
-    /// The last position that a node has given to this client or its clones. At first it is 0, which is before any change.
-    pub position: Arc<AtomicU64>,
+    pub witness: Arc<Witness>,
     /// The position and the time of an earlier try that may have taken effect.
-    pub in_doubt_since: Option<(u64, Instant)>,
+    pub in_doubt_since: Option<(Place, Instant)>,
 }
 
 impl Request {
@@ -45,14 +44,14 @@ impl Request {
 
     /// Fails unless the status is 200.
     pub async fn send(self) -> Result<Response> {
-        let Self { mut builder, position, mut in_doubt_since } = self;
+        let Self { mut builder, witness, mut in_doubt_since } = self;
         let mut resends = 0..RESENDS_IF_LATE;
         loop {
             let copy = resends.next().and_then(|_| builder.try_clone());
-            let seen = in_doubt_since.map_or(position.load(Relaxed), |(seen, _)| seen);
-            let response = builder.header(POSITION_HEADER, seen).send().await?;
+            let seen = in_doubt_since.map_or(witness.place(), |(seen, _)| seen);
+            let response = builder.header(POSITION_HEADER, seen.to_string()).send().await?;
             let given = response.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-            given.inspect(|&given| position.store(given, Relaxed));
+            given.inspect(|&given| witness.note_answer(seen, given));
             if response.status() == StatusCode::OK {
                 return Ok(response);
             }
@@ -66,7 +65,9 @@ impl Request {
             let Some((newer, copy)) = refusal.error.position.zip(copy) else {
                 return Err(Failure::Refused(refusal.into()));
             };
-            position.store(newer, Relaxed);
+            // A gateway may have dropped the header.
+            let newer = given.unwrap_or(Place::bare(Snapshot(newer)));
+            witness.note_answer(seen, newer);
             in_doubt_since = in_doubt_since.map(|(_, sent)| (newer, sent));
             builder = copy;
         }

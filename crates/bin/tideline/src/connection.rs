@@ -6,6 +6,8 @@ use anyhow::Result;
 use tideline_cli::Login;
 use tideline_client::Failover;
 
+use crate::records::backups_made::state_folder;
+
 pub const DEFAULT_PORT: u16 = 7700;
 /// A node allows a search 30 seconds by default, so a node that is silent for longer than this has
 /// failed.
@@ -34,6 +36,7 @@ impl ConnectionArguments {
 
     fn with_timeout(&self, timeout: Duration) -> Result<Failover> {
         let client = |url| Ok(self.login.client(url)?.with_timeout(timeout));
-        Ok(Failover::new(self.url.split(',').map(client).collect::<Result<_>>()?))
+        let nodes = Failover::new(self.url.split(',').map(client).collect::<Result<_>>()?);
+        Ok(state_folder().iter().fold(nodes, |nodes, folder| nodes.remembering_in(&folder.join("places"))))
     }
 }

@@ -6,6 +6,7 @@
 
 mod holds;
 mod load;
+mod places;
 mod preconditions;
 mod retention;
 mod scope_chains;

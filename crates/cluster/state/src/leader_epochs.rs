@@ -8,13 +8,15 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Lineage, Snapshot, Version};
+use tideline_model::{Digest, HistoryTag, Lineage, Place, Snapshot, Version};
 
 use crate::moment::{ClusterId, LeaderEpoch, LeaderEpochs, LogPlace, Moment};
 use crate::{ClusterState, Collection, PendingWrite};
 
 /// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
 const LEADER_EPOCHS_KEPT: usize = 1024;
+/// Raft's terms have room for no more.
+const MAX_LINEAGES: u64 = 256;
 
 impl ClusterState {
     /// It is `None` until the cluster has reached version 4.
@@ -70,6 +72,32 @@ impl ClusterState {
     pub fn has_lost(&self, lineage: Lineage, place: LogPlace) -> bool {
         place.cluster == self.cluster_id()
             && (place.lineage > lineage || place.lineage == lineage && !self.includes(place.moment))
+    }
+
+    /// This state's place as clients are told it. It is bare until version 7, since an older node reads only that.
+    pub fn place(&self, lineage: Lineage) -> Place {
+        let cluster = self.cluster_id().filter(|_| self.version >= Version::V7);
+        let tag = |cluster| HistoryTag {
+            log: cluster_tag(cluster).wrapping_add(lineage.0.into()),
+            moment: moment_tag(cluster, self.moment()),
+        };
+        Place { position: self.position, history: cluster.map(tag) }
+    }
+
+    /// How much of this history, which is of `lineage`, a client has seen that states `place`. Returns `None` if the
+    /// history lacks the place. One that an operator has left behind, by a force or with its whole cluster, gives 0.
+    pub fn locate(&self, lineage: Lineage, Place { position, history }: Place) -> Option<Snapshot> {
+        let Some(tag) = history else { return (position <= self.position).then_some(position) };
+        let cluster = self.cluster_id()?;
+        let (stated, own) = (tag.log.wrapping_sub(cluster_tag(cluster)), u64::from(lineage.0));
+        let is_same = |moment| moment_tag(cluster, moment) == tag.moment && self.includes(moment);
+        // Beyond the leader epochs that are kept, only a place of this very lineage gets the benefit of the doubt.
+        let is_included =
+            position <= self.position && self.moment_at(position).map_or(stated == own, is_same);
+        if is_included && stated <= own {
+            return Some(position);
+        }
+        (!(own..MAX_LINEAGES).contains(&stated)).then_some(Snapshot(0))
     }
 
     /// The moment at which a write in one of the collection's queues was committed. For a batch that was restored
@@ -129,6 +157,20 @@ impl ClusterState {
     }
 }
 
+fn cluster_tag(cluster: ClusterId) -> u64 {
+    tag_of(&[cluster.0])
+}
+
+/// It changes with each position, so that a client can't see elections in it.
+fn moment_tag(cluster: ClusterId, moment: Moment) -> u64 {
+    tag_of(&[cluster.0, moment.leader_epoch.map_or(0, |it| it.0), moment.position.0])
+}
+
+fn tag_of(words: &[u64]) -> u64 {
+    let digest = Digest::of_each(words.iter(), |word, bytes| bytes.extend(word.to_le_bytes()));
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -153,6 +195,40 @@ mod tests {
         assert!(!history([(2, 1), (5, 2)]).contradicts(seen));
         assert!(history([(2, 1), (5, 2), (9, 3)]).contradicts(seen));
         assert!(history([(8, 1)]).contradicts(seen));
+    }
+
+    fn place_in(mut state: ClusterState, lineage: u32) -> Place {
+        state.version = Version::V7;
+        state.place(Lineage(lineage))
+    }
+
+    #[test]
+    fn a_place_is_lacked_unless_the_history_has_it_or_an_operator_has_left_it_behind() {
+        let seen = place_in(history([(2, 1), (5, 2)]), 1);
+        let locate = |state: ClusterState, lineage| state.locate(Lineage(lineage), seen).map(|it| it.0);
+        assert_eq!(locate(history([(2, 1), (5, 2), (9, 3)]), 1), Some(5));
+        assert_eq!(locate(history([(2, 1), (5, 2), (9, 3)]), 2), Some(5));
+        for went_back in [vec![(2, 1)], vec![(2, 1), (5, 7)], vec![(2, 1), (4, 7), (9, 8)]] {
+            assert_eq!([0, 1, 2].map(|it| locate(history(went_back.clone()), it)), [None, None, Some(0)]);
+        }
+        assert_eq!(locate(history([(2, 9)]), 0), Some(0), "another cluster");
+        assert_eq!(locate(ClusterState::default(), 0), None, "a node that has yet to read the log");
+    }
+
+    #[test]
+    fn a_place_is_bare_before_version_7_and_then_shows_no_election() {
+        let state = history([(2, 1)]);
+        assert_eq!(state.place(Lineage(0)), Place::bare(Snapshot(2)));
+        assert_eq!(
+            [2, 3].map(|it| state.locate(Lineage(0), Place::bare(Snapshot(it)))),
+            [Some(Snapshot(2)), None]
+        );
+        let mut later = state.clone();
+        later.apply(Snapshot(3), &Command::Tick(1)).unwrap();
+        let [first, ticked, elected] =
+            [state, later, history([(2, 1), (3, 2)])].map(|it| place_in(it, 0).history.unwrap());
+        assert!(first.log == ticked.log && first.log == elected.log);
+        assert!(first.moment != ticked.moment && first.moment != elected.moment);
     }
 
     #[test]

@@ -29,6 +29,7 @@ mod nesting;
 mod passage;
 mod past;
 mod patch;
+mod place;
 mod query;
 mod rank;
 mod report;
@@ -72,6 +73,7 @@ pub use like::Like;
 pub use passage::{BestPassage, Passage};
 pub use past::PastQuery;
 pub use patch::{Edit, Operation, Patch, Salt};
+pub use place::{HistoryTag, Place};
 pub use query::{
     Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking,
     RankingKind, Rrf, Search, TextQuery, Weights,

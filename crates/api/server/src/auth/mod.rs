@@ -77,8 +77,9 @@ pub fn header_parameters(method: &str, route: &str) -> Vec<Parameter> {
          and the key's share of the cluster's time is divided equally among its users. It grants nothing."
     );
     let group = "With a token, the one group of the person's to act as.";
-    let position = "The last answer's header of this name, or 0 at first. A change that may be older than one which it \
-                    would undo is refused, with the header `Tideline-Late`.";
+    let position = "The last answer's header of this name, or 0 at first. A cluster that has gone back to before it answers \
+                    `conflict`. A change that may be older than one which it would undo is refused, with the header \
+                    `Tideline-Late`.";
     let parameter = |name: &str, description: &str, max_bytes| {
         ParameterBuilder::new()
             .name(name)

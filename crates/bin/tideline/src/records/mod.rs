@@ -2,7 +2,7 @@
 //! legal holds. `docs/guides/reruns.md` and `backups-and-purges.md` explain them.
 
 mod archive;
-mod backups_made;
+pub mod backups_made;
 mod progress;
 mod receipt;
 mod retention;
