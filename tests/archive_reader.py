@@ -95,7 +95,7 @@ def check_seal(manifest):
     rest = [seal[it] for it in "created last_write through chain holds signers sealed_at signer".split()]
     values = [seal["collection"], schema, *rest]
     values = compact([values, seal["lost"]] if "lost" in seal else values)
-    rule = "token_rule=2" if settings.get("token_rule") == 2 else ""
+    rule = f"token_rule={settings['token_rule']}" if settings.get("token_rule", 1) != 1 else ""
     first = H("tideline seal", values + rule, *filter(None, [settings.get("model")]))
     whole = [seal["version"], settings["shards"], settings["replicas"], seal["ends"], seal["files"]]
     scopes = f"scopes={seal['scopes']}" if "scopes" in seal else ""

@@ -75,11 +75,11 @@ class Calls:
         attributes: Mapping[str, AttributeKind] | None = None,
         cluster_by: str | None = None,
         model: str | None = None,
-        token_rule: Literal[1, 2] | None = None,
+        token_rule: Literal[1, 2, 3] | None = None,
     ) -> AsyncCollection:
         """Also succeeds if the collection exists with these settings. Other settings raise `Conflict`.
 
-        Token rule 2, the default, folds accents, so that `jose` finds José. Rule 1 keeps them.
+        Token rule 3, the default, folds accents and the variants of letters. Rule 2 folds only accents.
         """
         schema = given(dimensions=dimensions, metric=metric, attributes=attributes, cluster_by=cluster_by)
         body = schema | given(model=model, token_rule=token_rule, shards=shards, replicas=replicas)

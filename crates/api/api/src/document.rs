@@ -24,8 +24,8 @@ pub struct WriteRequest {
     /// Writes only if no write numbered above this has upserted, patched, deleted or purged one of
     /// these ids. So 0 demands that they never existed. Otherwise the error is a `conflict`, which
     /// lists the ids that have changed.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<u64>)]
+    #[serde(deserialize_with = "crate::json::present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>, nullable = false)]
     pub if_unchanged_since: Option<Snapshot>,
     /// Makes the write safe to retry. If it is sent again with the same key, it takes effect once
     /// and returns the same number.

@@ -9,7 +9,7 @@ use tideline_model::{
 };
 use utoipa::ToSchema;
 
-use crate::json::{UniqueMap, object};
+use crate::json::{UniqueMap, object, present};
 use crate::vector::misplaced_sentence;
 use crate::{Attribute, Vector};
 
@@ -83,18 +83,52 @@ pub struct RelatedBody {
 object!(RelatedBody);
 
 /// The bounds of a range of integers, dates or keywords. A date without a time stands for its whole
-/// day.
+/// day. Give at least one, and leave out the others. One may be null only if all four are written, as they are in receipts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(remote = "Self", default, deny_unknown_fields)]
+#[serde(from = "WrittenBounds")]
 pub struct Bounds {
     pub gte: Option<Attribute>,
     pub gt: Option<Attribute>,
     pub lte: Option<Attribute>,
     pub lt: Option<Attribute>,
+    /// The name of a bound that was null although others were left out. JavaScript writes an invalid date so.
+    #[serde(skip)]
+    pub stray_null: Option<&'static str>,
 }
-object!(Bounds);
+
+/// Bounds in which null and a missing field can be told apart.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+struct WrittenBounds {
+    #[serde(deserialize_with = "present")]
+    gte: Option<Option<Attribute>>,
+    #[serde(deserialize_with = "present")]
+    gt: Option<Option<Attribute>>,
+    #[serde(deserialize_with = "present")]
+    lte: Option<Option<Attribute>>,
+    #[serde(deserialize_with = "present")]
+    lt: Option<Option<Attribute>>,
+}
+object!(WrittenBounds);
+
+impl From<WrittenBounds> for Bounds {
+    fn from(WrittenBounds { gte, gt, lte, lt }: WrittenBounds) -> Self {
+        let named = [("gte", &gte), ("gt", &gt), ("lte", &lte), ("lt", &lt)];
+        let null = named.iter().find(|(_, bound)| matches!(bound, Some(None))).map(|&(name, _)| name);
+        let stray_null = null.filter(|_| named.iter().any(|(_, bound)| bound.is_none()));
+        Self { gte: gte.flatten(), gt: gt.flatten(), lte: lte.flatten(), lt: lt.flatten(), stray_null }
+    }
+}
 
 impl Bounds {
+    fn check(&self) -> std::result::Result<(), String> {
+        match (self.stray_null, [&self.gte, &self.gt, &self.lte, &self.lt]) {
+            (Some(name), _) => Err(format!("`{name}` is null; give a value, or leave it out")),
+            (None, [None, None, None, None]) => Err("give a bound; `exists` passes any value".to_owned()),
+            _ => Ok(()),
+        }
+    }
+
     fn into_filter(self, attribute: String) -> Filter {
         if let Some((min, max)) = self.integers() {
             return Filter::Range { attribute, min, max };
@@ -135,11 +169,39 @@ impl Bounds {
         };
         let (gte, gt) = split(lower);
         let (lte, lt) = split(upper);
-        Self { gte, gt, lte, lt }
+        Self { gte, gt, lte, lt, stray_null: None }
     }
 }
 
 impl FilterBody {
+    /// Refuses a range that lacks a bound which its writer may have meant it to have. It is for new requests only,
+    /// since a receipt keeps its meaning.
+    pub(crate) fn check_bounds(&self, path: &str) -> Result<()> {
+        self.unbounded().map_or(Ok(()), |fault| Err(Error::invalid(format!("{path}{fault}"))))
+    }
+
+    /// The path to the first such range, and what is wrong with it.
+    fn unbounded(&self) -> Option<String> {
+        let among = |parts: &[Self], key: &str| {
+            parts.iter().enumerate().find_map(|(i, part)| Some(format!(".{key}[{i}]{}", part.unbounded()?)))
+        };
+        match self {
+            Self::Range(UniqueMap(ranges)) => {
+                ranges.values().find_map(|bounds| Some(format!(".range: {}", bounds.check().err()?)))
+            }
+            Self::And(parts) => among(parts, "and"),
+            Self::Or(parts) => among(parts, "or"),
+            Self::Not(inner) => Some(format!(".not{}", inner.unbounded()?)),
+            Self::Related(related) => Some(format!(".related.to{}", related.to.unbounded()?)),
+            Self::Eq(_)
+            | Self::In(_)
+            | Self::Match(_)
+            | Self::Exists(_)
+            | Self::Like(_)
+            | Self::Similar(_) => None,
+        }
+    }
+
     pub(crate) fn has_match(&self) -> bool {
         match self {
             Self::Match(_) => true,
@@ -268,7 +330,8 @@ impl FilterBody {
             Self::Or(parts) => Filter::Or(each(parts, "or")?),
             Self::Not(part) => Filter::Not(Box::new(part.into_filter(&format!("{path}.not"), syntax)?)),
             Self::Match(text) => Filter::Match(
-                Match::parse_as(&text, syntax).map_err(|error| error.within(format!("{path}.match")))?,
+                Match::parse_for_any_rule(&text, syntax)
+                    .map_err(|error| error.within(format!("{path}.match")))?,
             ),
         })
     }
@@ -294,6 +357,11 @@ impl From<&Filter> for FilterBody {
             Filter::Range { attribute, min, max } => {
                 let [min, max] = [*min, *max].map(|limit| Bound::Included(Value::Integer(limit)));
                 Self::Range(entry(attribute, Bounds::new(min, max)))
+            }
+            // An old key may have a range without bounds, which a request can't. The full range of integers
+            // means the same for any type.
+            Filter::Between { attribute, lower: Bound::Unbounded, upper: Bound::Unbounded } => {
+                Self::from(&Filter::Range { attribute: attribute.clone(), min: i64::MIN, max: i64::MAX })
             }
             Filter::Between { attribute, lower, upper } => {
                 Self::Range(entry(attribute, Bounds::new(lower.clone(), upper.clone())))

@@ -74,6 +74,13 @@ pub fn check_timeout(timeout_ms: Option<u32>) -> Result<Option<Duration>> {
     }
 }
 
+/// Reads an optional field that is there. Unlike serde's own way, it doesn't take null for a missing field.
+pub(crate) fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(input).map(Some)
+}
+
 /// Implements `Serialize` and `Deserialize` for a type that derives them with `remote = "Self"`, so
 /// that it can be read only from a JSON object. By default serde would also accept an array such as
 /// `["a", 3]` as a struct's fields, and would report a second key beside an enum's as a syntax

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{AccessFilter, AccessRole, Date, Error, Grant, Result, Syntax, Value};
 use utoipa::ToSchema;
 
-use crate::json::object;
+use crate::json::{object, present};
 use crate::{Attribute, FilterBody};
 
 /// What a new key may do. None of this can be changed later.
@@ -27,7 +27,8 @@ pub struct KeySettings {
     pub filter: Option<FilterBody>,
     /// Values of `cluster_by` that the key is confined to. Each search must name one of them as its
     /// `scope`, and the key can see and change only documents that have one of them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub scopes: Option<Vec<Attribute>>,
     /// The key's share of a busy cluster's time, relative to other keys. Defaults to 1.
     #[schema(value_type = Option<u16>, minimum = 1)]
@@ -38,7 +39,8 @@ pub struct KeySettings {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub may_patch: Option<BTreeSet<String>>,
     /// When it stops working, in RFC 3339. By default it never does.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub expires_at: Option<String>,
 }
 object!(KeySettings);
@@ -55,6 +57,7 @@ impl KeySettings {
         {
             return Err(Error::invalid("scopes: name one or more keywords, integers or booleans"));
         }
+        filter.iter().try_for_each(|filter| filter.check_bounds("filter"))?;
         let access_filter = filter
             .map(|filter| AccessFilter::new(filter.into_filter("filter", Syntax::Tideline)?))
             .transpose()?;

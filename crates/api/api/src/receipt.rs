@@ -249,7 +249,7 @@ impl Receipt {
         let kind = self.kind.ok_or_else(|| Error::invalid("receipt: it is for a search, not a report"))?;
         let in_request = |error: Error| error.within("receipt.request");
         let request = ReportRequest::parse(kind, self.request.as_bytes()).map_err(in_request)?;
-        let mut report = request.report().map_err(in_request)?;
+        let mut report = request.recorded_report().map_err(in_request)?;
         self.keep_meaning_of(&mut report.within);
         if let Subject::Terms(terms) = &mut report.subject {
             self.keep_meaning_of(&mut terms.filter);

@@ -179,7 +179,7 @@ impl ReportRequest {
         asked.terms = TermReport::each_term(&lines, |(plain, given)| {
             let term =
                 plain.clone().or_else(|doubt| if is_pasted { Err(doubt) } else { Ok((*given).clone()) })?;
-            Match::parse_as(&term, syntax).map(|_| term)
+            Match::parse_for_any_rule(&term, syntax).map(|_| term)
         })?;
         Ok(self)
     }
@@ -224,21 +224,42 @@ impl ReportRequest {
     }
 
     pub(crate) fn filters(&self) -> impl Iterator<Item = &FilterBody> {
-        let (within, filter) = match self {
+        let (within, filter) = self.own_filters();
+        within.iter().chain(filter)
+    }
+
+    /// `within` and `filter`.
+    fn own_filters(&self) -> (&Option<FilterBody>, &Option<FilterBody>) {
+        match self {
             Self::Explain(asked) => (&asked.within, &None),
             Self::Terms(asked) => (&asked.within, &asked.filter),
-        };
-        within.iter().chain(filter)
+        }
     }
 
     /// Converts the request into a report, which is not validated yet.
     pub fn report(&self) -> Result<Report> {
+        let (within, filter) = self.own_filters();
+        within.iter().try_for_each(|it| it.check_bounds("within"))?;
+        filter.iter().try_for_each(|it| it.check_bounds("filter"))?;
+        self.report_as(self.syntax())
+    }
+
+    /// Like [`Self::report`], for a receipt's request. It lets through what is refused only since that was issued.
+    pub(crate) fn recorded_report(&self) -> Result<Report> {
+        self.report_as(if self.syntax() == Syntax::DtSearch {
+            Syntax::RecordedDtSearch
+        } else {
+            self.syntax()
+        })
+    }
+
+    fn report_as(&self, syntax: Syntax) -> Result<Report> {
         let (Self::Explain(ExplainRequest { within, scope, snapshot, .. })
         | Self::Terms(TermsRequest { within, scope, snapshot, .. })) = self;
         let filter = |body: &Option<FilterBody>, path| {
             body.clone().map(|body| body.into_filter(path, Syntax::Tideline)).transpose()
         };
-        let read = |source: &String| Match::parse_as(source, self.syntax());
+        let read = |source: &String| Match::parse_for_any_rule(source, syntax);
         let subject = match self {
             Self::Explain(asked) => {
                 Subject::Expansions(read(&asked.expression).map_err(|it| it.within("match"))?)

@@ -302,10 +302,11 @@ impl SearchRequest {
     /// Converts the request into a search, which is not validated yet, and the options for running
     /// it.
     pub fn into_parts(self) -> Result<(Search, SearchOptions)> {
+        self.filter.iter().try_for_each(|filter| filter.check_bounds("filter"))?;
         self.into_parts_as(Syntax::Tideline)
     }
 
-    /// Like [`Self::into_parts`], but reads each `match` in the given syntax.
+    /// Like [`Self::into_parts`], but for a receipt's request, whose `match` is in the given syntax.
     pub(crate) fn into_parts_as(self, syntax: Syntax) -> Result<(Search, SearchOptions)> {
         if self.sentence.is_some() {
             return Err(misplaced_sentence(self.vector.is_some()));

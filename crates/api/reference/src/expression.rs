@@ -26,6 +26,7 @@ pub fn holds(expression: &Match, tokens: &[String], document: &Analyzed) -> bool
         }
         Match::And(parts) => parts.iter().all(|part| holds(part, tokens, document)),
         Match::Or(parts) => parts.iter().any(|part| holds(part, tokens, document)),
+        Match::Uncut { .. } => unreachable!("validation has cut the words"),
         Match::Not(part) => !holds(part, tokens, document),
         Match::Field { attribute, expression, .. } => {
             holds(expression, &tokens_of(attribute, document), document)

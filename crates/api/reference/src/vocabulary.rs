@@ -113,6 +113,6 @@ fn demanded_by(expression: &Match) -> Option<Vec<&str>> {
         Match::NotNear { left, .. } => demanded_by(left),
         Match::And(parts) => parts.iter().find_map(demanded_by),
         Match::Or(parts) => Some(parts.iter().map(demanded_by).collect::<Option<Vec<_>>>()?.concat()),
-        Match::Not(_) | Match::Field { .. } => None,
+        Match::Not(_) | Match::Field { .. } | Match::Uncut { .. } => None,
     }
 }

@@ -16,6 +16,11 @@ impl Command {
     pub fn since(&self) -> Version {
         match self {
             Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
+                if spec.schema.token_rule == TokenRule::V3 =>
+            {
+                Version::V7
+            }
+            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
                 if !spec.schema.token_rule.is_first() =>
             {
                 Version::V5
@@ -118,8 +123,9 @@ impl ClusterState {
 
     /// The token rule of a new collection that names none: the newest that every node has.
     pub fn default_token_rule(&self) -> TokenRule {
-        let has_second = self.version >= Version::V5 || self.require_support_for(Version::V5).is_ok();
-        if has_second { TokenRule::V2 } else { TokenRule::V1 }
+        let has = |version| self.version >= version || self.require_support_for(version).is_ok();
+        let later = [(Version::V7, TokenRule::V3), (Version::V5, TokenRule::V2)];
+        later.into_iter().find(|&(version, _)| has(version)).map_or(TokenRule::V1, |(_, rule)| rule)
     }
 
     pub(crate) fn raise_version(&mut self, at: Snapshot, version: Version) -> Outcome {

@@ -185,7 +185,7 @@ impl Match {
             Match::Phrase(patterns) if is_wanted => {
                 found.push(patterns.iter().map(Pattern::token_test).collect())
             }
-            Match::Phrase(_) | Match::Field { .. } => {}
+            Match::Phrase(_) | Match::Field { .. } | Match::Uncut { .. } => {}
             Match::NotNear { left, right, .. } => {
                 left.wanted_phrases(is_wanted, found);
                 right.wanted_phrases(!is_wanted, found);

@@ -127,6 +127,9 @@ pub struct Weights {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextQuery {
     pub terms: Vec<QueryTerm>,
+    /// The terms by the third token rule, if that may cut the text otherwise than the first. Validation takes them away.
+    #[serde(skip)]
+    pub by_third_rule: Option<Vec<QueryTerm>>,
 }
 
 /// A distinct token of a query's text, and how many times the text has it.
@@ -142,9 +145,19 @@ impl TextQuery {
     pub const MAX_TOKENS: usize = 32_768;
 
     pub fn new(text: &str) -> Self {
+        let by_third_rule = analyzer::may_be_respelled(text).then(|| Self::read(text, TokenRule::V3).terms);
+        Self { by_third_rule, ..Self::read(text, TokenRule::V1) }
+    }
+
+    fn read(text: &str, rule: TokenRule) -> Self {
         let mut repeats = BTreeMap::<String, u32>::new();
-        analyzer::for_each_token(text, |token, _| *repeats.entry(token.to_owned()).or_default() += 1);
-        Self { terms: repeats.into_iter().map(|(term, repeats)| QueryTerm { term, repeats }).collect() }
+        rule.for_each_token(text, |token, _| *repeats.entry(token.to_owned()).or_default() += 1);
+        Self::of_repeats(repeats)
+    }
+
+    pub(crate) fn of_repeats(repeats: BTreeMap<String, u32>) -> Self {
+        let terms = repeats.into_iter().map(|(term, repeats)| QueryTerm { term, repeats }).collect();
+        Self { terms, by_third_rule: None }
     }
 }
 

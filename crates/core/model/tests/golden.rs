@@ -79,6 +79,47 @@ fn tokens_of_every_character_by_the_second_rule() {
 }
 
 #[test]
+fn tokens_of_examples_by_the_third_rule() {
+    let examples = [
+        ("定⾦ ⻄⻑ \u{f9dc} ㈱ ㍿ カ゛ス", "定 金 西 長 隆 株 株 式 会 社 ガ ス"),
+        (
+            "kick\u{ad}\nback kick\u{ad} \r\n\x0c  back kick¬\nback kick\u{fffe}back",
+            "kickback kickback kickback kickback",
+        ),
+        ("pre\u{ad} and a \u{ad}\nb kick-\nback ¬p", "pre and a b kick back p"),
+        (
+            "kick\u{200b}back o\u{fb03}ce M¨uller Ⓑⓘⓓ №5 20℃ Acme™ Widget",
+            "kickback office muller bid no 5 20 c acme widget",
+        ),
+        ("OʼBrien O’Brien O´Brien Hawaiʻi ʿAli мʼяч", "o brien o brien o brien hawai i ali м яч"),
+        ("Yıldız YILDIZ İZMİR Cæsar œuvre Þórður", "yildiz yildiz izmir caesar oeuvre thordur"),
+        ("کریم كريم أحمد إلى مدرسة ﻋﻘـﺪ ع\u{fe76}قد ـــ", "كريم كريم احمد الي مدرسه عقد عقد"),
+        ("۱۲۳ ١٢٣ १२३ ๑๒๓ 𝟙𝟚𝟛 𑛚𑛣", "123 123 123 123 123 09"),
+        ("мой ёж за\u{301}мок ज़रूर שלום", "мой еж замок जरूर שלומ"),
+    ];
+    for (text, expected) in examples {
+        assert_eq!(TokenRule::V3.tokens(text).join(" "), expected, "of {text:?}");
+    }
+}
+
+#[test]
+fn tokens_of_every_character_by_the_third_rule() {
+    let mut hasher = blake3::Hasher::new();
+    for c in char::MIN..=char::MAX {
+        TokenRule::V3.for_each_token(
+            &format!("{c} A{c}e {c}\u{301}\u{323} и{c} a{c}\nb a\u{ad}{c}b a\u{ad}{c}\nb"),
+            |token, bytes| {
+                hasher.update(token.as_bytes()).update(&[0xff, bytes.start as u8, bytes.end as u8]);
+            },
+        );
+    }
+    assert_eq!(
+        hasher.finalize().to_string(),
+        "b0e729930d9f783b99478fbed2fa7fc9480536ac46b7199a20cb3ced71e55a3e"
+    );
+}
+
+#[test]
 fn a_token_has_no_length_limit() {
     assert_eq!(tokens(&"Ab".repeat(100_000)), ["ab".repeat(100_000)]);
 }

@@ -113,6 +113,11 @@ fn dtsearch_is_translated() {
         ("the price fix~ ring", r#"("the price" PRE/1 fix~) PRE/1 ring"#),
         ("\"app%ly now\" or \"ssn ===-==\"", "(app%ly PRE/1 now) OR ssn-===-=="),
         ("\"Smith & Sons, Inc.\"", r#""smith sons inc""#),
+        (
+            "ABC/123 or house near river or form w2 filed",
+            r#""abc 123" OR "house near river" OR "form w2 filed""#,
+        ),
+        ("see \"ABC/123\" there", r#""see abc 123 there""#),
         ("(subject CONTAINS (a b or c)) and d", r#"subject:("a b" OR c) AND d"#),
     ];
     require_readings(Syntax::DtSearch, &examples);
@@ -131,6 +136,16 @@ fn what_dtsearch_has_and_we_lack_is_refused() {
         ("bid ANDNOT rig", 5, "no counterpart"),
         ("bid p/5 rig", 5, "no counterpart"),
         ("bid AndAny rig", 5, "no counterpart"),
+        ("rebate wi/5 paid", 8, "no counterpart"),
+        ("rebate WI/s", 8, "no counterpart"),
+        ("rebate onear/5 \"was paid\"", 8, "no counterpart"),
+        ("rebate notw/5 paid", 8, "no counterpart"),
+        ("rebate NEAR paid", 8, "no counterpart"),
+        ("rebate adj3 paid", 8, "no counterpart"),
+        ("rebate or/and paid", 8, "no counterpart"),
+        ("rebate ＡＮＤ paid", 8, "no counterpart"),
+        ("rebate +5 paid", 8, "a PRE/5 b"),
+        ("\"fix\"~5", 6, "a W/5 b"),
         ("bid w/5 xfirstword", 9, "no counterpart"),
         ("apple:5", 6, "weights"),
         ("subject contains bid", 9, "contains (...)"),
@@ -139,6 +154,11 @@ fn what_dtsearch_has_and_we_lack_is_refused() {
         ("bid not rig", 5, "and not"),
     ];
     require_refusals(Syntax::DtSearch, &examples);
+}
+
+#[test]
+fn a_connector_in_a_receipt_stays_a_word() {
+    require_readings(Syntax::RecordedDtSearch, &[("rebate wi/5 paid", r#""rebate wi 5 paid""#)]);
 }
 
 #[test]

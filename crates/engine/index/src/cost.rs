@@ -59,7 +59,7 @@ pub fn memory_to_prepare(schema: &Schema, changes: &[Change]) -> u64 {
         changes.iter().map(change_bytes).sum::<usize>() + COPIES_OF_CONTENT * edit_bytes(changes);
     let operations = changes.iter().filter_map(Change::patch).flat_map(|patch| patch.edit.operations());
     let patched_bytes: usize = operations.map(|(_, operation)| logged_bytes(operation)).sum();
-    let token_bytes = memory_for_tokens(changes, COPIES_OF_CONTENT);
+    let token_bytes = memory_for_tokens(changes, schema.token_rule, COPIES_OF_CONTENT);
     (content_bytes + token_bytes + patched_bytes + BYTES_PER_CHANGE * changes.len()) as u64
 }
 

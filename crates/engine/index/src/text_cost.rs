@@ -4,8 +4,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
-use tideline_model::analyzer::for_each_token;
-use tideline_model::{Change, Document, Value};
+use tideline_model::{Change, Document, TokenRule, Value};
 
 /// Less text than this isn't counted. It can't take much, and counting costs a pass of the analyzer.
 const LEAST_COUNTED_BYTES: usize = 1 << 20;
@@ -26,7 +25,7 @@ const LEAST_ORDINARY_TOKEN_BYTES: usize = 3;
 const BYTES_PER_CROWDED_TOKEN: usize = 32;
 
 /// How much more memory the changes' texts take than `copies` times their size. For ordinary text it is 0.
-pub(crate) fn memory_for_tokens(changes: &[Change], copies: usize) -> usize {
+pub(crate) fn memory_for_tokens(changes: &[Change], rule: TokenRule, copies: usize) -> usize {
     let texts = || changes.iter().filter_map(Change::document).flat_map(texts_of);
     let bytes: usize = texts().map(|(_, text)| text.len()).sum();
     if bytes < LEAST_COUNTED_BYTES {
@@ -35,7 +34,7 @@ pub(crate) fn memory_for_tokens(changes: &[Change], copies: usize) -> usize {
     let mut census = Census::new(bytes);
     for (name, text) in texts() {
         let index = census.hasher.hash_one(name);
-        for_each_token(text, |token, _| census.add(index, token));
+        rule.for_each_token(text, |token, _| census.add(index, token));
     }
     let Census { tokens, terms, term_bytes, .. } = census;
     let for_terms = BYTES_PER_TERM * terms.saturating_sub(ORDINARY_TERMS) + COPIES_OF_A_TERM * term_bytes;

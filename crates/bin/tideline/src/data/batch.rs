@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value, json};
 use tideline_api::{BatchRequest, FilterBody, SearchRequest, SearchResponse, parse};
-use tideline_model::{ErrorCode, Match, Snapshot, Syntax, looks_like_expression};
+use tideline_model::{ErrorCode, Match, Snapshot, Syntax, TokenRule, looks_like_expression};
 
 use super::condition::all_of;
 use super::{REPORT_TIMEOUT_MS, Remote};
@@ -22,12 +22,13 @@ pub fn read(
     path: &Path,
     encoding: Option<&str>,
     syntax: Syntax,
+    rule: TokenRule,
     common: &SearchRequest,
 ) -> Result<Vec<Line>> {
     let text = tideline_files::read_text(path, encoding)?;
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     let lines = lines.map(|(line, number)| {
-        let request = search_in(line, syntax).and_then(|own| combined(own, common));
+        let request = search_in(line, syntax, rule).and_then(|own| combined(own, common));
         Ok(Line { number, request: request.with_context(|| format!("{}, line {number}", path.display()))? })
     });
     let lines = lines.collect::<Result<Vec<_>>>()?;
@@ -36,12 +37,12 @@ pub fn read(
 }
 
 /// A line is a search in the API's JSON, or else is read as the command's text would be.
-fn search_in(line: &str, syntax: Syntax) -> Result<SearchRequest> {
+fn search_in(line: &str, syntax: Syntax, rule: TokenRule) -> Result<SearchRequest> {
     if line.starts_with('{') {
         return Ok(parse(line.as_bytes())?);
     }
     if syntax == Syntax::DtSearch || looks_like_expression(line) {
-        let filter = FilterBody::Match(Match::parse_as(line, syntax)?.to_string());
+        let filter = FilterBody::Match(Match::parse_under(line, syntax, rule)?.to_string());
         return Ok(SearchRequest { filter: Some(filter), ..Default::default() });
     }
     Ok(SearchRequest { text: Some(line.to_owned()), ..Default::default() })

@@ -76,8 +76,8 @@ pub struct Create {
     /// used with --scope
     #[arg(long, value_name = "ATTRIBUTE")]
     cluster_by: Option<String>,
-    /// How texts are turned into words: rule 2 folds accents, so that `jose` finds José, and rule 1 keeps them
-    /// [default: 2]
+    /// How texts are turned into words: rule 3 folds accents and the variants of letters, so that `jose` finds José.
+    /// Rule 2 folds only accents, and rule 1 keeps them [default: 3]
     #[arg(long, value_name = "NUMBER", value_parser = token_rule)]
     token_rule: Option<TokenRule>,
     /// The number of shards [default: one for each node, but at least 4 and at most 32]

@@ -8,7 +8,7 @@ use tideline_api::{
     CollapseBody, FilterBody, Fusion, SearchRequest, SimilarBody, SortBody, SyntaxBody, TextRole, Vector,
 };
 use tideline_model::{
-    DocId, Document, Filter, Match, Schema, Snapshot, Syntax, Written, looks_like_expression,
+    DocId, Document, Filter, Match, Schema, Snapshot, Syntax, TokenRule, Written, looks_like_expression,
 };
 
 use super::condition::{Condition, all_of, attribute, refuse_contradiction};
@@ -156,7 +156,9 @@ impl FilterArguments {
             );
         }
         match self.expression {
-            Some(text) if syntax == Syntax::DtSearch => parts.push(translated(&text).context("--match")?),
+            Some(text) if syntax == Syntax::DtSearch => {
+                parts.push(translated(&text, values.remote.schema.token_rule).context("--match")?)
+            }
             text => parts.extend(text.map(FilterBody::Match)),
         }
         if let Some(path) = &self.term_list {
@@ -173,7 +175,7 @@ impl FilterArguments {
 
 impl QueryArguments {
     pub(super) async fn prepare(mut self, remote: &Remote, absent: Absent) -> Result<PreparedSearch> {
-        let expression = self.take_expression()?;
+        let expression = self.take_expression(remote.schema.token_rule)?;
         self.check_ranking()?;
         let values = self.scope.values(remote, absent)?;
         let mut request = self.scope.request(&values).await?;
@@ -209,9 +211,9 @@ impl QueryArguments {
 
     /// If the text is meant as a Boolean search, removes it and returns it as a filter. It tells
     /// the user how the text was read.
-    fn take_expression(&mut self) -> Result<Option<FilterBody>> {
+    fn take_expression(&mut self, rule: TokenRule) -> Result<Option<FilterBody>> {
         if Syntax::from(self.scope.syntax()) == Syntax::DtSearch {
-            return self.text.take().map(|text| translated(&text)).transpose();
+            return self.text.take().map(|text| translated(&text, rule)).transpose();
         }
         let Some(text) = self.text.take_if(|text| looks_like_expression(text)) else {
             if let Some(word) = self.text.as_deref().and_then(lowercase_operator) {
@@ -223,7 +225,7 @@ impl QueryArguments {
             }
             return Ok(None);
         };
-        let expression = Match::parse(&text).context(
+        let expression = Match::parse_under(&text, Syntax::Tideline, rule).context(
             "the text has quotes, operators or wildcards, so it is read as a Boolean search. \
              To rank by its words, leave those out",
         )?;
@@ -255,8 +257,8 @@ fn mean_vector(document: &Document) -> Option<Vec<f32>> {
 
 /// Translates a dtSearch expression into a filter. The translation is printed, because the two
 /// syntaxes give their operators different precedence.
-fn translated(text: &str) -> Result<FilterBody> {
-    let expression = Match::parse_as(text, Syntax::DtSearch)?;
+fn translated(text: &str, rule: TokenRule) -> Result<FilterBody> {
+    let expression = Match::parse_under(text, Syntax::DtSearch, rule)?;
     eprintln!("read as dtSearch, and run as {expression}");
     Ok(FilterBody::Match(expression.to_string()))
 }

@@ -61,7 +61,8 @@ pub async fn run(
     cut.as_ref().inspect(|cut| eprintln!("note: {cut}"));
     let mut request = SearchRequest { k: Some(k), facets, ..request };
     if let Some(path) = batch {
-        let mut lines = batch::read(&path, encoding.as_deref(), syntax.into(), &request)?;
+        let mut lines =
+            batch::read(&path, encoding.as_deref(), syntax.into(), remote.schema.token_rule, &request)?;
         for line in lines.iter_mut().filter(|_| !json) {
             include_for_table(&mut line.request, &remote.schema);
         }

@@ -32,7 +32,7 @@ pub fn read(path: &Path, encoding: Option<&str>, syntax: Syntax, schema: &Schema
     let mut faults = Vec::new();
     for (written, line) in TermsRequest::terms_in(&lines, syntax).into_iter().zip(numbers) {
         let parsed = written.and_then(|written| {
-            let expression = Match::parse_as(&written, syntax)?;
+            let expression = Match::parse_under(&written, syntax, schema.token_rule)?;
             expression.validate(schema).map(|_| ListedTerm { line, written, expression })
         });
         match parsed {

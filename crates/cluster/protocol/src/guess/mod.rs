@@ -27,6 +27,7 @@ impl TermRepeats {
     pub fn query(&self) -> TextQuery {
         TextQuery {
             terms: self.0.iter().map(|&repeats| QueryTerm { term: String::new(), repeats }).collect(),
+            by_third_rule: None,
         }
     }
 }

@@ -43,7 +43,7 @@ pub fn may_fold(c: char) -> bool {
 }
 
 /// The blocks of combining marks that belong to no script.
-fn is_accent(c: char) -> bool {
+pub fn is_accent(c: char) -> bool {
     matches!(u32::from(c), 0x300..=0x36f | 0x1ab0..=0x1aff | 0x1dc0..=0x1dff | 0xfe20..=0xfe2f)
 }
 
@@ -54,7 +54,7 @@ fn loses_accents(base: char) -> bool {
         || matches!(base.script(), Script::Latin | Script::Greek)
 }
 
-fn is_always_dropped(c: char) -> bool {
+pub fn is_always_dropped(c: char) -> bool {
     let is_hebrew = matches!(u32::from(c), 0x591..=0x5c7 | 0xfb1e);
     let is_arabic = matches!(u32::from(c), 0x610..=0x61a | 0x64b..=0x652 | 0x656..=0x65e | 0x670 | 0x6d6..=0x6ed | 0x8ca..=0x8ff);
     c == TATWEEL || (is_hebrew || is_arabic) && c.general_category() == GeneralCategory::NonspacingMark

@@ -3,9 +3,12 @@
 //! Tokens decide scores, so these rules must never change. In ASCII text, a token is a maximal run
 //! of letters and digits, in lower case. `unicode.rs` has the rule for all other text, which gives
 //! the same result on ASCII. That is the first [`TokenRule`], which the free functions here apply.
-//! The second also folds accents, as `accents.rs` describes.
+//! The second also folds accents, as `accents.rs` describes. The third reads a text as it looks
+//! (`respelling.rs`), and folds more (`foldings.rs`).
 
 mod accents;
+mod foldings;
+mod respelling;
 mod unicode;
 
 use std::borrow::Cow;
@@ -14,6 +17,8 @@ use std::ops::Range;
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+
+pub(crate) use respelling::may_be_respelled;
 
 /// A run of combining marks counts once it fills a piece of this size.
 const MARKS_PIECE_BYTES: usize = 1024;
@@ -30,6 +35,9 @@ pub enum TokenRule {
     /// Folds accents on Latin and Greek letters, the vowel marks of Arabic and Hebrew, and the
     /// tatweel. It needs cluster version 5.
     V2 = 2,
+    /// Also joins words over line ends, and folds radicals, apostrophes, digits and the variants of letters. It needs
+    /// cluster version 7.
+    V3 = 3,
 }
 
 impl TokenRule {
@@ -59,10 +67,7 @@ impl TokenRule {
             if seen == PLAIN {
                 visit(&text[start..end], start..end);
             } else if seen & BEYOND_ASCII != 0 {
-                unicode::split(text, start..end, &[], &mut |token, bytes| match &*self.fold(token) {
-                    "" => {}
-                    folded => visit(folded, bytes),
-                });
+                end = self.split_beyond_ascii(text, start..end, &mut visit);
             } else if seen != 0 {
                 scratch.clear();
                 scratch.push_str(&text[start..end]);
@@ -73,6 +78,30 @@ impl TokenRule {
         }
     }
 
+    /// Visits the tokens of a stretch between ASCII separators, and returns its end. That moves if its last word goes
+    /// on in the next line.
+    fn split_beyond_ascii(
+        self,
+        text: &str,
+        mut bytes: Range<usize>,
+        visit: &mut dyn FnMut(&str, Range<usize>),
+    ) -> usize {
+        let mut visit_folded = |token: &str, bytes| match &*self.fold(token) {
+            "" => {}
+            folded => visit(folded, bytes),
+        };
+        if self != Self::V3 || !may_be_respelled(&text[bytes.clone()]) {
+            unicode::split(text, bytes.clone(), &[], &mut visit_folded);
+            return bytes.end;
+        }
+        while bytes.end < text.len() && respelling::may_go_on(&text[..bytes.end]) {
+            let next = text.as_bytes()[bytes.end + 1..].iter();
+            bytes.end += 1 + next.take_while(|&&byte| BYTE_KINDS[usize::from(byte)] != 0).count();
+        }
+        unicode::split_characters(respelling::characters(text, bytes.clone()), &[], &mut visit_folded);
+        bytes.end
+    }
+
     /// Like [`tokens`], by this rule.
     pub fn tokens(self, text: &str) -> Vec<String> {
         let mut tokens = Vec::new();
@@ -80,9 +109,14 @@ impl TokenRule {
         tokens
     }
 
-    /// What a token of the first rule is under this one. It is empty if the token is dropped.
+    /// What a token of the first rule is under this one. It is empty if the token is dropped. The third rule
+    /// needs the text respelled first.
     pub fn fold(self, token: &str) -> Cow<'_, str> {
-        if self.is_first() || token.is_ascii() { token.into() } else { unicode::fold_accents(token) }
+        match self {
+            Self::V2 if !token.is_ascii() => unicode::fold_by_second_rule(token),
+            Self::V3 if !token.is_ascii() => unicode::fold_by_third_rule(token),
+            _ => token.into(),
+        }
     }
 }
 
@@ -96,8 +130,8 @@ impl TryFrom<u32> for TokenRule {
     type Error = String;
 
     fn try_from(number: u32) -> Result<Self, String> {
-        let rule = [Self::V1, Self::V2].into_iter().find(|&rule| rule as u32 == number);
-        rule.ok_or_else(|| format!("this program has the token rules 1 and 2, and not {number}"))
+        let rule = [Self::V1, Self::V2, Self::V3].into_iter().find(|&rule| rule as u32 == number);
+        rule.ok_or_else(|| format!("this program has the token rules 1 to 3, and not {number}"))
     }
 }
 
@@ -112,6 +146,24 @@ pub fn for_each_token(text: &str, visit: impl FnMut(&str, Range<usize>)) {
 /// The tokens of `text`, in order. [`for_each_token`] yields the same without allocating for each.
 pub fn tokens(text: &str) -> Vec<String> {
     TokenRule::V1.tokens(text)
+}
+
+/// A text whose tokens by the first rule, once folded by the third, are those of `text` by the third. It is `None` if
+/// `text` is that already. Where a word must be cut it has a hyphen, so a word of an expression stays one.
+pub(crate) fn respelled(text: &str) -> Option<String> {
+    if !may_be_respelled(text) {
+        return None;
+    }
+    let marked: String = respelling::characters(text, 0..text.len()).map(|(_, c)| c).collect();
+    let separates = |c: char| c.is_ascii() && !c.is_ascii_alphanumeric() && !matches!(c, '*' | '?' | '=');
+    let mut respelled = String::new();
+    for part in marked.split(respelling::BREAK).filter(|part| !part.is_empty()) {
+        if respelled.ends_with(|c| !separates(c)) && !part.starts_with(separates) {
+            respelled.push('-');
+        }
+        respelled.push_str(part);
+    }
+    Some(respelled).filter(|respelled| respelled != text)
 }
 
 /// Folds the case of `text` and normalizes its characters as tokens are normalized, but keeps its
@@ -141,10 +193,15 @@ pub fn memory_for_marks(text: &str) -> usize {
     MARKS_FACTOR * MARKS_PIECE_BYTES * pieces.filter(is_run).count()
 }
 
-/// The first offset from `least` on at which `text` can be cut without changing its tokens.
+/// The first offset from `least` on at which `text` can be cut without changing its tokens, by any rule.
 pub(crate) fn cut_from(text: &str, least: usize) -> usize {
     let least = text.ceil_char_boundary(least);
-    text[least..].find(unicode::ends_any_token).map_or(text.len(), |offset| least + offset)
+    let mut cuts = text[least..].match_indices(unicode::ends_any_token).map(|(offset, _)| least + offset);
+    // Not beside a hyphen, and not in the white space after one.
+    let is_in_word = |cut: usize| {
+        [cut, text.ceil_char_boundary(cut + 1)].iter().any(|&end| respelling::may_go_on(&text[..end]))
+    };
+    cuts.find(|&cut| !is_in_word(cut)).unwrap_or(text.len())
 }
 
 /// Like [`for_each_token`], except that the characters in `kept` count as letters. The parser of
@@ -190,7 +247,24 @@ mod tests {
 
     const MARKED: &str = "[aOØйω اعשק\u{301}\u{323}\u{345}\u{5b8}\u{640}\u{64e}\u{654}\u{93c}]{0,12}";
 
+    const PRINTED: &str =
+        "[aBи٣ \n\r\t.¬¨\u{ad}\u{a0}\u{2028}\u{200b}\u{306}\u{640}\u{fe70}ʼŉıæⓐ№㍿⾦⻄™カ゛]{0,24}";
+
     proptest! {
+            #[test]
+            fn the_third_rule_folds_each_token_of_the_respelled_text(
+                text in prop_oneof![PRINTED, MARKED, TRICKY, any::<String>()],
+                least in 0..40usize,
+            ) {
+                let third = |text: &str| TokenRule::V3.tokens(text);
+                let first = tokens(&respelled(&text).unwrap_or(text.clone()));
+                let folded = Vec::from_iter(first.iter().map(|it| foldings::fold(it)).filter(|it| !it.is_empty()));
+                prop_assert_eq!(&third(&text), &folded);
+                prop_assert_eq!(&third(&folded.join(" ")), &folded);
+                let (before, after) = text.split_at(cut_from(&text, least));
+                prop_assert_eq!([third(before), third(after)].concat(), folded);
+            }
+
             #[test]
             fn the_ascii_shortcut_changes_nothing(text in prop_oneof![TRICKY, any::<String>()]) {
                 let mut fast = Vec::new();
@@ -228,6 +302,16 @@ mod tests {
         for text in (char::MIN..=char::MAX).map(|c| format!("a {c}b")) {
             let kept: Vec<_> = tokens_keeping(&text, &[]).into_iter().map(|(token, _)| token).collect();
             assert_eq!(kept, tokens(&text), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_token_of_the_third_rule_is_left_alone_in_a_request() {
+        for c in char::MIN..=char::MAX {
+            for token in TokenRule::V3.tokens(&format!("{c} a{c}e и{c}\u{306} 東{c}")) {
+                assert_eq!(respelled(&token), None, "with {c:?}");
+                assert_eq!([tokens(&token), TokenRule::V3.tokens(&token)], [[&*token]; 2], "with {c:?}");
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 
-use super::accents;
+use super::{accents, foldings, respelling};
 
 type Visit<'a> = dyn FnMut(&str, Range<usize>) + 'a;
 
@@ -41,15 +41,25 @@ struct CharacterInfo {
     ends_syllable: bool,
     /// Its folded form when it stands alone, if that form is a single character.
     folded: Option<char>,
-    /// Whether the second rule may change a token that has it.
+    by_second_rule: Folding,
+    by_third_rule: Folding,
+    /// What the third rule reads it as before tokens are cut, unless that is itself.
+    respelling: Option<&'static str>,
+}
+
+/// What a later rule does to one character of a token.
+#[derive(Clone, Copy)]
+struct Folding {
+    /// Whether the rule may change a token that has it.
     may_fold: bool,
-    without_accents: Option<char>,
+    /// What it becomes wherever it stands, if that is one character.
+    letter: Option<char>,
 }
 
 impl CharacterInfo {
     /// Looks a character up. The Unicode tables need binary searches, so the results are cached for
     /// a page of 128 characters at a time.
-    fn of(c: char) -> Self {
+    fn of(c: char) -> &'static Self {
         const PAGE: u32 = 128;
         static PAGES: [OnceLock<Box<[CharacterInfo]>>; 0x11_0000 / PAGE as usize] =
             [const { OnceLock::new() }; _];
@@ -58,7 +68,7 @@ impl CharacterInfo {
         // Surrogates are not characters and are skipped. That shifts no index, because a page has
         // either none or only surrogates.
         let characters = (page * PAGE..(page + 1) * PAGE).filter_map(char::from_u32);
-        PAGES[page as usize].get_or_init(|| characters.map(Self::work_out).collect())[place as usize]
+        &PAGES[page as usize].get_or_init(|| characters.map(Self::work_out).collect())[place as usize]
     }
 
     fn work_out(c: char) -> Self {
@@ -70,19 +80,29 @@ impl CharacterInfo {
             is_attached: classify(first) == Class::Mark,
             ends_syllable: matches!(first, '\u{1161}'..='\u{11ff}'),
             folded: folded.next().filter(|_| folded.next().is_none()),
-            may_fold: accents::may_fold(c),
-            without_accents: accents::fold_letter(c),
+            by_second_rule: Folding { may_fold: accents::may_fold(c), letter: accents::fold_letter(c) },
+            by_third_rule: Folding { may_fold: foldings::may_fold(c), letter: foldings::fold_letter(c) },
+            respelling: respelling::of(c).map(|text| &*text.leak()),
         }
     }
 }
 
 /// Visits the tokens in `text[bytes]`. The characters in `kept` count as letters.
 pub fn split(text: &str, bytes: Range<usize>, kept: &[char], visit: &mut Visit) {
+    let place = |offset, c: char| bytes.start + offset..bytes.start + offset + c.len_utf8();
+    split_characters(text[bytes.clone()].char_indices().map(|(offset, c)| (place(offset, c), c)), kept, visit)
+}
+
+/// Like [`split`], for characters that each come with their place in a text.
+pub fn split_characters(
+    characters: impl Iterator<Item = (Range<usize>, char)>,
+    kept: &[char],
+    visit: &mut Visit,
+) {
     let mut token = Token { text: String::new(), bytes: 0..0, is_alone: false, kept, visit };
     let mut cluster = String::new();
     let mut cluster_bytes = 0..0;
-    for (offset, c) in text[bytes.clone()].char_indices() {
-        let start = bytes.start + offset;
+    for (Range { start, end }, c) in characters {
         if class(c, kept) == Class::Invisible {
             continue;
         }
@@ -93,7 +113,7 @@ pub fn split(text: &str, bytes: Range<usize>, kept: &[char], visit: &mut Visit) 
             cluster_bytes.start = start;
         }
         cluster.push(c);
-        cluster_bytes.end = start + c.len_utf8();
+        cluster_bytes.end = end;
     }
     token.add_cluster(&cluster, cluster_bytes);
     token.finish();
@@ -164,33 +184,49 @@ pub fn fold(cluster: &str) -> impl Iterator<Item = char> {
 /// Whether no token can span the place before `c`, because `c` always begins a cluster that joins
 /// no other.
 pub fn ends_any_token(c: char) -> bool {
-    let CharacterInfo { class, is_attached, ends_syllable, .. } = CharacterInfo::of(c);
-    matches!(class, Class::Separator | Class::Alone) && !is_attached && !ends_syllable
+    let &CharacterInfo { class, is_attached, ends_syllable, respelling, .. } = CharacterInfo::of(c);
+    matches!(class, Class::Separator | Class::Alone) && !is_attached && !ends_syllable && respelling.is_none()
 }
 
 /// Whether `c` prolongs a run of combining marks, or is dropped from one.
 pub fn continues_marks(c: char) -> bool {
-    let CharacterInfo { class, is_attached, .. } = CharacterInfo::of(c);
-    is_attached || class == Class::Invisible || c == accents::TATWEEL
+    let &CharacterInfo { is_attached, respelling, .. } = CharacterInfo::of(c);
+    let are_marks = |text: &str| text.chars().all(|c| CharacterInfo::of(c).is_attached);
+    is_attached || respelling.is_some_and(are_marks) || c == accents::TATWEEL
 }
 
-/// [`accents::fold`], which is slow. Most tokens need no change, or only one letter for another.
-pub fn fold_accents(token: &str) -> Cow<'_, str> {
-    if !token.chars().any(|c| CharacterInfo::of(c).may_fold) {
+pub fn is_invisible(c: char) -> bool {
+    classify(c) == Class::Invisible
+}
+
+/// [`respelling::of`], from the cache.
+pub fn respelling_of(c: char) -> Option<&'static str> {
+    CharacterInfo::of(c).respelling
+}
+
+pub fn fold_by_second_rule(token: &str) -> Cow<'_, str> {
+    fold_token(token, |c| CharacterInfo::of(c).by_second_rule, |token| accents::fold(token).collect())
+}
+
+pub fn fold_by_third_rule(token: &str) -> Cow<'_, str> {
+    fold_token(token, |c| CharacterInfo::of(c).by_third_rule, foldings::fold)
+}
+
+/// Gives what `slowly` would. Most tokens need no change, or only one letter for another.
+fn fold_token(token: &str, folding: impl Fn(char) -> Folding, slowly: fn(&str) -> String) -> Cow<'_, str> {
+    if !token.chars().any(|c| folding(c).may_fold) {
         return token.into();
     }
     let mut folded = String::with_capacity(token.len());
     for c in token.chars() {
-        let Some(letter) = CharacterInfo::of(c).without_accents else {
-            return accents::fold(token).collect();
-        };
+        let Some(letter) = folding(c).letter else { return slowly(token).into() };
         folded.push(letter);
     }
     folded.into()
 }
 
 fn continues_cluster(cluster: &str, c: char) -> bool {
-    let CharacterInfo { is_attached, ends_syllable, .. } = CharacterInfo::of(c);
+    let &CharacterInfo { is_attached, ends_syllable, .. } = CharacterInfo::of(c);
     is_attached || ends_syllable && cluster.starts_with(|base: char| base.script() == Script::Hangul)
 }
 

@@ -9,14 +9,14 @@
 //!
 //! In dtSearch, adjacent words form a phrase. An operator that we don't support would therefore
 //! silently become a word of a phrase, so the operators of dtSearch and of similar tools are
-//! refused by name.
+//! refused by name, and whatever else looks like one by its shape.
 
-use super::characters::{is_space, is_word_character};
+use super::characters::{is_letter, is_space, is_word_character};
 use super::lexer::{Symbol, attribute_prefix};
 use super::parser::{Parsed, Parser, join};
 use super::words::{self, characters};
 use super::{SyntaxError, abridged, too_deep};
-use crate::{Match, Pattern};
+use crate::{Match, Pattern, analyzer};
 
 const FOREIGN_OPERATORS: [&str; 8] =
     ["and/or", "andany", "andnot", "butnot", "ornot", "xfirstword", "xlastword", "xfilter"];
@@ -25,6 +25,8 @@ const FOREIGN_PROXIMITY: [&str; 5] = ["w", "pre", "near", "within", "adj"];
 /// Short names, as in `p/5`. They count as operators only before a number, because `n/a` and `p/e`
 /// are ordinary words.
 const SHORT_PROXIMITY: [&str; 2] = ["p", "n"];
+/// Other tools' connectors, which may be followed by a number. The first three are no English words.
+const CONNECTORS: [&str; 9] = ["adj", "onear", "xor", "wi", "near", "within", "pre", "same", "except"];
 
 impl Parser<'_> {
     pub(super) fn dtsearch_and(&mut self) -> Parsed {
@@ -58,7 +60,12 @@ impl Parser<'_> {
         }
         let mut patterns = Vec::new();
         loop {
+            let is_inside =
+                !patterns.is_empty() && matches!(self.peek(1), Symbol::Word(_) | Symbol::Quoted(_));
             let found = match self.peek(0) {
+                Symbol::Word(word) if !self.is_recorded && looks_like_connector(word, is_inside) => {
+                    Err(no_counterpart(word))
+                }
                 Symbol::Word(word) => bare(word),
                 Symbol::Quoted(inside) => quoted(inside),
                 _ => return phrase(&patterns).map_err(|error| error.shifted(start)),
@@ -79,15 +86,43 @@ fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {
         is_among(&FOREIGN_PROXIMITY, name) || is_among(&SHORT_PROXIMITY, name) && reach.parse::<u64>().is_ok()
     };
     if is_among(&FOREIGN_OPERATORS, word) || word.split_once('/').is_some_and(is_proximity) {
-        let word = abridged(word);
-        let why = format!("`{word}` has no counterpart here. Use and, or, w/5 or pre/5, or put it in quotes");
-        return Err(SyntaxError::at(0, why));
+        return Err(no_counterpart(word));
     }
     if let Some(name) = attribute_prefix(word) {
         let why = "there are no weights, and an attribute is searched with `subject contains (...)`";
         return Err(SyntaxError::at(name.len(), why));
     }
     words::bare(word)
+}
+
+/// Whether the word may be meant to connect its neighbours. `is_inside` says that it has one on each side.
+fn looks_like_connector(word: &str, is_inside: bool) -> bool {
+    let folded = analyzer::fold_case(word);
+    let is_boolean = |word: &str| ["and", "or", "not"].contains(&word);
+    let (name, rest) = folded.split_at(folded.find(|c| !is_letter(c)).unwrap_or(folded.len()));
+    let is_number = |text: &str| !text.is_empty() && text.chars().all(analyzer::is_digit);
+    match rest.strip_prefix('/') {
+        Some(reach) => {
+            let has_distance = !name.is_empty() && reach.starts_with(analyzer::is_digit);
+            name == "wi" || is_boolean(name) && is_boolean(reach) || is_inside && has_distance
+        }
+        None if !is_inside => false,
+        None if rest.is_empty() => {
+            let is_in_capitals = word.bytes().all(|byte| byte.is_ascii_uppercase());
+            is_boolean(name)
+                || CONNECTORS[..3].contains(&name)
+                || is_in_capitals && CONNECTORS.contains(&name)
+        }
+        None => CONNECTORS.contains(&name) && is_number(rest),
+    }
+}
+
+fn no_counterpart(word: &str) -> SyntaxError {
+    let word = abridged(word);
+    SyntaxError::at(
+        0,
+        format!("`{word}` has no counterpart here. Use and, or, w/5 or pre/5, or put it in quotes"),
+    )
 }
 
 /// Reads a quoted phrase. In dtSearch, quotes turn operators into words, but special characters

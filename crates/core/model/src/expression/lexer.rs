@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::SyntaxError;
 use super::characters::{is_digit_like, is_letter, is_space, is_word_character};
-use crate::Match;
+use crate::{Match, analyzer};
 
 /// Curly quotes count too, because lawyers exchange search terms in word processors.
 const QUOTES: [char; 3] = ['"', '“', '”'];
@@ -64,6 +64,25 @@ pub(super) fn lexemes(source: &str, dialect: Dialect) -> Result<Vec<Lexeme<'_>>,
             return Ok(lexemes);
         }
     }
+}
+
+/// The source with its words and phrases as the third token rule reads them, or `None` if that changes nothing.
+pub(super) fn respelled(source: &str) -> Option<String> {
+    if source.is_ascii() {
+        return None;
+    }
+    let mut respelled = String::new();
+    for (index, part) in source.split_inclusive(QUOTES).enumerate() {
+        let is_quoted = index % 2 == 1;
+        for piece in part.split_inclusive(|c| !is_quoted && is_space(c)) {
+            // Outside quotes, what follows a hyphenated line may be the rest of a word or an operator. The hyphen
+            // stays, and is refused.
+            let is_broken =
+                !is_quoted && piece.strip_suffix(is_space).is_some_and(|it| it.ends_with(['\u{ad}', '¬']));
+            respelled += analyzer::respelled(piece).filter(|_| !is_broken).as_deref().unwrap_or(piece);
+        }
+    }
+    Some(respelled).filter(|respelled| respelled != source)
 }
 
 /// The symbol that `rest` starts with, and its length in bytes.

@@ -21,7 +21,7 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::nesting::nested;
-use crate::{AttributeKind, Error, Result, Schema};
+use crate::{AttributeKind, Error, Result, Schema, TokenRule};
 
 pub use lexer::looks_like_expression;
 pub use pattern::{Pattern, TokenTest};
@@ -73,16 +73,25 @@ pub enum Match {
         #[serde(skip)]
         position: Position,
     },
+    /// A whole expression whose words the token rules cut differently. Validation parses it by its collection's rule,
+    /// so it never reaches a shard.
+    #[serde(skip)]
+    Uncut {
+        source: String,
+        syntax: Syntax,
+    },
 }
 
 /// The ways in which an expression can be written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Syntax {
     #[default]
     Tideline,
     DtSearch,
     /// Our first syntax. It is used only to rerun old receipts, which name no syntax.
     Tideline1,
+    /// dtSearch's syntax for receipts. It lets through what looks like a connector, as it did when they were issued.
+    RecordedDtSearch,
 }
 
 /// Where something was written in an expression, in characters from 1. It has no bearing on what
@@ -133,23 +142,50 @@ impl Match {
         Self::parse_as(source, Syntax::Tideline)
     }
 
+    /// Parses an expression, and cuts its words by the first token rule.
     pub fn parse_as(source: &str, syntax: Syntax) -> Result<Match> {
+        Self::parse_under(source, syntax, TokenRule::V1)
+    }
+
+    /// Parses an expression for a collection with this rule. Its words are cut, and validation will fold them.
+    pub fn parse_under(source: &str, syntax: Syntax, rule: TokenRule) -> Result<Match> {
         if source.len() > Self::MAX_BYTES {
             return Err(Error::invalid(format!("longer than {} bytes", Self::MAX_BYTES)));
         }
+        let respelled = if rule == TokenRule::V3 { lexer::respelled(source) } else { None };
         let expression = match syntax {
-            Syntax::Tideline => parser::parse(source, lexer::Dialect::Tideline)?,
-            Syntax::DtSearch => parser::parse(source, lexer::Dialect::DtSearch)?,
             Syntax::Tideline1 => syntax1::parse(source)?,
+            _ => parser::parse(respelled.as_deref().unwrap_or(source), syntax)?,
         };
         expression.check()?;
         Ok(expression)
     }
 
+    /// Parses an expression whose collection is not known yet. It fails only if every token rule would refuse it.
+    pub fn parse_for_any_rule(source: &str, syntax: Syntax) -> Result<Match> {
+        let by_first = Self::parse_as(source, syntax);
+        if source.is_ascii() {
+            return by_first;
+        }
+        match (by_first, Self::parse_under(source, syntax, TokenRule::V3)) {
+            (Err(_), Err(error)) => Err(error),
+            (Ok(by_first), Ok(by_third)) if by_first == by_third => Ok(by_first),
+            _ => Ok(Match::Uncut { source: source.to_owned(), syntax }),
+        }
+    }
+
+    /// The expression with its words cut, if they are not yet.
+    pub(crate) fn cut_by(self, rule: TokenRule) -> Result<Match> {
+        match self {
+            Match::Uncut { source, syntax } => Self::parse_under(&source, syntax, rule),
+            cut => Ok(cut),
+        }
+    }
+
     /// The expressions directly below this one.
     pub fn operands(&self) -> impl Iterator<Item = &Match> {
         let (parts, last): (&[Match], Option<&Match>) = match self {
-            Match::Phrase(_) => (&[], None),
+            Match::Phrase(_) | Match::Uncut { .. } => (&[], None),
             Match::And(parts) | Match::Or(parts) => (parts, None),
             Match::Not(part) | Match::Field { expression: part, .. } => (&[], Some(part)),
             Match::Near { left, right, .. }
@@ -162,6 +198,9 @@ impl Match {
     /// Checks that the expression can be searched in a collection with this schema, and returns the
     /// number of its words.
     pub fn validate(&self, schema: &Schema) -> Result<usize> {
+        if let Match::Uncut { .. } = self {
+            return self.clone().cut_by(schema.token_rule)?.validate(schema);
+        }
         let words = self.check()?;
         self.check_fields(schema)?;
         Ok(words)
@@ -233,7 +272,11 @@ impl Match {
         match self {
             Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => true,
             Match::Or(parts) => parts.iter().all(Match::has_positions),
-            Match::And(_) | Match::Not(_) | Match::NotNear { .. } | Match::Field { .. } => false,
+            Match::And(_)
+            | Match::Not(_)
+            | Match::NotNear { .. }
+            | Match::Field { .. }
+            | Match::Uncut { .. } => false,
         }
     }
 }

@@ -15,16 +15,18 @@
 use std::ops::Range;
 
 use super::lexer::{Dialect, Lexeme, Symbol, lexemes};
-use super::{NESTED_FIELD, NO_POSITIONS, Position, SyntaxError, abridged, too_deep, words};
+use super::{NESTED_FIELD, NO_POSITIONS, Position, Syntax, SyntaxError, abridged, too_deep, words};
 use crate::{Match, Result};
 
 pub(super) type Parsed = Result<Match, SyntaxError>;
 
 /// Parses a whole expression.
-pub(super) fn parse(source: &str, dialect: Dialect) -> Result<Match> {
+pub(super) fn parse(source: &str, syntax: Syntax) -> Result<Match> {
+    let dialect = if syntax == Syntax::Tideline { Dialect::Tideline } else { Dialect::DtSearch };
     let parsed = lexemes(source, dialect).and_then(|lexemes| {
         let mut parser = Parser {
             source,
+            is_recorded: syntax == Syntax::RecordedDtSearch,
             dialect,
             lexemes,
             next: 0,
@@ -43,6 +45,8 @@ pub(super) fn parse(source: &str, dialect: Dialect) -> Result<Match> {
 /// The state of a recursive-descent parse over the lexemes of one expression.
 pub(super) struct Parser<'a> {
     pub source: &'a str,
+    /// Whether the expression is that of a receipt.
+    pub is_recorded: bool,
     dialect: Dialect,
     lexemes: Vec<Lexeme<'a>>,
     /// The index of the next lexeme to read.

@@ -20,6 +20,7 @@ impl Display for Match {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
             Match::Phrase(patterns) => write_phrase(f, patterns),
+            Match::Uncut { source, .. } => f.write_str(source),
             Match::Near { left, right, distance } => {
                 write!(f, "{} W/{distance} {}", Operand(left), Operand(right))
             }

@@ -105,6 +105,9 @@ fn within_limit(token: String) -> Result<String, SyntaxError> {
 /// The error message for a character that has no meaning here. It guesses what another tool would
 /// mean by it, and says how to write that.
 fn advice_on_stray(word: &str, stray: &Character) -> String {
+    if let Some(advice) = advice_on_sign_and_number(word) {
+        return format!("`{word}` has no meaning here. {advice}");
+    }
     let advice = match (stray.before, stray.this, stray.after) {
         (None, '-', Some(_)) => "To exclude a word, write `AND NOT word`.",
         (None, '+', Some(_)) => "To require a word, write `AND word`.",
@@ -133,6 +136,18 @@ fn advice_on_stray(word: &str, stray: &Character) -> String {
         tokens => {
             format!("{shown} has no meaning here. {advice} To ignore it, write \"{}\"", abridged(tokens))
         }
+    }
+}
+
+/// Other tools write a distance or a weight as a sign and a small number, which is then no word to search for.
+fn advice_on_sign_and_number(word: &str) -> Option<String> {
+    let (sign, number) = word.split_at_checked(1)?;
+    let number: u8 = number.parse().ok().filter(|_| !number.starts_with('+'))?;
+    match sign {
+        "~" | "/" => Some(format!("For words near each other, write `a W/{number} b`")),
+        "+" => Some(format!("For a word shortly before another, write `a PRE/{number} b`")),
+        "^" => Some("There are no weights, so leave it out".to_owned()),
+        _ => None,
     }
 }
 

@@ -125,9 +125,8 @@ impl Schema {
         search.scope = self.validate_scope(search.scope)?;
         if let Some(text) = search.query.text_mut() {
             text.check()?;
-            if !self.token_rule.is_first() {
-                *text = text.under(self.token_rule);
-            }
+            text.bring_under(self.token_rule);
+            text.check()?;
         }
         match &mut search.query {
             Query::Ranked(Ranking::Listing | Ranking::Text(_)) => {}

@@ -6,6 +6,7 @@ impl Schema {
     pub fn validate_report(&self, report: Report) -> Result<Report> {
         let subject = match report.subject {
             Subject::Expansions(expression) => {
+                let expression = expression.cut_by(self.token_rule).map_err(|error| error.within("match"))?;
                 expression.validate(self).map_err(|error| error.within("match"))?;
                 if expression.expandables().len() > Report::MAX_PATTERNS {
                     let why =

@@ -1,23 +1,30 @@
 //! Brings the words of a request under a collection's token rule.
 //!
-//! A request is parsed before its collection is known, and so by the first rule. The second only
-//! takes marks out of the first's tokens, so it can be applied afterwards, and again to no effect.
+//! A request is parsed before its collection is known, and so by the first rule. The later rules fold
+//! the first's tokens, which can be done afterwards, and again to no effect. Where the third would cut
+//! other tokens, a text has kept those too, and an expression its source.
 
 use std::collections::BTreeMap;
 
-use crate::{Error, Match, Pattern, QueryTerm, Report, Result, Subject, TermReport, TextQuery, TokenRule};
+use crate::{Error, Match, Pattern, Report, Result, Subject, TermReport, TextQuery, TokenRule};
 
 const NO_LETTER: &str = "a tatweel is no letter, so a word needs another beside its wildcards";
 
 impl TextQuery {
-    /// The query under `rule`. Terms that become the same add up their repeats.
-    pub(super) fn under(&self, rule: TokenRule) -> Self {
+    /// Terms that become the same add up their repeats.
+    pub(super) fn bring_under(&mut self, rule: TokenRule) {
+        if let Some(terms) = self.by_third_rule.take().filter(|_| rule == TokenRule::V3) {
+            self.terms = terms;
+        }
+        if rule.is_first() {
+            return;
+        }
         let mut repeats = BTreeMap::<String, u32>::new();
         for term in &self.terms {
             *repeats.entry(rule.fold(&term.term).into_owned()).or_default() += term.repeats;
         }
         repeats.remove("");
-        Self { terms: repeats.into_iter().map(|(term, repeats)| QueryTerm { term, repeats }).collect() }
+        *self = Self::of_repeats(repeats);
     }
 }
 
@@ -25,6 +32,10 @@ impl Match {
     /// Rewrites the expression's words by `rule`. Its depth must have been checked.
     pub(super) fn bring_under(&mut self, rule: TokenRule) -> Result<()> {
         match self {
+            Match::Uncut { source, syntax } => {
+                *self = Match::parse_under(source, *syntax, rule)?;
+                self.bring_under(rule)
+            }
             _ if rule == TokenRule::V1 => Ok(()),
             Match::Phrase(patterns) => {
                 patterns.iter_mut().try_for_each(|pattern| pattern.bring_under(rule))?;

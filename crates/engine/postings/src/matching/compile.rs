@@ -60,6 +60,7 @@ impl<'a> Compiler<'a> {
             Match::Or(parts) => self.expressions(parts).await.map(any_of),
             Match::Not(part) => Ok(Node::Not(Box::new(Box::pin(self.expression(part)).await?))),
             Match::Field { attribute, expression, .. } => self.in_attribute(attribute, expression).await,
+            Match::Uncut { .. } => unreachable!("validation has cut the words"),
             Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {
                 let side = self.side(expression).await?;
                 let words = self.words_needed(&side);

@@ -69,7 +69,7 @@ impl Twin {
         // A view remembers the terms whose statistics it gave. Some cases scan with those, some with a view
         // that remembers another query's, and the others with one that remembers none.
         if let Some(text) = ranking.text() {
-            let reversed = TextQuery { terms: text.terms.iter().rev().cloned().collect() };
+            let reversed = TextQuery { terms: text.terms.iter().rev().cloned().collect(), ..text.clone() };
             match (snapshot.0 + u64::from(search.k)) % 3 {
                 0 => _ = view.statistics(text),
                 1 => _ = view.statistics(&reversed),
