@@ -24,14 +24,23 @@ function exactly(integer) {
 // The last position of the log that the node has given. By it, the node refuses a change that arrives too late.
 let position = "0";
 const RESENDS_IF_LATE = 3;
+// A node ends a search after this long, unless it names another deadline. One that is silent for longer still has hung.
+const NODES_DEADLINE_MS = 30_000;
+const GRACE_MS = 30_000;
+
+// A signal for a request that must be answered sooner than that.
+export const within = (ms, signal) => AbortSignal.any([AbortSignal.timeout(ms), signal].filter(Boolean));
 
 // Throws an error with the API's `code` unless the node answers with a result.
 async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE) {
   const headers = { "content-type": "application/json", "tideline-position": position, ...(await credentials()) };
-  const response = await fetch(path, { method, headers, body: toJson(body), signal }).catch(() => {
-    throw new Error("The node that served this page doesn't answer. Any other node has the same console.");
-  });
-  const text = await response.text();
+  const limit = within((body?.timeout_ms ?? NODES_DEADLINE_MS) + GRACE_MS, signal);
+  const unanswered = () => {
+    const inTime = limit.reason?.name === "TimeoutError" ? " in time" : "";
+    throw new Error(`The node that served this page doesn't answer${inTime}. Any other node has the same console.`);
+  };
+  const response = await fetch(path, { method, headers, body: toJson(body), signal: limit }).catch(unanswered);
+  const text = await response.text().catch(unanswered);
   position = response.headers.get("tideline-position") ?? position;
   if (response.ok) return { text, fingerprint: response.headers.get("tideline-fingerprint") };
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));

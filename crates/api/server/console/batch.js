@@ -5,12 +5,14 @@ import { byId, download, element, fillTable, number, oneAtATime, plural } from "
 import { csv } from "./export.js";
 import { scopeOf } from "./filters.js";
 import { display } from "./layout.js";
+import { valuesOf, watchForm } from "./outdated.js";
 import { looksLikeExpression } from "./reading.js";
 import { layout, loadCollections } from "./search.js";
 
 const HITS_IN_TABLE = 3;
 
 const attempt = oneAtATime(byId("batch"), byId("batch-error"));
+const noteAnswered = watchForm("answers-outdated", () => valuesOf("batch-list"));
 // The batch that is on the page.
 let shown = null;
 
@@ -32,13 +34,14 @@ async function run(signal) {
   const lines = byId("batch-lines").value.split("\n").map((text, at) => ({ typed: text.trim(), line: at + 1 })).filter(({ typed }) => typed);
   const [collection, read, scope] = [layout.name, byId("batch-read").value, scopeOf(byId("scope").value.trim(), layout)];
   const searches = lines.map(({ typed }) => ({ ...searchFor(typed, read), scope, k: byId("batch-hits").valueAsNumber }));
-  const began = performance.now();
+  const [asked, began] = [valuesOf("batch-list"), performance.now()];
   const { snapshot, answers } = await post(collection, "searches", { searches, timeout_ms: 600_000 }, signal).catch((error) => {
     error.message = error.message.replace(/searches\[(\d+)\]/, (_, at) => `line ${lines[at].line}`);
     throw error;
   });
   shown = { collection, read, scope, snapshot, answers: answers.map((answer, at) => ({ ...answer, ...lines[at] })) };
   show(`Exact, in ${number(Math.round(performance.now() - began))} ms`);
+  noteAnswered(asked);
 }
 
 function show(basis) {

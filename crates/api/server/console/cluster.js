@@ -1,26 +1,30 @@
 // The operators' page, which shows the nodes and the shards, and refreshes itself.
 
-import { call } from "./api.js";
+import { call, within } from "./api.js";
 import { byId, element, fillTable, number, plural, showError } from "./dom.js";
 import { collectionTable, loadTable, size } from "./usage.js";
 
 const REFRESH_MS = 2000;
+// The node waits only a second for the others' reports.
+const REPORT_WITHIN_MS = 5000;
 // A healthy replica is often a few writes behind, so it is only called lagging beyond this number.
 const LAGGING_WRITES = 10;
 const MOST_NAMED_NODES = 8;
 const STATES = ["serving", "lagging", "rejoining", "copying", "unreachable", "lost"];
 
 export async function watchCluster(signal) {
+  byId("overview").hidden = true;
   byId("legend").replaceChildren(...STATES.map(badge));
   const showLoad = loadTable();
   const showCollections = collectionTable(signal);
   while (!signal.aborted) {
     try {
-      const ask = (path) => call(path, undefined, signal);
+      const ask = (path) => call(path, undefined, within(REPORT_WITHIN_MS, signal));
       const [cluster, replicas, usage] = await Promise.all(["v1/cluster", "v1/cluster/replicas", "v1/cluster/usage"].map(ask));
       show(cluster, replicas.nodes);
       showLoad(cluster.nodes, usage.nodes);
       showCollections(cluster.shards, usage.nodes);
+      byId("reported").textContent = `As ${cluster.node} reported at ${new Date().toLocaleTimeString()}`;
       byId("overview").hidden = false;
       showError(byId("cluster-error"), cluster.waiting_for && { message: `${cluster.node} is waiting for ${cluster.waiting_for}` });
     } catch (error) {

@@ -7,6 +7,7 @@ import { caption, display, layoutOf, valueOf } from "./layout.js";
 import { countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
 import { fetchAll, hiddenSince, idsThatPass, isFiltered } from "./reread.js";
+import { changesEnded, requireAllSaved } from "./saving.js";
 
 const PAGE = 1000;
 const PAGE_OF_MARKS = 5000;
@@ -67,6 +68,7 @@ async function warnOfPrivilege(result, onWithhold) {
   const warned = new Map();
   let hits = [];
   try {
+    await changesEnded();
     const fields = await privilegeFieldsNow(result);
     const negations = result.withholdings.filter(({ mayWaive }) => mayWaive);
     if (fields.length + negations.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS));
@@ -247,6 +249,7 @@ async function exportAll(result, format, content, warned, signal) {
     throw new Error(`the receipts would hold values of ${sortedBy}; tick that field, or sort by another`);
   }
   refuseExample(result, hits, hasText, warned);
+  await requireAllSaved();
   await refuseMarked(result, hits, warned, signal);
   await refuseWithheld(result, hits, warned, signal);
   await refuseHidden(result, hits, signal);

@@ -24,6 +24,8 @@ function reveal(page) {
 
 function followAddress() {
   const [, page = "search", fields = ""] = /^#(cluster|terms|batch|search)(?:\?(.*))?$/s.exec(location.hash) ?? [];
+  // A dialog would act on a result that is no longer behind it.
+  for (const dialog of document.querySelectorAll("dialog[open]:not(#key-dialog)")) dialog.close();
   reveal(page);
   if (page === "cluster") watchCluster(leaving.signal);
   else if (page === "terms") openTerms();

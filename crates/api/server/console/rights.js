@@ -3,9 +3,13 @@
 import { call } from "./api.js";
 
 let grants = [];
+let name;
+
+export const userName = () => name;
 
 export async function loadRights(signal) {
   const identity = await call("v1/whoami", undefined, signal);
+  name = identity.user ?? identity.name;
   grants = identity.grants?.length ? identity.grants : [identity];
 }
 

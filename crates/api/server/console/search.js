@@ -7,9 +7,11 @@ import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
 import { conditionsOf, withheldBy, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
+import { watchForm } from "./outdated.js";
 import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
-import { explainSearchBoxError, showExpansions, showReading } from "./reading.js";
+import { explainSearchBoxError, looksLikeExpression, showExpansions, showReading } from "./reading.js";
 import { hasFieldsToCode, loadRights, mayCode } from "./rights.js";
+import { hasUnsaved } from "./saving.js";
 import { addRows, markSelected, redrawRow, showTable } from "./table.js";
 import { askForField, askToTagAll, beginTypingTag, pressTagKey } from "./tagging.js";
 import { hideViewer, scrollText, showDocument, stepMark } from "./viewer.js";
@@ -18,6 +20,7 @@ import { planWithholding } from "./withholding.js";
 // These fields of a query are set by clicks, and have no control in the form.
 const CLICKED_FIELDS = ["pick", "sort", "descending", "seed", "size", "like", "withhold", "withhold_families", "withhold_groups"];
 const PLACEHOLDERS = {
+  rerun: "A receipt's search is shown. Type here to begin another",
   standard: 'Words, or a Boolean search such as "price fixing" OR (bid W/5 rig*)',
   dtsearch: "A dtSearch expression, such as price fixing or bid w/5 rig*",
   meaning: "A sentence that describes what you are looking for",
@@ -37,6 +40,12 @@ let shown = null;
 let counting = new AbortController();
 // While a step waits for the next page, this holds the keys that are pressed. They are meant for the next document.
 let typedAhead = null;
+// What the form said when it last described the search.
+let searched = null;
+let isPointerDown = false;
+
+const typedFields = () => [...new FormData(byId("query"))].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
+const noteAnswered = watchForm("search-outdated", typedFields);
 
 export async function loadCollections(signal) {
   const [{ collections }] = await Promise.all([call("v1/collections", undefined, signal), loadRights(signal)]);
@@ -77,8 +86,8 @@ function chooseCollection(name) {
 
 export function openSearch(fields) {
   // Coming back from another page keeps the result and the reviewer's place in it.
-  if (shown && !shown.isRerun && String(fields) === String(query)) return;
-  follow(fields);
+  if (shown && !shown.isRerun && String(fields) === String(query)) fillForm();
+  else follow(fields);
 }
 
 function follow(fields, snapshot) {
@@ -101,13 +110,30 @@ function go(fields, snapshot) {
 
 // Searches for what the form says now, after `change` has been made to it.
 function revise(change = () => {}) {
-  const typed = [...new FormData(byId("query"))].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
-  const fields = new URLSearchParams([...typed, ...[...query].filter(([name]) => CLICKED_FIELDS.includes(name))]);
+  const fields = new URLSearchParams([...typedFields(), ...[...query].filter(([name]) => CLICKED_FIELDS.includes(name))]);
   change(fields);
   if (!(fields.has("like") || (isByVector(fields) && fields.has("q")))) drop(fields, "at_least");
   if (ranksAll(fields) && fields.has("q")) drop(fields, "sort", "descending", "seed", "size", "families");
   return go(fields);
 }
+
+// A filter takes effect when the user leaves it. The words in the box wait for Enter.
+function applyFilters() {
+  const filtersIn = (fields) => toJson(fields.filter(([name]) => name !== "q"));
+  return !byId("search").hidden && searched && filtersIn(typedFields()) !== filtersIn(searched) ? revise() : undefined;
+}
+
+// Opening a section of the form doesn't leave it.
+const applyLeftFilters = () => document.activeElement.matches("[form=query], #query *, aside summary") || applyFilters();
+
+// Makes the form and the hits agree, and then runs an action on the whole result, if its button still offers it.
+const onResult = (action) => async ({ currentTarget }) => {
+  if (!byId("query").reportValidity()) return;
+  await applyFilters();
+  if (!shown || currentTarget.disabled) return;
+  fillForm();
+  action();
+};
 
 const isByVector = (fields) => fields.has("like") || ["meaning", "hybrid"].includes(fields.get("read"));
 
@@ -121,10 +147,13 @@ function fillForm() {
     if (control.type === "radio") control.checked = control.value === value;
     else if (control.name && control.name !== "collection") control.value = value;
   }
-  byId("words").placeholder = PLACEHOLDERS[query.get("read")] ?? PLACEHOLDERS.standard;
+  byId("words").placeholder = shown?.isRerun ? PLACEHOLDERS.rerun : (PLACEHOLDERS[query.get("read")] ?? PLACEHOLDERS.standard);
   byId("words").readOnly = query.has("like");
   byId("families").disabled = ranksAll(query);
   byId("at-least").hidden = !isByVector(query);
+  searched = typedFields();
+  noteAnswered(searched);
+  dispatchEvent(new Event("formchange"));
 }
 
 // Every condition gets a chip above the table, so that a filter in a closed section can't be overlooked.
@@ -153,7 +182,7 @@ function showChips() {
 
 // This runs before each search, so that a failed one doesn't leave the previous hits on the page.
 export function clearResult() {
-  shown = null;
+  shown = searched = null;
   counting.abort();
   counting = new AbortController();
   byId("results").hidden = byId("notice").hidden = true;
@@ -200,12 +229,22 @@ export async function showRerun(receipts, answer, pages, signal) {
   const others = receipts.length > 1 ? `. All ${number(receipts.length)} receipts hold, and this is the first` : "";
   const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores${others}`;
   show({ collection: receipt.collection, request, sample, withholdings: withheldBy(request.filter), isRerun: true, isFirstSyntax }, answer, basis);
-  // The form still shows another search, so this line says what the receipt's search was.
+  describeRerun(receipt.collection, request);
+  // The form can't hold every request, so this line says what the receipt's was.
   const { text, vector, filter } = request;
   const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`];
   const syntax = isFirstSyntax ? ", in the first syntax, which only a rerun still reads" : "";
   const extent = sample ? `. The file covers ${plural(sample.size, "document")} of a sample, which may have had more pages` : "";
   showReading(`The receipt asked for ${asked.filter(Boolean).join(", ") || "every document"}${syntax}${extent}`);
+}
+
+// The box gets the receipt's words or expression only if that is its whole search, and would be read in the same way.
+function describeRerun(collection, { text, vector, filter, scope }) {
+  const words = text === undefined ? filter?.match : !filter && text;
+  const q = !vector && words && looksLikeExpression(words) === (text === undefined) && words;
+  if (layouts.some(({ name }) => name === collection)) chooseCollection(collection);
+  query = new URLSearchParams({ collection, ...(scope !== undefined && { scope }), ...(q && { q }) });
+  fillForm();
 }
 
 function show(planned, { snapshot, count, receipt, profile, hits: page }, basis) {
@@ -327,7 +366,7 @@ function onCoded(result, hit, attributes) {
   if (result !== shown) return;
   Object.assign(hit, { attributes, isCoded: true });
   if (shown.hits.includes(hit)) redrawRow(shown.hits.indexOf(hit));
-  notify("Saved. Counts and exports don't show your coding until you search again.");
+  if (!hasUnsaved()) notify("Saved. Counts and exports don't show your coding until you search again.");
 }
 
 function notify(text) {
@@ -340,18 +379,28 @@ const searchAgain = () => revise((fields) => drop(fields, "snapshot"));
 function addField() {
   askForField(shown.layout, async () => {
     await loadCollections();
-    await follow(query);
+    await refresh();
   });
 }
 
 function tagAll() {
   if (!hasFieldsToCode(shown)) return addField();
   return askToTagAll(shown, async (count) => {
-    const fields = new URLSearchParams(query);
-    drop(fields, "drawn_at");
-    await (query.has("drawn_at") ? go : follow)(fields);
-    notify(`${plural(count, "document")} ${count === 1 ? "was" : "were"} coded.`);
+    const isKept = await refresh();
+    notify(`${plural(count, "document")} ${count === 1 ? "was" : "were"} coded.${isKept ? " The sample is shown as it was drawn, since a new search draws another." : ""}`);
   });
+}
+
+// Shows the search at the newest snapshot. A sample stays at its own if that would draw other documents, and then this returns true.
+async function refresh() {
+  const [before, fields] = [shown, new URLSearchParams(query)];
+  drop(fields, "drawn_at");
+  const drawn = before?.sample && (await plan(fields, layout).catch(() => null));
+  if (shown !== before) return false;
+  const isKept = Boolean(before?.sample) && toJson([...before.sample]) !== toJson([...(drawn?.sample ?? [])]);
+  if (isKept) fields.set("drawn_at", before.request.snapshot);
+  await (String(fields) === String(query) ? follow : go)(fields, drawn?.request.snapshot);
+  return isKept;
 }
 
 const KEYS = { j: () => step(1), k: () => step(-1), n: () => stepMark(1), p: () => stepMark(-1), t: beginTypingTag };
@@ -408,15 +457,16 @@ function openExport(keepsChoices) {
   askToExport(shown, { run: runExport, onWithhold, keepsChoices });
 }
 
-byId("export").onclick = () => openExport(false);
-byId("sample").onclick = () =>
+byId("export").onclick = onResult(() => openExport(false));
+byId("sample").onclick = onResult(() =>
   openDialog(byId("sample-dialog"), async () => {
     revise((fields) => {
       drop(fields, "sort", "descending");
       fields.set("seed", byId("sample-seed").value);
       fields.set("size", byId("sample-size").valueAsNumber);
     });
-  });
+  }),
+);
 byId("query").onsubmit = (event) => {
   event.preventDefault();
   // The scope's box is in the header, and belongs to the term report and the batch too.
@@ -437,7 +487,16 @@ byId("collection").onchange = ({ target }) => {
 byId("more").onclick = showMore;
 byId("next").onclick = KEYS.j;
 byId("previous").onclick = KEYS.k;
-byId("tag-all").onclick = tagAll;
+byId("tag-all").onclick = onResult(tagAll);
 byId("notice").lastChild.onclick = searchAgain;
+// A new search clears the page, so a click that leaves a filter must reach its target first.
+addEventListener("focusout", () => isPointerDown || setTimeout(applyLeftFilters));
+addEventListener("pointerdown", () => (isPointerDown = true));
+for (const type of ["pointerup", "pointercancel"]) {
+  addEventListener(type, () => {
+    isPointerDown = false;
+    setTimeout(applyLeftFilters);
+  });
+}
 addEventListener("addfield", addField);
 addEventListener("keydown", onKey);

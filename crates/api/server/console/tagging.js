@@ -1,31 +1,46 @@
 // Coding one document, or a whole result. Both are patches, so a colleague's tags on the same document survive.
 
-import { collectionPath, fetchDocument, post, send, toJson } from "./api.js";
+import { collectionPath, fetchDocument, post, send, toJson, within } from "./api.js";
 import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
+import { forgetKeys, giveKeys, numberedTags, placeOf } from "./number-keys.js";
 import { PAGE_OF_IDS, unranked } from "./query.js";
 import { fetchAll, hasFamilies, isFiltered } from "./reread.js";
 import { codingOf, mayCode, patchesLessThanShown } from "./rights.js";
+import { earlierChanges, inTurn, keepDraft, save } from "./saving.js";
 
 const OFFERED_TAGS = 12;
-const NUMBERED_TAGS = 9;
+const SAVE_WITHIN_MS = 10_000;
 
-// The tags on offer, by collection, scope and attribute. A list only grows, so that a tag keeps its number key.
+// The tags on offer, by collection, scope and attribute.
 const offers = new Map();
-// Patches go one after another, so that quick changes to a document take effect in the order that they were made.
-let lastPatch = Promise.resolve();
 // What a number key does to the document in the viewer.
 let toggleNumbered = null;
 // The boxes for new tags of the document in the viewer. They outlast the panel's redrawing, so that no typing is lost.
 let tagBoxes = [];
+// The one that the key `t` goes to. It is that of the first number key, so a new attribute doesn't take its place.
+let firstBox = null;
 
-async function offeredTags({ collection, request: { scope } }, name) {
-  const key = toJson([collection, scope, name]);
+const offerKey = ({ collection, request: { scope } }, name) => toJson([collection, scope, name]);
+
+async function offeredTags(result, name) {
+  const key = offerKey(result, name);
   if (!offers.has(key)) {
-    const { facets } = await post(collection, "search", { scope, k: 1, facets: { [name]: { top: OFFERED_TAGS } } });
+    const { facets } = await post(result.collection, "search", { scope: result.request.scope, k: 1, facets: { [name]: { top: OFFERED_TAGS } } });
     if (!offers.has(key)) offers.set(key, new Set(facets[name].map(({ value }) => value).sort()));
   }
   return offers.get(key);
+}
+
+// The tags of each attribute that the user may code. Those that are new, or that only the document `now` has, get the free keys.
+async function offerAll(result, now = {}) {
+  const { tags } = codingOf(result);
+  const lists = await Promise.all(tags.map((name) => offeredTags(result, name)));
+  tags.forEach((name, at) => {
+    for (const tag of valueOf(now, name) ?? []) lists[at].add(tag);
+    giveKeys(result, name, lists[at]);
+  });
+  return lists;
 }
 
 const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -36,52 +51,76 @@ export function showCoding(result, hit, onCoded, signal) {
   const coding = codingOf(result);
   const panel = byId("coding");
   panel.hidden = !mayCode(result);
-  const refresh = async (now) => {
-    const lists = await Promise.all(coding.tags.map((name) => offeredTags(result, name)));
-    if (!signal.aborted) fillPanel(() => [...tagBoxes.map((box, at) => tagRow(box, lists[at], now, patch)), flagRow(coding, now, patch)]);
+  const inOrder = latestOnly();
+  let redraw = () => {};
+  const draw = async (now) => {
+    const lists = await offerAll(result, now);
+    const tagRows = () => tagBoxes.map((box, at) => tagRow(box, lists[at], numberedTags(result), now, patch));
+    redraw = () => signal.aborted || fillPanel(() => [...tagRows(), flagRow(coding, now, patch, renumber)]);
+    redraw();
   };
-  const save = (decide) => {
-    const write = async () => {
-      const change = await decide();
-      if (!change) return;
-      await post(collection, "write", { patch: [{ id: hit.id, ...change }], idempotency_key: newKey() });
-      const now = await fetchDocument(collection, hit.id).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
-      // A reviewer may mark a document out of her own sight.
-      if (!now) return signal.aborted || fillPanel(() => [hint("Saved. This document is now hidden from you.")]);
-      onCoded(hit, now.attributes);
-      await refresh(now);
-    };
-    lastPatch = lastPatch.then(write).catch((error) => showFailedSave(hit.id, error));
-    return lastPatch;
+  const showFailure = (error) => signal.aborted || fillPanel(() => [hint(`This document can't be coded now: ${error.message}`), ...tagBoxes.filter(isFocused).map(bareRow)]);
+  const load = () => earlierChanges().then(() => inOrder(fetchDocument(collection, hit.id, undefined, signal), draw)).catch(showFailure);
+  const showSaved = (now) => {
+    onCoded(hit, now.attributes);
+    return draw(now);
   };
-  const patch = (change) => save(async () => change);
-  tagBoxes = coding.tags.map((name) => tagBox(name, patch));
-  toggleNumbered = numberedToggle(result, save);
+  // A reviewer may mark a document out of her own sight.
+  const showUnread = (error) => (error.code === "not_found" ? signal.aborted || fillPanel(() => [hint("Saved. This document is now hidden from you.")]) : showFailure(error));
+  const saveDecided = (decide) => savePatch(collection, hit.id, decide, () => inOrder(fetchDocument(collection, hit.id), showSaved).catch(showUnread));
+  const patch = (change) => saveDecided(() => change);
+  const renumber = () => {
+    forgetKeys(result);
+    coding.tags.forEach((name) => offers.delete(offerKey(result, name)));
+    load();
+  };
+  tagBoxes = coding.tags.map((name) => tagBox(name, patch, signal));
+  const [[firstName] = []] = numberedTags(result);
+  firstBox = tagBoxes.find(({ name }) => name === firstName) ?? tagBoxes[0];
+  toggleNumbered = numberedToggle(result, saveDecided);
   // Until this document has loaded, the panel still shows the previous one, so it must ignore clicks.
   panel.inert = true;
-  lastPatch
-    .then(() => fetchDocument(collection, hit.id, undefined, signal))
-    .then(refresh)
-    .catch((error) => signal.aborted || fillPanel(() => [hint(`This document can't be coded now: ${error.message}`), ...tagBoxes.filter(isFocused).map(bareRow)]));
+  load();
+  // Another tab may give out keys too.
+  addEventListener("storage", () => redraw(), { signal });
 }
 
-// The reviewer may have moved on, even to another search, so each failure stays above the table until it is dismissed.
-function showFailedSave(id, { message, code = "" }) {
-  const failure = element("p", { className: "error" }, `The change to ${id} was not confirmed: ${message}`, element("code", {}, code));
-  failure.append(button("Dismiss", () => failure.remove(), { className: "quiet" }));
-  byId("failed-saves").append(failure);
-  byId("notice").hidden = true;
+// Returns a function that shows an answer, unless that of a later request has overtaken it.
+function latestOnly() {
+  let [asked, shown] = [0, 0];
+  return async (answering, show) => {
+    const own = ++asked;
+    const answer = await answering;
+    if (own < shown) return;
+    shown = own;
+    await show(answer);
+  };
+}
+
+// `decide` gives the change, if there is one. Every try has the same key, so it takes effect only once.
+function savePatch(collection, id, decide, onSaved) {
+  const key = newKey();
+  let change;
+  const write = async () => {
+    change ||= await decide();
+    if (change) await post(collection, "write", { patch: [{ id, ...change }], idempotency_key: key }, within(SAVE_WITHIN_MS));
+  };
+  return save(() => `The change to ${id}${change ? ` (${described(change)})` : ""}`, write, () => change && onSaved());
+}
+
+function described({ unset, ...change }) {
+  if (unset) return `clear ${unset}`;
+  const [[verb, values]] = Object.entries(change);
+  const [[name, value]] = Object.entries(values);
+  return verb === "set" ? `set ${name} to ${value ? "yes" : "no"}` : `${verb} “${value}”`;
 }
 
 // Making the rows moves the boxes for new tags, which takes the focus from them, so that is looked at first.
 function fillPanel(makeRows) {
   const panel = byId("coding");
   const focused = panel.contains(document.activeElement) && document.activeElement.name;
-  const rows = makeRows();
-  panel.replaceChildren(...rows);
+  panel.replaceChildren(...makeRows());
   panel.inert = false;
-  const numbered = [...rows[0].querySelectorAll("[aria-pressed]")].slice(0, NUMBERED_TAGS);
-  numbered.forEach((tag, at) => (tag.dataset.key = at + 1));
   if (focused) [...panel.querySelectorAll("[name]")].find(({ name }) => name === focused)?.focus();
 }
 
@@ -90,9 +129,8 @@ export const pressTagKey = (key) => toggleNumbered(key);
 
 // Nor does typing wait for the panel, or the tag's letters would act as shortcuts.
 export function beginTypingTag() {
-  const [box] = tagBoxes;
-  if (box && !box.isConnected) fillPanel(() => [bareRow(box)]);
-  box?.focus();
+  if (firstBox && !firstBox.isConnected) fillPanel(() => [bareRow(firstBox)]);
+  firstBox?.focus();
 }
 
 const isFocused = (box) => box === document.activeElement;
@@ -101,43 +139,52 @@ const bareRow = (box) => element("div", { className: "row" }, element("b", {}, c
 
 // A key goes by what the reviewer has seen and done, and not by the document, which a colleague may have changed. So it removes
 // a tag only if the panel shows that as on, or if her last press, which is still being saved, has added it.
-function numberedToggle(result, save) {
-  const [name] = codingOf(result).tags;
+function numberedToggle(result, saveDecided) {
   const unsaved = new Map();
   return async (key) => {
     const isShownOn = Boolean(document.querySelector(`#coding:not([inert]) [data-key="${key}"][aria-pressed="true"]`));
     const press = { adds: !(unsaved.get(key)?.adds ?? isShownOn) };
+    const changeOf = ([name, tag] = []) => codingOf(result).tags.includes(name) && { [press.adds ? "add" : "remove"]: { [name]: [tag] } };
+    const known = numberedTags(result)[key - 1];
     unsaved.set(key, press);
-    await save(async () => {
-      const tag = name && [...(await offeredTags(result, name))][key - 1];
-      return tag === undefined ? null : { [press.adds ? "add" : "remove"]: { [name]: [tag] } };
-    });
+    await saveDecided(async () => changeOf(known ?? (await offerAll(result).then(() => numberedTags(result)[key - 1]))));
     if (unsaved.get(key) === press) unsaved.delete(key);
   };
 }
 
-function tagRow(box, offered, now, patch) {
+function tagRow(box, offered, numbered, now, patch) {
   const { name } = box;
   const held = valueOf(now, name) ?? [];
-  for (const tag of held) offered.add(tag);
   const toggle = (tag) => {
     const isHeld = held.includes(tag);
-    return button(tag, () => patch({ [isHeld ? "remove" : "add"]: { [name]: [tag] } }), { ariaPressed: String(isHeld), name: toJson([name, tag]) });
+    const made = button(tag, () => patch({ [isHeld ? "remove" : "add"]: { [name]: [tag] } }), { ariaPressed: String(isHeld), name: toJson([name, tag]) });
+    const place = placeOf(numbered, name, tag);
+    if (place >= 0) made.dataset.key = place + 1;
+    return made;
   };
-  return element("div", { className: "row" }, element("b", {}, caption(name)), ...[...offered].map(toggle), box);
+  const tags = new Set([...numbered.filter((it) => it[0] === name).map((it) => it[1]), ...offered]);
+  return element("div", { className: "row" }, element("b", {}, caption(name)), ...[...tags].map(toggle), box);
 }
 
-function tagBox(name, patch) {
-  const onkeydown = ({ key, target, isComposing }) => {
-    if (key !== "Enter" || isComposing || !target.value.trim()) return;
-    patch({ add: { [name]: [target.value.trim()] } });
-    target.value = "";
-    target.blur();
+// What is typed here is saved at Enter, and when the user leaves the document. Only Escape drops it.
+function tagBox(name, patch, signal) {
+  const isBegun = () => Boolean(box.value.trim());
+  const finish = () => {
+    if (isBegun()) patch({ add: { [name]: [box.value.trim()] } });
+    box.value = "";
   };
-  return element("input", { name, placeholder: "New tag", ariaLabel: `New tag in ${name}`, autocomplete: "off", onkeydown });
+  const onkeydown = ({ key, isComposing }) => {
+    if (key === "Escape" && !isComposing) box.value = "";
+    if (key !== "Enter" || isComposing || !isBegun()) return;
+    finish();
+    box.blur();
+  };
+  const box = element("input", { name, placeholder: "New tag", ariaLabel: `New tag in ${name}`, autocomplete: "off", onkeydown });
+  keepDraft({ isBegun, finish }, signal);
+  return box;
 }
 
-function flagRow({ flags, mayAddField }, now, patch) {
+function flagRow({ tags, flags, mayAddField }, now, patch, renumber) {
   const flag = (name) => {
     const onchange = ({ target: { value } }) => {
       patch(value ? { set: { [name]: value === "true" } } : { unset: [name] });
@@ -150,15 +197,17 @@ function flagRow({ flags, mayAddField }, now, patch) {
     select.value = String(valueOf(now, name) ?? "");
     return element("label", { className: "inline" }, element("b", {}, caption(name)), select);
   };
+  const renumbering = button("Renumber", renumber, { className: "quiet", title: "Give the number keys to the tags that are in use now", hidden: tags.length === 0 });
   const addField = button("Add a field to code with…", () => dispatchEvent(new Event("addfield")), { id: "add-field", className: "quiet", hidden: !mayAddField });
-  return element("div", { className: "row" }, ...flags.map(flag), addField);
+  return element("div", { className: "row" }, ...flags.map(flag), renumbering, addField);
 }
 
 export function askForField(layout, onAdded) {
   byId("field-name").value = Object.hasOwn(layout.kinds, "tags") ? "" : "tags";
   openDialog(byId("field-dialog"), async (commit) => {
     commit();
-    await send("PATCH", collectionPath(layout.name), { attributes: { [byId("field-name").value.trim()]: byId("field-kind").value } });
+    const attributes = { [byId("field-name").value.trim()]: byId("field-kind").value };
+    await inTurn(() => send("PATCH", collectionPath(layout.name), { attributes }));
     await onAdded();
   });
 }
@@ -192,8 +241,8 @@ export function askToTagAll(result, onTagged) {
   openDialog(dialog, async (commit) => {
     const change = changes[choice.selectedIndex].make(byId("tag-value").value.trim());
     if (!keys.has(toJson(change))) keys.set(toJson(change), newKey());
-    const count = await patchAll(result, change, keys.get(toJson(change)), commit);
-    for (const [name, [tag]] of Object.entries(change.add ?? {})) offers.get(toJson([result.collection, request.scope, name]))?.add(tag);
+    const count = await inTurn(() => patchAll(result, change, keys.get(toJson(change)), commit));
+    for (const [name, [tag]] of Object.entries(change.add ?? {})) offers.get(offerKey(result, name))?.add(tag);
     onTagged(count);
   });
 }

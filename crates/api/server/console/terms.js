@@ -4,6 +4,7 @@ import { fromJson, post } from "./api.js";
 import { byId, download, element, fillTable, hint, number, oneAtATime, plural } from "./dom.js";
 import { csv, saveReceipt } from "./export.js";
 import { scopeOf } from "./filters.js";
+import { valuesOf, watchForm } from "./outdated.js";
 import { newSince } from "./query.js";
 import { layout, loadCollections } from "./search.js";
 
@@ -14,6 +15,7 @@ const LINE_END = /[\n\v\f\u0085\u2028\u2029]/;
 const NO_TERM = /^[\s,;]*(#([\s,;].*)?)?$/;
 
 const attempt = oneAtATime(byId("terms"), byId("terms-error"));
+const noteAnswered = watchForm("report-outdated", () => valuesOf("term-list"));
 // The report that is on the page.
 let shown = null;
 
@@ -30,7 +32,7 @@ async function run(signal) {
   byId("report").hidden = true;
   const lines = byId("term-lines").value.split(LINE_END).map((text, at) => ({ text, line: at + 1 }));
   const terms = lines.filter(({ text }) => !NO_TERM.test(text));
-  const collection = layout.name;
+  const [collection, asked] = [layout.name, valuesOf("term-list")];
   const by = byId("term-split").value;
   const request = {
     terms: terms.map(({ text }) => text),
@@ -48,9 +50,11 @@ async function run(signal) {
     throw error;
   });
   show(collection, request, answer, `Exact, in ${number(Math.round(performance.now() - began))} ms`);
+  noteAnswered(asked);
 }
 
 export function rerunReport(receipt, answer) {
+  noteAnswered(null);
   const basis = `Rerun of the report made at ${receipt.asked_at}: the same figures`;
   return attempt(async () => show(receipt.collection, fromJson(receipt.request), answer, basis));
 }

@@ -46,7 +46,11 @@ export function showDocument(result, hit, actions) {
   );
   showFamily(result, hit, actions, signal);
   showHistory(result.collection, hit.id);
-  showCoding(result, hit, actions.onCoded, signal);
+  const onCoded = (...coded) => {
+    if (!signal.aborted) showHistory(result.collection, hit.id);
+    actions.onCoded(...coded);
+  };
+  showCoding(result, hit, onCoded, signal);
 }
 
 // A page of hits has only excerpts. The rest of a document is fetched when it, or the one before it, is opened.
