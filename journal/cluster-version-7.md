@@ -57,7 +57,7 @@ The archive's manifest goes from version 3 to 4, and receipts from 2 to 3. Earli
 | fact | where |
 |---|---|
 | A salt for each version of a document, and the idempotency key in a request's digest | Runs, and so the hash chains |
-| That a collection was dropped or closed | Its manifest, so that a restore doesn't bring it back |
+| That a collection was dropped or closed | A signed [ending](dropped-in-archives.md) beside its manifest, so that a restore doesn't bring it back |
 | History ids and their forks | Seals and receipts |
 | What a follower needs: shard counts, keys and grants if asked for, and which site may add to the archive | The manifest, and one index of the archive's collections |
 | Several collections, each with its history | One receipt |

@@ -15,6 +15,7 @@ mod collection;
 mod cover;
 mod document;
 mod embed;
+mod ending;
 mod error;
 mod filter;
 mod findings;
@@ -57,6 +58,7 @@ pub use cluster::{
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
 pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
+pub use ending::{Ending, EndingKind};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody, RelatedBody, SimilarBody};
 pub use findings::{

@@ -9,6 +9,7 @@ use tideline_model::Snapshot;
 
 use crate::draft::DRAFT;
 use crate::earlier::RUN_SUFFIX;
+use crate::ending::ENDING;
 use crate::folder::drafted;
 use crate::manifest::{BODIES, HEADS, KEYS, MANIFEST, SCOPE_CHAINS};
 
@@ -27,9 +28,9 @@ pub fn kind_of(name: &str) -> Option<FileKind> {
     if last_write_in(name).is_some() {
         return Some(FileKind::Run);
     }
-    let is_side_file = meant
-        .rsplit_once('-')
-        .is_some_and(|(prefix, digest)| [KEYS, SCOPE_CHAINS, DRAFT].contains(&prefix) && is_digest(digest));
+    let is_side_file = meant.rsplit_once('-').is_some_and(|(prefix, digest)| {
+        [KEYS, SCOPE_CHAINS, DRAFT, ENDING].contains(&prefix) && is_digest(digest)
+    });
     (is_side_file || noted_by(name).is_some() || matches!(drafted(name), Some(MANIFEST | KEYS)))
         .then_some(FileKind::Other)
 }

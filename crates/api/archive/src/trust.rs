@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
-use tideline_api::{Seal, SignerList};
+use anyhow::{Result, bail, ensure};
+use tideline_api::{Ending, Seal, SignerList};
 use tideline_client::Failover;
 
 use crate::plan::repeat;
@@ -17,11 +17,28 @@ pub struct Trust {
     pub keys: Vec<String>,
     /// The list of the cluster that made the archive. Its keys in use are trusted.
     pub list: Option<SignerList>,
-    /// The signatures of the seals that this user's own backups have ended with.
+    /// The signatures of the seals and endings that this user's own backups have stored.
     pub own_backups: BTreeSet<String>,
 }
 
 impl Trust {
+    /// Fails unless the ending of the backup with this seal is signed by a known key. A retired one will do, since an ending
+    /// only keeps a collection from being restored unasked.
+    pub async fn require_of_ending(&self, nodes: &Failover, ending: &Ending, seal: &Seal) -> Result<()> {
+        let Ending { signer, signature, .. } = ending;
+        if seal.signers.contains(signer) || self.keys.contains(signer) || self.own_backups.contains(signature)
+        {
+            return Ok(());
+        }
+        let own = repeat(nodes, |node| async move { node.signers().await }).await?;
+        ensure!(
+            self.list.iter().chain([&own]).flat_map(|list| &list.signers).any(|it| it.key == *signer),
+            "its drop is recorded by a key that nothing here knows. Give its cluster's list of keys with --signers FILE, or \
+             add --signer {signer}"
+        );
+        Ok(())
+    }
+
     pub(crate) async fn require(&self, nodes: &Failover, seal: &Seal) -> Result<()> {
         let Seal { signer, signature, sealed_at, .. } = seal;
         if self.keys.contains(signer) || self.own_backups.contains(signature) {

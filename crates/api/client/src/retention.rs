@@ -83,6 +83,10 @@ impl Client {
         Ok(page)
     }
 
+    pub async fn dropped_names(&self) -> Result<Vec<String>> {
+        read(self.request(Method::GET, &["v1", "backup", "dropped"])).await
+    }
+
     /// One of the requests of a backup or a restore, whose bodies `tideline-archive` encodes.
     pub async fn exchange(&self, collection: &str, route: [&str; 2], body: Vec<u8>) -> Result<Vec<u8>> {
         let request = self.request(Method::POST, &["v1", "collections", collection, route[0], route[1]]);

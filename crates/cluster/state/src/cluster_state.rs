@@ -266,7 +266,10 @@ impl ClusterState {
         let Some(asked) = asked else { return Ok(collection.last_write) };
         if self.lost_snapshots(collection).iter().any(|&(first, last)| (first..=last).contains(&asked)) {
             let name = &collection.name;
-            let message = format!("snapshot {asked} is from before {name} was dropped and made again");
+            let message = match collection.origin.as_ref().filter(|origin| asked >= origin.created) {
+                Some(_) => format!("snapshot {asked} is not in the backup from which {name} was restored"),
+                None => format!("snapshot {asked} is from before {name} was dropped and made again"),
+            };
             return Err(Error::new(ErrorCode::SnapshotPurged, message));
         }
         if collection.origin.as_ref().is_some_and(|origin| (origin.created..=origin.through).contains(&asked))

@@ -222,4 +222,8 @@ pub(crate) struct Namesakes {
     /// Likewise the latest purges, also of the collection that has the name now.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) purged_ids: BTreeMap<Snapshot, Arc<Vec<PurgedIds>>>,
+    /// For those that were restored whole and dropped from version 7 on, the `through` and the chain of their backups, by the
+    /// snapshot of their creation.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) restored_from: BTreeMap<Snapshot, (Snapshot, Digest)>,
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::iter::once;
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Snapshot, Version};
+use tideline_model::{CollectionId, Digest, Snapshot, Version};
 use tideline_signature::PublicKey;
 
 use crate::collection::{Namesakes, PurgedIds};
@@ -95,6 +95,27 @@ impl ClusterState {
         let is_told_by_ids =
             created.is_some_and(|created| namesakes.purges(created).any(|it| it.number == last));
         if has(last) || is_told_by_ids { namesakes.lacked(created?, has) } else { Some(last) }
+    }
+
+    /// The names that a dropped collection has had. Some may be in use again.
+    pub fn dropped_names(&self) -> impl Iterator<Item = &String> {
+        self.dropped.keys()
+    }
+
+    /// Whether this cluster has dropped the collection of a backup, and doesn't have it again. The backup must be its own, or
+    /// the very one that it restored: any other is of a cluster that may still have the collection.
+    pub fn has_dropped_since_backup(
+        &self,
+        name: &str,
+        made: Snapshot,
+        (through, chain): (Snapshot, Digest),
+        sealed_by: &PublicKey,
+    ) -> bool {
+        let is_own = self.signers.contains_key(sealed_by) && self.dropped_at(name) > Some(through);
+        let restored = self.namesakes.get(name).and_then(|it| it.restored_from.get(&made));
+        let is_back =
+            self.collection(name).is_ok_and(|it| created(it) == made && self.honours(it, sealed_by));
+        (is_own || restored == Some(&(through, chain))) && !is_back
     }
 
     /// A purge of this cluster that the collection's archive lacked, and that has not been repeated since its restore.
@@ -184,6 +205,12 @@ impl ClusterState {
             namesakes.purges_mut(collection);
             let last_purge = namesakes.last_purges.entry(created).or_default();
             *last_purge = collection.last_purge().max(*last_purge);
+        }
+        if let Some(origin) = &collection.origin
+            && version >= Version::V7
+            && !collection.is_restoring
+        {
+            namesakes.restored_from.insert(created, (origin.through, origin.chain));
         }
         namesakes.first_created = namesakes.first_created.min(created);
         namesakes.recent.retain(|(dropped, _)| is_recent(dropped));

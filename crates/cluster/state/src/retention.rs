@@ -189,7 +189,18 @@ impl ClusterState {
             if self.version >= Version::V6 && existing.can_go_on_to(origin) {
                 return self.extend_restore(at, spec, origin);
             }
-            let message = format!("collection {} exists, and is not a restore of this archive", spec.name);
+            let is_earlier = |own: &&Origin| {
+                own.created == origin.created
+                    && own.through <= origin.through
+                    && own.signers.is_subset(&origin.signers)
+            };
+            let cause = match existing.origin.as_deref().filter(is_earlier) {
+                Some(_) => {
+                    "was restored from an earlier backup of it. A restore can't add to that: drop it first"
+                }
+                None => "is not a restore of this archive",
+            };
+            let message = format!("collection {} exists, and {cause}", spec.name);
             let is_same = existing.origin.as_deref() == Some(origin);
             is_same.then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))?;
             return self.create_collection(at, spec, seen, order);

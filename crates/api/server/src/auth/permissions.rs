@@ -42,7 +42,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => {
             Permission::AnyKey
         }
-        ("GET", "/v1/signers") | ("POST", "/v1/rerun") => Permission::AnyKey,
+        ("GET", "/v1/signers" | "/v1/backup/dropped") | ("POST", "/v1/rerun") => Permission::AnyKey,
         ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/v1/cluster/usage" | "/metrics") => {
             Permission::Overview
         }
@@ -64,7 +64,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         | ("PATCH", "/v1/collections/{name}")
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
         | ("GET", "/v1/collections/{name}/idempotency")
-        | ("POST", "/v1/collections/{name}/history/scope")
+        | ("POST", "/v1/collections/{name}/history/scope" | "/v1/collections/{name}/backup/ending")
         | ("POST", "/v1/collections/{name}/seal/files" | "/v1/collections/{name}/backup/plan")
         | ("POST", "/v1/collections/{name}/backup/page" | "/v1/collections/{name}/backup/run")
         | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {

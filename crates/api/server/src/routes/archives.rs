@@ -1,11 +1,14 @@
 //! The routes by which the commands `backup` and `restore` move an archive's blocks. Their bodies are those of
 //! `tideline_archive::wire`, and may change with each release. Other programs use the routes of `history`.
 
+use std::time::SystemTime;
+
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
-use tideline_api::{MAX_RESTORE_BYTES, parse};
+use tideline_api::{Ending, EndingKind, MAX_RESTORE_BYTES, Seal, parse};
+use tideline_model::{AccessRole, Error};
 
 use super::Shared;
 use crate::auth::Caller;
@@ -27,6 +30,45 @@ pub async fn plan_backup(
     let (request, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     Ok(json(&app.archiving.plan(&name, &request).await?))
+}
+
+/// List the names of dropped collections
+///
+/// Only for the command of the same release. It lists those that the key may back up. Some may be in use again.
+#[utoipa::path(get, path = "/v1/backup/dropped", responses((status = 200, body = Vec<String>)))]
+pub async fn dropped_names(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
+    let cluster_state = app.node.log.read_index().await?;
+    let is_admin =
+        |name: &&String| caller.for_collection(name).is_ok_and(|it| it.grant().role >= AccessRole::Admin);
+    Ok(json(&Vec::from_iter(cluster_state.dropped_names().filter(is_admin))))
+}
+
+/// Sign that a backup's collection was dropped
+///
+/// Only for the command of the same release. The answer is `null` unless this cluster has dropped the sealed collection.
+#[utoipa::path(post, path = "/v1/collections/{name}/backup/ending", params(("name" = String, Path)),
+    request_body = Seal, responses((status = 200, body = Option<Ending>)))]
+pub async fn sign_ending(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> HandlerResult {
+    let (seal, _share): (Seal, _) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    let sealed_by = seal.check()?;
+    if seal.collection != name {
+        return Err(Error::invalid(format!("seal: it must be of {name:?}")).into());
+    }
+    let (key, cluster_state) = app.node.key_in_use().await?;
+    let is_dropped = cluster_state.has_dropped_since_backup(
+        &name,
+        seal.created,
+        (seal.through, seal.chain.parse()?),
+        &sealed_by,
+    );
+    let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    Ok(json(&is_dropped.then(|| Ending::signed(EndingKind::Dropped, &seal, now, &key))))
 }
 
 /// Read blocks for a backup

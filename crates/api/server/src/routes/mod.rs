@@ -99,6 +99,8 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(production::sign))
         .routes(routes!(history::begin_restore, history::restore))
         .routes(routes!(archives::plan_backup))
+        .routes(routes!(archives::dropped_names))
+        .routes(routes!(archives::sign_ending))
         .routes(routes!(archives::read_blocks))
         .routes(routes!(archives::write_run))
         .routes(routes!(archives::restore_blocks))

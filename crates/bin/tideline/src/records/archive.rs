@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::Seal;
+use tideline_api::{Ending, Seal};
 use tideline_archive::{
     Archive, BackupOptions, BackupSummary, Damaged, Identities, KeyCounts, NotErased, Recipients,
     RestoreOptions, RestoreSummary, Trust, Unchecked,
@@ -38,7 +38,7 @@ pub struct Backup {
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// The collections to restore [default: all in the archive]
+    /// The collections to restore [default: all in the archive that have not been dropped]
     collections: Vec<String>,
     /// The archive: a folder, or s3://bucket/prefix with the usual AWS_* environment variables
     #[arg(long)]
@@ -107,13 +107,15 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
             Err(error) => {
                 eprintln!("{name}: {error:#}");
                 if let Some(NotErased(seal)) = error.downcast_ref() {
-                    note_signature(seal);
+                    note_seal(seal);
                 }
                 failed.push(name);
             }
         }
     }
+    let recorded = record_drops(&nodes, &archive).await;
     ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
+    recorded?;
     if is_one_of_all {
         require_purges_of_others(&nodes, &archive, &collections).await?;
     }
@@ -131,6 +133,29 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
     if !left.is_empty() {
         eprintln!("The archive also holds {left}, which are not encrypted for these recipients");
     }
+    Ok(())
+}
+
+/// Records each drop that the archive lacks, whichever collections the command has named.
+async fn record_drops(nodes: &Failover, archive: &Archive) -> Result<()> {
+    let mut failed = Vec::new();
+    for name in tideline_archive::dropped_names(nodes).await.context("can't tell what has been dropped")? {
+        match tideline_archive::record_drop(nodes, &name, archive).await {
+            Ok(None) => {}
+            Ok(Some(Ending { signature, signed_at, signer, .. })) => {
+                println!(
+                    "{name}: recorded as dropped, and signed by {signer}. Its files stay, and only a restore that names it \
+                     brings it back"
+                );
+                note_signature(&name, &signature, &signed_at);
+            }
+            Err(error) => {
+                eprintln!("{name}: {error:#}");
+                failed.push(name);
+            }
+        }
+    }
+    ensure!(failed.is_empty(), "not recorded as dropped, so a restore may bring back: {}", failed.join(", "));
     Ok(())
 }
 
@@ -178,7 +203,7 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
         println!("{name}: went on from an interrupted backup");
     }
     print_by_nodes(name, summary.by_nodes);
-    note_signature(&seal);
+    note_seal(&seal);
     if unerased > 0 {
         eprintln!(
             "{name}: {unerased} runs hold content that was purged while this backup ran, and the next one erases it"
@@ -203,9 +228,13 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
     }
 }
 
-fn note_signature(seal: &Seal) {
-    if let Err(error) = backups_made::note(seal) {
-        eprintln!("{}: a restore into another cluster will need --signer: {error:#}", seal.collection);
+fn note_seal(seal: &Seal) {
+    note_signature(&seal.collection, &seal.signature, &seal.sealed_at);
+}
+
+fn note_signature(name: &str, signature: &str, signed_at: &str) {
+    if let Err(error) = backups_made::note(signature, signed_at) {
+        eprintln!("{name}: a restore into another cluster will need --signer: {error:#}");
     }
 }
 
@@ -249,8 +278,12 @@ pub async fn restore(arguments: Restore) -> Result<()> {
     let list = arguments.signers.map(read_list).transpose()?;
     let trust = Trust { keys: arguments.signer, list, own_backups: backups_made::signatures() };
     let nodes = arguments.connection.patient_failover()?;
-    let (archive, collections, mut refused) =
+    let is_of_all = arguments.collections.is_empty();
+    let (archive, mut collections, mut refused) =
         open(&arguments.archive, &arguments.identities, arguments.collections).await?;
+    if is_of_all {
+        collections = without_dropped(&nodes, &archive, &trust, collections, &mut refused).await;
+    }
     for name in collections {
         let (trust, progress) = (trust.clone(), progress::shown_as(&name));
         let options = RestoreOptions { shards, replicas, without_idempotency_keys, trust, progress };
@@ -275,6 +308,35 @@ pub async fn restore(arguments: Restore) -> Result<()> {
     }
     ensure!(refused.is_empty(), "not restored: {}", refused.join(", "));
     Ok(())
+}
+
+/// Leaves out the collections that the archive records as dropped. One whose record is in doubt joins the `refused`.
+async fn without_dropped(
+    nodes: &Failover,
+    archive: &Archive,
+    trust: &Trust,
+    names: Vec<String>,
+    refused: &mut Vec<String>,
+) -> Vec<String> {
+    let ending_of = async |name: &str| {
+        let reader = archive.reader(name).await?;
+        let Some(ending) = reader.ending().await? else { return Ok(None) };
+        trust.require_of_ending(nodes, &ending, reader.seal()).await.map(|()| Some(ending))
+    };
+    let mut left = Vec::new();
+    for name in names {
+        match ending_of(&name).await {
+            Ok(None) => left.push(name),
+            Ok(Some(Ending { signed_at, .. })) => {
+                println!("{name}: left out, since it had been dropped by {signed_at}. Name it to restore it");
+            }
+            Err(error) => {
+                eprintln!("{name}: {error:#}");
+                refused.push(name);
+            }
+        }
+    }
+    left
 }
 
 fn print_lost_shard(name: &str, shard: u32, was_lost: bool) {
@@ -327,5 +389,8 @@ async fn check_one(archive: &Archive, name: &str, has_identity: bool) -> Result<
         "{name}: {checked} sound, up to write {}; signed by {} at {}",
         seal.last_write, seal.signer, seal.sealed_at
     );
+    if let Some(Ending { signer, signed_at, .. }) = reader.ending().await? {
+        println!("{name}: recorded as dropped; signed by {signer} at {signed_at}");
+    }
     Ok(())
 }

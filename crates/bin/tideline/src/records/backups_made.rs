@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
-use tideline_api::Seal;
 
 pub fn state_folder() -> Option<PathBuf> {
     let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
@@ -17,11 +16,11 @@ fn path() -> Option<PathBuf> {
     Some(state_folder()?.join("backups"))
 }
 
-pub fn note(Seal { signature, sealed_at, .. }: &Seal) -> Result<()> {
+pub fn note(signature: &str, signed_at: &str) -> Result<()> {
     let path = path().context("there is no home folder")?;
     let append = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let line = format!("{signature} {sealed_at}\n");
+        let line = format!("{signature} {signed_at}\n");
         fs::File::options().create(true).append(true).open(&path)?.write_all(line.as_bytes())
     };
     append().with_context(|| format!("can't write {}", path.display()))
