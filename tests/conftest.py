@@ -1,13 +1,19 @@
+import os
 import shutil
+import subprocess
 import uuid
 
 import pytest
 from playwright.sync_api import sync_playwright
 
-from support import SCHEMA, Cluster, corpus
+from support import ROOT, SCHEMA, Cluster, corpus
 
 #: The tests in these files race a real clock, or measure a node under a burst. scripts/test keeps them apart.
 TIMED = {"test_freed_memory", "test_hang_ups", "test_slow_links", "test_strangers_and_audit", "test_upgrade"}
+#: The tests that take longest, as scripts/test prints them. A name that is missing here costs only time.
+LONGEST = (ROOT / "tests/longest.txt").read_text().split()
+#: The status with which scripts/build-previous says that the repository lacks its commit.
+NO_HISTORY = 3
 
 
 def pytest_itemcollected(item):
@@ -15,11 +21,44 @@ def pytest_itemcollected(item):
         item.add_marker("timed")
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Each worker begins with an equal run of the list, so the longest tests go to the heads of those runs.
+
+    The others keep their order, so that a worker seldom sets up a module's fixtures for a single test.
+    """
+    workers = getattr(config, "workerinput", {}).get("workercount", 1)
+    if workers == 1:
+        return
+    longest = [item for name in LONGEST for item in items if item.originalname == name]
+    others = [item for item in items if item.originalname not in LONGEST]
+    ordered = []
+    for worker in range(workers):
+        length = (len(items) - len(ordered)) // (workers - worker)
+        run = longest[worker::workers]
+        while others and len(run) < length:
+            run.append(others.pop(0))
+        ordered += run
+    items[:] = ordered + others
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """Shared, so a test may add collections to it, but must not harm a node."""
     with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="session")
+def previous():
+    """The path of the last release's program, from which a cluster is upgraded one node at a time."""
+    if path := os.environ.get("TIDELINE_PREVIOUS_PROGRAM"):
+        return path
+    build = subprocess.run([ROOT / "scripts/build-previous"], stdout=subprocess.PIPE, text=True)
+    if build.returncode == NO_HISTORY:
+        pytest.skip("the history lacks the last release")
+    build.check_returncode()
+    return build.stdout.strip()
 
 
 @pytest.fixture
