@@ -19,12 +19,12 @@ def lone_node(tmp_path):
         yield cluster
 
 
-def restore_only_the_first_write(case, first, target):
+def restore_only_the_first_write(case, first, target, page=None):
     """Leaves what an interrupted command does."""
     seal = json.loads((case.folder / "manifest.json").read_text())["seal"]
     for file in case.folder.glob("scope-chains-*"):
         seal["scope_chains"] = file.read_text()
-    page = case.ok("GET", f"/history?after=0&through={first['last_write']}")
+    page = page or case.ok("GET", f"/history?after=0&through={first['last_write']}")
     partial = Case(target, case.name)
     partial.ok("PUT", "/restore", {"seal": seal})
     partial.ok("POST", "/restore", {"writes": page["writes"], "chain": first["chain"]})

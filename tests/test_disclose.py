@@ -86,7 +86,7 @@ class Firm:
     def write(self, **changes):
         return self.call("POST", "/write", changes)["snapshot"]
 
-    def fill(self):
+    def fill(self, has_passages=True):
         self.call("PUT", "", {"dimensions": 4, "attributes": ATTRIBUTES, "cluster_by": "matter", "shards": 3})
         ours = [document(f"A{n:03}", "acme") for n in range(60)]
         ours += [document(f"advice{n}", "acme", word="counselword") for n in range(10)]
@@ -96,15 +96,12 @@ class Firm:
         passages = [{"start": 0, "end": 5, "vector": VECTOR}, {"start": 6, "end": 9, "vector": [0, 0, 0, 1]}]
         parted = {"id": "parted", "text": "price gas", "passages": passages, "attributes": {"matter": "acme"}}
         moves = [document("moved-in", "acme"), document("moved-out", "globex"), document("A000", "acme")]
-        self.write(upsert=moves + [parted] * self.has_passages(), delete=["deleted", "GLOBEX1", "never"])
+        self.write(upsert=moves + [parted] * has_passages, delete=["deleted", "GLOBEX1", "never"])
         self.write(
             patch=[{"id": id, "add": {"tags": ["smokinggun"]}} for id in ("A001", "advice1", "GLOBEX2")]
         )
         self.harmless = ["--not-privileged=tags", "--not-privileged=globex_code"]
         return self
-
-    def has_passages(self):
-        return self.cluster.http.get(f"{self.cluster.urls[0]}/v1/cluster").json()["version"] >= 5
 
     def mark_advice(self):
         self.write(patch=[{"id": f"advice{n}", "set": {"privileged": True}} for n in range(10)])

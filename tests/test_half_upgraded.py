@@ -1,23 +1,23 @@
-"""What a node does in place of version 6, while another still runs 0.7.0."""
+"""What a node does in place of the newest version, while another still runs the previous release."""
 
 import pytest
 
 import test_import_keeps_tags as loads
 from support import PROGRAM, Cluster
 from test_archives import Case
-from test_upgrade import install, program_of, status
+from test_upgrade import OLD_VERSION, install, status
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(previous, tmp_path_factory):
     """Its `urls` are those of the two upgraded nodes."""
-    with Cluster(tmp_path_factory.mktemp("mixed"), program=program_of("0.7.0")) as cluster:
+    with Cluster(tmp_path_factory.mktemp("mixed"), program=previous) as cluster:
         cluster.client().create_collection("first").write([{"id": "a"}])
         for index in range(2):
             install(cluster, index, PROGRAM)
         cluster.urls.pop()
         cluster.env["TIDELINE_URL"] = ",".join(cluster.urls)
-        assert status(cluster)["version"] == 5
+        assert status(cluster)["version"] == OLD_VERSION
         yield cluster
 
 

@@ -1,22 +1,21 @@
 """How a collection without `cluster_by` masks the hash chain in a confined key's receipts."""
 
 import json
-import os
 import shutil
-import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from archive_reader import H
-from support import PROGRAM, TIMEOUT_S, Cluster, eventually
+from old_clusters import upgraded
+from support import eventually
 from test_archives import Case
 from test_archives_that_change import restore_only_the_first_write
 from test_forced_recovery import force_without
 from test_forgeries import guesses
 from test_runbook import load
 from test_sign_on import UNMARKED
-from test_upgrade import install, program_of
 
 SETTINGS = {"attributes": {"privileged": "boolean"}, "shards": 2}
 
@@ -93,74 +92,53 @@ def test_masked_receipts_outlast_a_force(own_cluster):
     assert_proven(own_cluster, [receipt])
 
 
-@pytest.fixture
-def old_case(tmp_path):
-    with Cluster(tmp_path / "old", nodes=1, program=program_of("0.7.0")) as cluster:
-        yield Case(cluster, **SETTINGS)
+@contextmanager
+def upgraded_case(staging):
+    with upgraded(staging) as (cluster, notes):
+        case = Case(cluster, notes["name"])
+        eventually("the secret", lambda: "scopes" in case.ok("GET", "/seal"))
+        yield case, notes
 
 
-def back_up_with_its_program(case, archive="archive"):
-    command = [case.cluster.nodes[0]["command"][0], "backup", case.name, "--archive", archive]
-    subprocess.run(command, env=os.environ | case.cluster.env, check=True, timeout=TIMEOUT_S)
+def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(own_cluster):
+    with upgraded_case("unmasked") as (case, notes):
+        old, seen = notes["receipt"], case.cluster.client(key=notes["key"]).collection(case.name)
+        shutil.copytree("archive", "early")
+        restore_only_the_first_write(case, notes["first_seal"], own_cluster, notes["first_page"])
+
+        new = receipt_of_a_hidden_write(case, seen)
+        assert not is_guessable(case, new)
+        again = [seen.search(snapshot=it).receipt for it in (old["snapshot"], notes["idle"])]
+        assert_proven(case.cluster, [old, *again], "early")
+        case.backup()
+        assert_proven(case.cluster, [old, new])
+    own_cluster.run("restore", "--archive", "archive")
+    assert_proven(own_cluster, [old, new])
 
 
-def snapshot_without_a_write(case):
-    return Case(case.cluster).write("elsewhere")
-
-
-def upgrade(case):
-    install(case.cluster, 0, PROGRAM)
-    eventually("the secret", lambda: "scopes" in case.ok("GET", "/seal"))
-
-
-def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(old_case, cluster):
-    seen = reviewer(old_case)
-    old_case.write("shown")
-    first_seal = old_case.ok("GET", "/seal")
-    old = receipt_of_a_hidden_write(old_case, seen)
-    assert is_guessable(old_case, old)
-    idle = snapshot_without_a_write(old_case)
-    for archive in ("early", "archive"):
-        back_up_with_its_program(old_case, archive)
-    restore_only_the_first_write(old_case, first_seal, cluster)
-
-    upgrade(old_case)
-    new = receipt_of_a_hidden_write(old_case, seen)
-    assert not is_guessable(old_case, new)
-    again = [seen.search(snapshot=it).receipt for it in (old["snapshot"], idle)]
-    assert_proven(old_case.cluster, [old, *again], "early")
-    old_case.backup()
-    assert_proven(old_case.cluster, [old, new])
-    cluster.run("restore", "--archive", "archive")
-    assert_proven(cluster, [old, new])
-
-
-def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(old_case, cluster):
-    old = receipt_of_a_hidden_write(old_case, reviewer(old_case))
-    idle = snapshot_without_a_write(old_case)
-    back_up_with_its_program(old_case)
-    cluster.run("restore", "--archive", "archive")
-    moved = Case(cluster, old_case.name)
+def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(cluster):
+    with upgraded("unmasked") as (source, notes):
+        old = notes["receipt"]
+        Path("source.json").write_text(source.run("signers"))
+    cluster.run("restore", "--archive", "archive", "--signers", "source.json")
+    moved = Case(cluster, notes["name"])
     seen = reviewer(moved)
     new = receipt_of_a_hidden_write(moved, seen)
     assert not is_guessable(moved, new)
-    again = seen.search(snapshot=idle).receipt
+    again = seen.search(snapshot=notes["idle"]).receipt
     assert_proven(cluster, [old])
     shutil.copytree("archive", "early")
     moved.backup()
     assert_proven(cluster, [old, new, again])
-    moved.drop_and_restore("early")
+    moved.ok("DELETE", "")
+    cluster.run("restore", "--archive", "early", "--signers", "source.json")
     assert_proven(cluster, [old], "early")
     assert cluster.client().rerun(again).receipt == again
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_a_backup_from_before_the_chains_of_scopes_verifies_a_new_receipt_of_any_of_its_snapshots(tmp_path):
-    with Cluster(tmp_path / "old", nodes=1, program=program_of("0.6.0")) as cluster:
-        case = Case(cluster, attributes={"matter": "keyword"}, cluster_by="matter")
-        case.write("a")
-        idle = snapshot_without_a_write(case)
-        back_up_with_its_program(case)
-        upgrade(case)
+def test_a_backup_from_before_the_chains_of_scopes_verifies_a_new_receipt_of_any_of_its_snapshots():
+    with upgraded_case("backup_without_scope_chains") as (case, notes):
         case.write("b")
-        assert_verified(cluster, [case.ok("POST", "/search", {"scope": "m1", "snapshot": idle})["receipt"]])
+        receipt = case.ok("POST", "/search", {"scope": "m1", "snapshot": notes["idle"]})["receipt"]
+        assert_verified(case.cluster, [receipt])

@@ -2,16 +2,14 @@
 
 import json
 import shutil
-import socket
 import subprocess
 import tarfile
-import tomllib
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from support import PROGRAM, ROOT, TIMEOUT_S, Cluster, eventually
+from old_clusters import stopped_cluster, unpack
+from support import PROGRAM, ROOT, TIMEOUT_S, Cluster
 
 FIXTURES = ROOT / "crates/cluster/migration/tests/fixtures"
 NAMES = sorted(path.name.removesuffix(".tar.gz") for path in FIXTURES.iterdir())
@@ -25,29 +23,8 @@ def run(*words, status=0):
     return child.stdout + child.stderr
 
 
-def unpack(name, folder):
-    """Makes the cluster's folder, with new certificates. Returns the nodes' addresses."""
-    with tarfile.open(FIXTURES / f"{name}.tar.gz") as pack:
-        hosts = [tomllib.load(pack.extractfile(f"{node}/node.toml"))["listen"] for node in NODES]
-        run("cluster", "init", "--folder", folder, *hosts)
-        for marks in Path(folder).glob("*/marks"):
-            shutil.rmtree(marks)
-        pack.extractall(folder, filter="data")
-    return hosts
-
-
-@contextmanager
 def old_cluster(name):
-    """The log records the addresses, so tests of one fixture take turns by holding a UDP port."""
-    host, port = unpack(name, "cluster")[0].split(":")
-    with socket.socket(type=socket.SOCK_DGRAM) as turn:
-
-        def take_turn():
-            with suppress(OSError):
-                return turn.bind((host, int(port) + 1)) is None
-
-        eventually("the fixture's ports", take_turn)
-        yield Path("cluster").resolve()
+    return stopped_cluster(FIXTURES / f"{name}.tar.gz")
 
 
 def lines(path):
@@ -139,7 +116,7 @@ def test_nodes_on_separate_machines_are_migrated_in_three_steps_and_one_may_come
 
 def test_a_foreign_folder_is_named_and_nothing_changes_until_it_is_gone():
     with old_cluster("005fbfd-killed-in-writes") as folder:
-        unpack("bcd56c1-killed-in-writes", "foreign")
+        unpack(FIXTURES / "bcd56c1-killed-in-writes.tar.gz", "foreign")
         shutil.rmtree(folder / "n2/data")
         shutil.copytree("foreign/n2/data", folder / "n2/data")
         before = contents(folder)

@@ -4,7 +4,7 @@ import pytest
 from blake3 import blake3
 
 from test_archives import Case
-from test_masks import is_guessable, old_case, receipt_of_a_hidden_write, reviewer, upgrade  # noqa: F401
+from test_masks import is_guessable, upgraded_case
 from test_sign_on import FIRST_LEVEL, UNMARKED, firm, make_mail, mark  # noqa: F401
 
 pytestmark = pytest.mark.xfail(
@@ -27,11 +27,10 @@ def digest(*fields):
     return blake3(b"".join(len(it).to_bytes(8, "little") + it for it in fields)).digest()
 
 
-def test_a_receipt_confirms_no_guess_at_a_hidden_write_from_before_the_upgrade(old_case):  # noqa: F811
-    seen = reviewer(old_case)
-    receipt_of_a_hidden_write(old_case, seen)
-    upgrade(old_case)
-    assert not is_guessable(old_case, seen.search().receipt)
+def test_a_receipt_confirms_no_guess_at_a_hidden_write_from_before_the_upgrade():
+    with upgraded_case("unmasked") as (case, notes):
+        seen = case.cluster.client(key=notes["key"]).collection(case.name)
+        assert not is_guessable(case, seen.search().receipt)
 
 
 def test_scores_tell_nothing_of_a_hidden_documents_words(cluster, empty):

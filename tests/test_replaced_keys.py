@@ -8,7 +8,7 @@ import pytest
 
 from support import PROGRAM, Cluster, eventually
 from test_sign_on import send
-from test_upgrade import install, program_of
+from test_upgrade import install
 
 known_issue = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -132,9 +132,8 @@ def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
         assert settled_status(cluster, cluster.key, 4) == 401
 
 
-@known_issue
-def test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key(tmp_path):
-    with Cluster(tmp_path / "cluster", program=program_of("0.7.0")) as cluster:
+def test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", program=previous) as cluster:
         old, _, _ = replace_key(cluster, "root")
         cluster.nodes[0]["command"][0] = PROGRAM
         add_node(cluster, "safe")

@@ -1,16 +1,13 @@
 """The second token rule, which folds accents, beside the first."""
 
 import json
-import os
-import subprocess
 import uuid
 from pathlib import Path
 
 import pytest
 
 import tideline
-from support import PROGRAM, Cluster, eventually
-from test_upgrade import previous  # noqa: F401
+from old_clusters import upgraded
 
 TEXTS = {
     "a": ("José Muñoz signed the résumé", "Jose Munoz signed the resume"),
@@ -99,7 +96,7 @@ def test_a_put_that_names_no_rule_fits_either(cluster):
         with pytest.raises(tideline.Conflict):
             cluster.client().create_collection(name, token_rule=other)
     with pytest.raises(tideline.InvalidRequest, match="token_rule"):
-        cluster.client().create_collection("third", token_rule=3)
+        cluster.client().create_collection("fourth", token_rule=4)
 
 
 @pytest.mark.parametrize("rule, found", [(1, "b"), (2, "ab")])
@@ -132,23 +129,10 @@ def test_receipts_archives_and_restores_keep_the_rule(cluster, rule, found):
     assert "signature" in cluster.refuse(*verify)
 
 
-def test_the_second_rule_waits_for_every_node(previous, tmp_path):  # noqa: F811
-    with Cluster(tmp_path / "cluster", program=previous) as cluster:
-        old = filled(cluster)
-        receipt = old.search(text="jose").receipt
-        cluster.install(0, PROGRAM)
-        cluster.wait_until_ready()
-        upgraded = cluster.client(cluster.urls[:1])
-        with pytest.raises(tideline.Conflict, match="version 5"):
-            upgraded.create_collection("early", token_rule=2)
-        assert upgraded.create_collection("early").describe()["token_rule"] == 1
-
-        for index in (1, 2):
-            cluster.install(index, PROGRAM)
-            cluster.wait_until_ready()
-        eventually("the second rule", lambda: filled(cluster).describe()["token_rule"] == 2)
-        search = [previous, "search", filled(cluster).name, "munoz"]
-        said = subprocess.run(search, env=os.environ | cluster.env, capture_output=True, text=True).stderr
-        assert "2 of 2 matches" in said
-        assert upgraded.create_collection(old.name, attributes=KINDS).describe()["token_rule"] == 1
-        assert [hit.id for hit in upgraded.rerun(receipt)] == ["b"] == list(ids(old, text="jose"))
+def test_a_collection_keeps_the_first_rule_through_an_upgrade():
+    with upgraded("first_token_rule") as (cluster, notes):
+        client = cluster.client()
+        assert filled(cluster).describe()["token_rule"] == 3
+        old = client.create_collection(notes["name"], attributes=KINDS)
+        assert old.describe()["token_rule"] == 1
+        assert [hit.id for hit in client.rerun(notes["receipt"])] == ["b"] == list(ids(old, text="jose"))

@@ -12,37 +12,14 @@ from pathlib import Path
 import pytest
 
 import tideline
-from support import PROGRAM, ROOT, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
+from old_clusters import upgraded
+from support import PROGRAM, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, requests_that_must_not_fail
 from test_archives import Case
-from test_disclose import REQUESTS, Firm, assert_verdict, document
+from test_disclose import REQUESTS, Firm, assert_verdict
 from test_late_requests import connect
 
-NO_HISTORY = 3
-RELEASES = {"0.6.0": "c7f73982", "0.7.0": "c8e6a4d2"}
-
-
-def program_of(release):
-    if path := os.environ.get(f"TIDELINE_PROGRAM_{release.replace('.', '_')}"):
-        return path
-    build = subprocess.run(
-        [ROOT / "scripts/build-previous", RELEASES[release]], stdout=subprocess.PIPE, text=True
-    )
-    if build.returncode == NO_HISTORY:
-        pytest.skip(f"the history lacks release {release}")
-    build.check_returncode()
-    return build.stdout.strip()
-
-
-@pytest.fixture(scope="module")
-def previous():
-    """The path of the last program of cluster version 4."""
-    return program_of("0.6.0")
-
-
-@pytest.fixture(scope="module", params=RELEASES)
-def earlier(request):
-    """The path of each program from which a cluster is upgraded one node at a time."""
-    return program_of(request.param)
+#: The cluster's version under the previous release, and under this one.
+OLD_VERSION, NEW_VERSION = 6, 7
 
 
 def status(cluster, index=0):
@@ -93,14 +70,11 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             for index, waiting in [(0, "n2, n3"), (1, "n3")]:
                 install(cluster, index, PROGRAM)
                 check_answers()
-                assert f"Still to be upgraded to version 6: {waiting}\n" in cluster.run(
+                assert f"Still to be upgraded to version {NEW_VERSION}: {waiting}\n" in cluster.run(
                     "status", "--url", cluster.urls[index]
                 )
-                upgraded = cluster.client(cluster.urls[index]).collection("cases")
-                refusal = f"needs cluster version 5: first upgrade or remove {waiting}"
-                with pytest.raises(tideline.Conflict, match=refusal):
-                    upgraded.write(delete=["absent"], if_unchanged_since=0)
-                check_passages_and_groups_are_refused(upgraded, refusal)
+                newer = cluster.client(cluster.urls[index]).collection("cases")
+                check_passages_groups_and_conditions(newer)
 
             # Until the last node is upgraded, nothing that the others do closes the way back.
             before_patch = cases.describe()["snapshot"]
@@ -108,7 +82,7 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             spread.raise_replicas(1)
             with pytest.raises(tideline.InvalidRequest):
                 spread.raise_replicas(4)
-            assert status(cluster)["version"] == 4
+            assert status(cluster)["version"] == OLD_VERSION
             for program in [previous, PROGRAM]:
                 for index in range(2):
                     install(cluster, index, program)
@@ -118,9 +92,9 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
             eventually(
                 "the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"])
             )
-            assert status(cluster)["version"] == 4
+            assert status(cluster)["version"] == OLD_VERSION
             install(cluster, 2, PROGRAM)
-            assert status(cluster, 2)["version"] == 6
+            assert status(cluster, 2)["version"] == NEW_VERSION
             # A condition also sees the writes that the old version made.
             cases.write(patch=[{"id": "D00001", "unset": ["date"]}], if_unchanged_since=before_patch)
             with pytest.raises(tideline.Conflict, match="D00003"):
@@ -131,7 +105,7 @@ def test_an_upgrade_and_a_rollback_one_node_at_a_time_fail_no_request(previous, 
         assert [it.hits for it in searches(spread)] == [it.hits for it in answers]
 
 
-def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, tmp_path):
+def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(previous, tmp_path):
     shown = [{"include": ["excerpt", "passage"]}, {"include": ["vector"]}]
 
     def check_receipts():
@@ -139,32 +113,30 @@ def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, 
             again = cluster.client(cluster.urls[0]).rerun(answer.receipt)
             assert [(it.id, it.score_bits) for it in again] == [(it.id, it.score_bits) for it in answer]
 
-    with Cluster(tmp_path / "cluster", program=earlier) as cluster:
+    with Cluster(tmp_path / "cluster", program=previous) as cluster:
         cases = cluster.client().create_collection("cases", **SCHEMA)
         fill(cases, 100)
-        answers, version = searches(cases), status(cluster)["version"]
-        backup = [earlier, "backup", "--archive=archive"]
+        answers = searches(cases)
+        backup = [previous, "backup", "--archive=archive"]
         subprocess.run(backup, env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
         shutil.copytree("archive", "old")
         with requests_that_must_not_fail(cases, cases.search(text="price")):
             for index in range(2):
                 install(cluster, index, PROGRAM)
-            upgraded = cluster.client(cluster.urls[0]).collection("cases")
-            answers += searches(upgraded) + [
-                upgraded.search(text="bid", vector=[1] * 8, **it) for it in shown
-            ]
+            newer = cluster.client(cluster.urls[0]).collection("cases")
+            answers += searches(newer) + [newer.search(text="bid", vector=[1] * 8, **it) for it in shown]
             route = f"{cluster.urls[0]}/v1/collections/cases/search"
             packed = {"text": "bid", "include": ["vector"], "vector_encoding": "base64"}
             Path("answer.json").write_text(cluster.http.post(route, json=packed).text)
             chosen = cluster.http.post(route, json={"text": "bid", "attributes": ["custodian"]})
-            assert chosen.is_success == (version >= 5), chosen.text
+            assert chosen.is_success, chosen.text
             for index in range(2):
-                install(cluster, index, earlier)
-            assert status(cluster)["version"] == version
+                install(cluster, index, previous)
+            assert status(cluster)["version"] == OLD_VERSION
             check_receipts()
             for index in range(3):
                 install(cluster, index, PROGRAM)
-            eventually("the new version", lambda: status(cluster)["version"] == 6)
+            eventually("the new version", lambda: status(cluster)["version"] == NEW_VERSION)
         check_receipts()
         cluster.run("backup", "--archive=archive")
         Path("signers.json").write_text(cluster.run("signers"))
@@ -178,21 +150,20 @@ def test_data_archives_and_receipts_outlast_going_back_and_the_upgrade(earlier, 
         check_receipts()
 
 
-def check_passages_and_groups_are_refused(cases, refusal):
-    vector = [1] * SCHEMA["dimensions"]
-    similar, new = {"similar": {"vector": vector, "gte": 0}}, {"range": {"_written": {"gt": 0}}}
-    # The console and the command line ask for this in every search by meaning.
-    assert [hit.passage for hit in cases.search(vector=vector, include=["passage"])] == [None] * 10
-    for request in [
-        lambda: cases.write([{"id": "long", "passages": [{"start": 0, "end": 0, "vector": vector}]}]),
-        lambda: cases.search(text="price", collapse="custodian"),
-        lambda: cases.search(text="price", filter=new),
-        lambda: cases.search_all([{"filter": similar}]),
-        lambda: cases.terms(["price"], filter=new),
-        lambda: cases.patch(similar, set={"privileged": True}),
-    ]:
-        with pytest.raises(tideline.Conflict, match=refusal):
-            request()
+def check_passages_groups_and_conditions(cases):
+    """What needed a newer cluster in earlier upgrades works all through this one."""
+    vector, before = [1] * SCHEMA["dimensions"], cases.describe()["snapshot"]
+    similar, new = {"similar": {"vector": vector, "gte": 0.999}}, {"range": {"_written": {"gt": before}}}
+    passages = [{"start": 0, "end": 4, "vector": vector}]
+    cases.write([{"id": "long", "text": "rare", "passages": passages}], if_unchanged_since=before)
+    assert cases.search(vector=vector, include=["passage"]).hits[0].passage is not None
+    assert len(cases.search(text="price", collapse="custodian").hits) == 3
+    assert [hit.id for hit in cases.search(text="price rare", filter=new)] == ["long"]
+    assert [hit.id for hit in cases.search_all([{"filter": similar}])[0]] == ["long"]
+    assert cases.patch(similar, set={"privileged": True}).count == 1
+    with pytest.raises(tideline.Conflict, match="long"):
+        cases.write(delete=["long"], if_unchanged_since=before)
+    cases.write(delete=["long"])
 
 
 def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_was_made_again(
@@ -210,7 +181,7 @@ def test_the_archive_from_before_an_upgrade_is_a_way_back_for_a_collection_that_
         run_previous(cluster, "backup", "--archive=before-the-upgrade")
         for index in range(3):
             install(cluster, index, PROGRAM)
-        eventually("the new version", lambda: status(cluster)["version"] == 6)
+        eventually("the new version", lambda: status(cluster)["version"] == NEW_VERSION)
         cases.write([{"id": "late"}])
         Path("receipt.json").write_text(json.dumps(cases.search(text="price").receipt))
         cluster.run("backup", "--archive=archive")
@@ -237,7 +208,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         answer = cases.search(text="price")
         cases.raise_replicas(3)
         eventually("the replicas", lambda: all(len(it["replicas"]) == 3 for it in status(cluster)["shards"]))
-        assert status(cluster)["version"] == 6
+        assert status(cluster)["version"] == NEW_VERSION
         # With small thresholds, these push the new commands out of the log and into its snapshot.
         for number in range(200):
             cases.write([{"id": f"later-{number}"}])
@@ -251,10 +222,10 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         node["command"][0] = previous
         cluster.start(2)
         log = Path(node["log"])
-        # That program calls no peer until it has read its log.
-        by_peers = "the caller supports versions 2-4, and the node it called 6-6"
-        refusal = by_peers if disk == "empty" else "a later version of Tideline wrote it"
-        eventually("the refusal", lambda: refusal in log.read_text())
+        # That program calls no peer if it finds a command in its log that it doesn't know.
+        refusals = ["the caller supports versions 4-6, and the node it called 7-7"]
+        refusals += ["a later version of Tideline wrote it"] * (disk != "empty")
+        eventually("the refusal", lambda: any(it in log.read_text() for it in refusals))
         cases.write([{"id": "meanwhile"}])
         assert not cluster.answers(2, "/readyz")
         assert digests_of_files(node).items() >= files.items()
@@ -274,8 +245,8 @@ def test_the_lab_upgrades_from_a_program_of_the_same_cluster_version(tmp_path):
     assert run.returncode == 0 and "all nodes are upgraded" in run.stdout, run.stdout + run.stderr
 
 
-def test_an_upgrade_amid_faults_keeps_the_promises(earlier):
-    command = [PROGRAM, "chaos", "run", "--upgrade-from", earlier, "--seed=3", "--seconds=30", "--rate=40"]
+def test_an_upgrade_amid_faults_keeps_the_promises(previous):
+    command = [PROGRAM, "chaos", "run", "--upgrade-from", previous, "--seed=3", "--seconds=30", "--rate=40"]
     run = subprocess.run(command, capture_output=True, text=True)
     assert run.returncode == 0, run.stdout + run.stderr
 
@@ -307,16 +278,10 @@ def test_upgraded_voters_take_no_foreign_log_from_a_node_of_the_previous_version
         assert cases.search(text="price").hits == before
 
 
-def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade(previous, tmp_path):
-    with Cluster(tmp_path / "cluster", program=previous) as cluster:
-        firm = Firm(cluster).fill()
-        firm.mark_advice()
-        firm.write(upsert=[document(f"other{n}", f"matter{n}") for n in range(300)])
-        firm.write(upsert=[document(f"bulk{n}", "acme") for n in range(7000)])
-        firm.call("POST", "/purge", {"ids": ["A011"]})
-        old = firm.receipts(REQUESTS[:1])
-        for index in range(3):
-            install(cluster, index, PROGRAM)
+def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade():
+    with upgraded("matters_without_chains") as (cluster, notes):
+        firm, old = Firm(cluster, notes["name"]), notes["receipts"]
+        firm.harmless = notes["harmless"]
         eventually("the bases", lambda: "scope_root" in firm.receipts(REQUESTS[:1])[0])
         receipts = firm.receipts(REQUESTS[:2])
         firm.write(delete=["A012", "deleted"], patch=[{"id": "A001", "remove": {"tags": ["smokinggun"]}}])
@@ -333,16 +298,9 @@ def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade(previou
         assert "only a whole archive" in cluster.refuse(*firm.disclosing(old)[1])
 
 
-def test_a_purge_from_before_the_upgrade_stays_owed_once_a_restore_has_undone_it(tmp_path):
-    with Cluster(tmp_path / "cluster", program=program_of("0.7.0")) as cluster:
-        case = Case(cluster)
-        case.write("a", "secret")
-        install(cluster, 0, PROGRAM)
-        case.backup()
-        case.purge("a")
-        for index in (1, 2):
-            install(cluster, index, PROGRAM)
-        eventually("the new version", lambda: status(cluster)["version"] >= 6)
+def test_a_purge_from_before_the_upgrade_stays_owed_once_a_restore_has_undone_it():
+    with upgraded("purge_after_a_backup") as (cluster, notes):
+        case = Case(cluster, notes["name"])
         case.drop_and_restore()
         case.purge("b")
         assert "has undone the purge" in cluster.spawn("backup", "--archive=archive").communicate()[1]
@@ -350,23 +308,28 @@ def test_a_purge_from_before_the_upgrade_stays_owed_once_a_restore_has_undone_it
         assert "may hold purged content" in cluster.refuse("backup", "--archive=archive")
 
 
-def test_a_backup_is_refused_unchanged_by_a_node_of_the_other_release(earlier, tmp_path):
-    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
-        fill(cluster.client().create_collection("cases", **SCHEMA), 3)
-        backup = [earlier, "backup", "--archive=archive"]
-        assert subprocess.run(backup, env=os.environ | cluster.env, timeout=TIMEOUT_S).returncode == 1
-        assert not list(Path("archive").rglob("*.json"))
+def test_the_backup_of_a_program_that_names_no_release_is_refused(cluster):
+    refusal = Case(cluster).send("POST", "/backup/plan", {"location": os.path.abspath("archive")})
+    assert refusal.status_code == 400 and "of an earlier release" in refusal.text
 
 
-def test_a_node_of_0_7_refuses_this_programs_backup_and_takes_its_restore(tmp_path):
-    with Cluster(tmp_path / "cluster", nodes=1, program=program_of("0.7.0")) as cluster:
-        fill(cluster.client().create_collection("cases", **SCHEMA), 3)
-        assert "of an earlier release" in cluster.refuse("backup", "--archive=archive")
-        assert not os.listdir("archive")
-        backup = [program_of("0.7.0"), "backup", "--archive=archive"]
-        subprocess.run(backup, env=os.environ | cluster.env, check=True, timeout=TIMEOUT_S)
+@pytest.mark.parametrize("is_node_older", [True, False])
+def test_a_backup_by_the_other_release_restores_or_is_refused_unchanged(previous, is_node_older, tmp_path):
+    def run(program, verb):
+        words = [program, verb, "--archive=archive"]
+        return subprocess.run(words, env=os.environ | cluster.env, timeout=TIMEOUT_S).returncode
+
+    own, other = (previous, PROGRAM) if is_node_older else (PROGRAM, previous)
+    with Cluster(tmp_path / "cluster", nodes=1, program=own) as cluster:
+        cases = cluster.client().create_collection("cases", token_rule=2, **SCHEMA)
+        fill(cases, 30)
+        answer = cases.search(text="price")
+        if refused := run(other, "backup"):
+            assert refused == 1 and not list(Path("archive").rglob("*.json"))
+            assert run(own, "backup") == 0
         cluster.http.delete(f"{cluster.urls[0]}/v1/collections/cases").raise_for_status()
-        cluster.run("restore", "--archive=archive")
+        assert run(PROGRAM, "restore") == 0
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
 
 
 def test_a_write_that_waited_in_a_paused_node_undoes_no_purge_during_an_upgrade(previous, tmp_path):

@@ -2,8 +2,7 @@
 //!
 //! 1. The nodes get the new program one at a time. Halfway, one goes back to the old program for a while.
 //! 2. Before each of those steps, the cluster must still be at a version that the old program supports. That may be
-//!    the newest, since not every release has a version of its own. Below version 5, a conditional write must be
-//!    refused.
+//!    the newest, since not every release has a version of its own.
 //! 3. Once every node is upgraded, the cluster must take the new version by itself.
 //! 4. The collections then get more replicas, and in the end every shard must have them.
 
@@ -13,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tideline_client::Client;
 use tideline_launcher::LocalCluster;
-use tideline_model::{Change, ErrorCode, Snapshot, Version, VersionRange, Write};
+use tideline_model::VersionRange;
 use tokio::time::{Instant, sleep};
 
 const NEW_VERSION: u32 = VersionRange::SUPPORTED.newest.0;
@@ -24,9 +23,6 @@ const SHARE_OF_RUN: f64 = 0.7;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the steps that are left may take, once the faults have ended.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
-/// A new cluster of release 0.6 begins below version 4, and its nodes record its id only after a second or two.
-/// A folder without the id would need the migration.
-const NAMING_TIME: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The progress of a rolling upgrade that is carried out during a run.
@@ -55,7 +51,6 @@ impl Upgrade {
         collections: Vec<String>,
         duration: Duration,
     ) -> Result<Self> {
-        sleep(NAMING_TIME).await;
         let status = cluster.client(0).cluster().await.context("asking the old program for its version")?;
         let old_version =
             status.nodes.iter().map(|node| node.supports_version).max().unwrap_or(status.version);
@@ -110,9 +105,7 @@ impl Upgrade {
         };
         for &node in &upgraded {
             let client = cluster.client(node).with_timeout(REQUEST_TIMEOUT);
-            if keeps_old_version(&client, self.old_version).await?
-                && self.refuses_new_feature(&client).await?
-            {
+            if keeps_old_version(&client, self.old_version).await? {
                 self.version_checks += 1;
                 break;
             }
@@ -129,19 +122,6 @@ impl Upgrade {
         }
         cluster.set_program(next, &self.new_program);
         Ok(Some(next))
-    }
-
-    /// Asks an upgraded node for a conditional write. It is `false` if a fault kept the node from answering.
-    async fn refuses_new_feature(&self, client: &Client) -> Result<bool> {
-        if self.old_version >= Version::V5.0 {
-            return Ok(true);
-        }
-        let write = Write::new(vec![Change::Delete("never-written".into())]);
-        match client.write_if_unchanged(&self.collections[0], &write, Snapshot(0), None).await {
-            Err(failure) if failure.code() == Some(ErrorCode::Conflict) => Ok(true),
-            Err(failure) if failure.is_retryable() => Ok(false),
-            other => bail!("a conditional write, in the middle of the upgrade, got {other:?}"),
-        }
     }
 
     async fn raise_replicas(&mut self, cluster: &LocalCluster) -> Result<()> {
