@@ -5,7 +5,8 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +30,8 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_secs(10);
 
 static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
 static HAS_WORK: Condvar = Condvar::new();
+/// Each ring that fails leaks some buffers, so no new ones are made after the first.
+static HAS_A_RING_FAILED: AtomicBool = AtomicBool::new(false);
 
 pub struct Request {
     pub file: Arc<RealFile>,
@@ -114,7 +117,9 @@ fn call_a_thread(state: &mut MutexGuard<'_, State>) {
 }
 
 fn run_thread() {
-    let mut ring = Ring::new();
+    static FIRST_THREAD: Once = Once::new();
+    let mut ring = if HAS_A_RING_FAILED.load(Relaxed) { None } else { Ring::new() };
+    FIRST_THREAD.call_once(|| tracing::info!(uses_io_uring = ring.is_some(), "reading from the disk"));
     let mut state = STATE.lock();
     loop {
         work(&mut state, &mut ring);
@@ -137,7 +142,7 @@ fn work(state: &mut MutexGuard<'_, State>, ring: &mut Option<Ring>) {
         call_a_thread(state);
         MutexGuard::unlocked(state, || {
             requests.iter().for_each(|request| DiskReads::note(&context, &request.range));
-            _ = reply.send(read_together(requests, ring.as_mut()));
+            _ = reply.send(read_together(requests, ring));
         });
         state.reads_in_flight -= weight;
     }
@@ -145,14 +150,16 @@ fn work(state: &mut MutexGuard<'_, State>, ring: &mut Option<Ring>) {
 
 /// Has all the reads in flight at once. Whatever the ring has not read whole is read by an ordinary call, which
 /// also finds the error, if there is one.
-pub(super) fn read_together(requests: Vec<Request>, ring: Option<&mut Ring>) -> Vec<io::Result<Bytes>> {
+pub(super) fn read_together(requests: Vec<Request>, ring: &mut Option<Ring>) -> Vec<io::Result<Bytes>> {
     // Without a ring, direct reads could only be made one after another.
     let with_memory = |Request { file, range, is_direct }| {
         Read::new(file, range.start as usize..range.end as usize, is_direct && ring.is_some())
     };
     let mut reads: Vec<Read> = requests.into_iter().map(with_memory).collect();
-    if let Some(ring) = ring {
-        ring.read(&mut reads);
+    if let Some(Err(error)) = ring.as_mut().map(|ring| ring.read(&mut reads)) {
+        tracing::warn!(%error, "io_uring keeps failing, so the disk is read without it");
+        HAS_A_RING_FAILED.store(true, Relaxed);
+        *ring = None;
     }
     reads.iter().filter(|read| !read.is_done).for_each(|read| read.file.begin_read(read.range.clone()));
     reads.into_iter().map(Read::finish).collect()

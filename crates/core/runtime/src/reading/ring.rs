@@ -36,6 +36,13 @@ impl Read {
         Self { file, range, is_done: false, is_direct, start, buffer }
     }
 
+    /// Leaves the buffer to the kernel, which may still write to it, and takes a new one.
+    #[cfg(target_os = "linux")]
+    fn leak_buffer(&mut self) {
+        let fresh = Self::new(self.file.clone(), self.range.clone(), false);
+        std::mem::forget(std::mem::replace(self, fresh).buffer);
+    }
+
     /// Returns the bytes. If the ring has not read them, it waits for them on this thread.
     pub fn finish(mut self) -> io::Result<Bytes> {
         let wanted = self.range.start - self.start..self.range.end - self.start;
@@ -50,7 +57,11 @@ impl Read {
 }
 
 #[cfg(target_os = "linux")]
-pub struct Ring(io_uring::IoUring);
+pub struct Ring(pub(super) io_uring::IoUring);
+
+/// A ring is given up once so many calls in a row have failed, a millisecond apart.
+#[cfg(target_os = "linux")]
+const MOST_FAILURES: u32 = 200;
 
 #[cfg(target_os = "linux")]
 impl Ring {
@@ -64,8 +75,9 @@ impl Ring {
     }
 
     /// Waits for the reads whose files have a descriptor, and marks those that got all their bytes as done.
+    /// After an error the ring must not be used again, but the reads can still be finished.
     #[allow(unsafe_code)]
-    pub fn read(&mut self, reads: &mut [Read]) {
+    pub fn read(&mut self, reads: &mut [Read]) -> io::Result<()> {
         use std::os::fd::AsRawFd;
 
         let mut in_flight = 0;
@@ -77,14 +89,29 @@ impl Ring {
             let file = io_uring::types::Fd(file.as_raw_fd());
             let entry = io_uring::opcode::Read::new(file, read.buffer.as_mut().as_mut_ptr(), length);
             let entry = entry.offset(read.start as u64).build().user_data(place as u64);
-            // SAFETY: the buffer has `length` bytes. It and the descriptor outlive the read, because this
-            // function neither returns nor panics before every read has completed.
+            // SAFETY: the buffer has `length` bytes. It outlives the read, because this function doesn't panic, and
+            // returns only once every read has completed or its buffer has been leaked. The kernel takes its own
+            // reference to the descriptor at the submission, and none follows an error.
             in_flight += usize::from(unsafe { self.0.submission().push(&entry) }.is_ok());
         }
+        let outcome = self.complete(in_flight, reads);
+        if outcome.is_err() {
+            reads.iter_mut().filter(|read| !read.is_done).for_each(Read::leak_buffer);
+        }
+        outcome
+    }
+
+    fn complete(&mut self, mut in_flight: usize, reads: &mut [Read]) -> io::Result<()> {
+        let mut failures = 0;
         while in_flight > 0 {
-            // A signal or a shortage of memory can end the call early. The entries stay queued for the next.
-            if self.0.submit_and_wait(in_flight).is_err() {
-                std::thread::sleep(std::time::Duration::from_millis(1));
+            match self.0.submit_and_wait(in_flight) {
+                Ok(_) => failures = 0,
+                Err(error) if failures == MOST_FAILURES => return Err(error),
+                // A signal or a shortage of memory can end the call early. The entries stay queued for the next.
+                Err(_) => {
+                    failures += 1;
+                    std::thread::sleep(std::time::Duration::from_millis(1));
+                }
             }
             for completion in self.0.completion() {
                 let read = &mut reads[completion.user_data() as usize];
@@ -93,6 +120,7 @@ impl Ring {
                 in_flight -= 1;
             }
         }
+        Ok(())
     }
 }
 
@@ -105,7 +133,7 @@ impl Ring {
         None
     }
 
-    pub fn read(&mut self, _: &mut [Read]) {
+    pub fn read(&mut self, _: &mut [Read]) -> io::Result<()> {
         match *self {}
     }
 }

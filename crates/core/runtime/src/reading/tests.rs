@@ -95,12 +95,35 @@ fn bytes_that_the_device_cannot_give_are_an_error_with_and_without_io_uring() {
             let ranges = [5000..9000, 500_000..600_000, 900_000..900_100];
             let reads = readers::read_together(
                 ranges.map(|range| Request { file: real.clone(), range, is_direct }).into(),
-                ring.as_mut(),
+                &mut ring,
             );
             assert_eq!(reads[0].as_ref().unwrap(), &content[5000..9000]);
             assert!(reads[1].is_err() && reads[2].is_err());
             assert!(file.cached(900_000..900_100).is_none() && file.read(900_000..900_100).is_err());
         }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[allow(unsafe_code)]
+fn a_ring_that_keeps_failing_is_given_up_and_its_reads_are_finished() {
+    use std::os::fd::AsRawFd;
+
+    for is_direct in [false, true] {
+        let (mut ring, no_ring) = (Ring::new(), fs::File::open("/dev/null").unwrap());
+        if let Some(Ring(ring)) = &ring {
+            // SAFETY: both descriptors are open, and each is still closed once, by its owner.
+            assert!(unsafe { libc::dup2(no_ring.as_raw_fd(), ring.as_raw_fd()) } >= 0);
+        }
+        let (_root, file, content) = cold_file(SIZES[2]);
+        let Kind::Real(real) = &file.0 else { panic!("a file of this size is mapped") };
+        let ranges = some_ranges(content.len(), 12);
+        let requests = ranges.iter().cloned().map(|range| Request { file: real.clone(), range, is_direct });
+        for (read, range) in readers::read_together(requests.collect(), &mut ring).into_iter().zip(&ranges) {
+            assert!(read.unwrap() == part(&content, range), "{range:?}");
+        }
+        assert!(ring.is_none());
     }
 }
 
