@@ -1,11 +1,13 @@
 //! The async runtime of the process, and the tasks that look after its memory.
 
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use tideline_node::Node;
 use tideline_runtime::{Memory, joined};
+use tokio::runtime::Runtime;
 
 /// The blocking pool has more threads than all of a node's bounded kinds of heavy work can use
 /// together, so the log always finds a free one.
@@ -33,11 +35,21 @@ pub fn block_on_within(
         // SAFETY: no other thread may use the allocator meanwhile, and none has been started yet.
         unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) }
     }
-    block_on(Some(threads), task)
+    // The scheduler's threads use the runtime's timers until the process ends, and one that is shut down panics.
+    // What is still in progress then is abandoned as safely as in a crash.
+    ManuallyDrop::new(start_runtime(Some(threads))?).block_on(task)
 }
 
 /// Runs `task` on `threads` async threads, or on one for each core.
 pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = start_runtime(threads)?;
+    let outcome = runtime.block_on(task);
+    // A command's end must not wait for blocking work, such as a read of its input.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn start_runtime(threads: Option<usize>) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = threads {
         builder
@@ -47,11 +59,7 @@ pub fn block_on(threads: Option<usize>, task: impl Future<Output = Result<()>>) 
     let runtime = builder.global_queue_interval(SHARED_QUEUE_EVERY).enable_all().build()?;
     runtime.spawn(return_free_memory());
     tideline_scheduler::call_on_idle_threads(release_pages_of_this_thread);
-    let outcome = runtime.block_on(task);
-    // Don't wait for blocking work. A merge or a copy that is in progress can be abandoned as
-    // safely as in a crash.
-    runtime.shutdown_background();
-    outcome
+    Ok(runtime)
 }
 
 /// Returns free memory to the system periodically. The allocator does that only while it is in use,
@@ -102,4 +110,25 @@ async fn release_free_pages() {
 pub fn release_free_pages_now() {
     // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::runtime::Handle;
+
+    use super::*;
+
+    #[test]
+    fn a_scan_can_wait_for_a_timer_after_its_node_has_stopped() {
+        let mut handle = None;
+        block_on_within(1, u64::MAX, async {
+            handle = Some(Handle::current());
+            Ok(())
+        })
+        .unwrap();
+        let waited = handle.unwrap().block_on(async {
+            tokio::time::timeout(Duration::from_millis(200), std::future::pending::<()>()).await
+        });
+        assert!(waited.is_err());
+    }
 }
