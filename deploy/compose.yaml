@@ -1,5 +1,6 @@
 # This file has never been run.
 # Three nodes to try things on, without keys, on ports 7700, 7710 and 7720 of this machine alone.
+# After their first start, run: tideline cluster found --url http://127.0.0.1:7700
 name: tideline
 
 x-node: &node

@@ -184,17 +184,18 @@ class Member(Node):
             quiet = os.environ | {"TIDELINE_LOG": "error,openraft=off"}
             self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=quiet)
         self.pid = self.process.pid
-        threading.Thread(target=self.found_if_only_seed, args=[self.process], daemon=True).start()
+        threading.Thread(target=self.found_if_first_seed, args=[self.process], daemon=True).start()
 
-    def found_if_only_seed(self, process):
-        """The only seed of a new cluster waits to be asked, and then for its peers. Programs before 0.7 refuse the
+    def found_if_first_seed(self, process):
+        """The first seed of a new cluster waits to be asked, and then for its peers. Earlier programs may refuse the
         command, and found the cluster unasked."""
         config = tomllib.loads((self.home / "node.toml").read_text())
         command = [self.program, "cluster", "found", "--url", config["node"]["url"]]
         environment = dict(os.environ)
         if (key := self.home.parent / "root.key").exists():
             environment |= {"TIDELINE_KEY": key.read_text().strip(), "TIDELINE_CA": str(self.home / "authority.pem")}
-        while len(config["seeds"]) == 1 and (self.home / "marks/may-found").exists() and process.poll() is None:
+        is_first = config["node"]["id"] == min(seed["id"] for seed in config["seeds"])
+        while is_first and not (self.home / "marks/founded").exists() and process.poll() is None:
             subprocess.run(command, env=environment, capture_output=True)
             time.sleep(0.1)
 

@@ -97,6 +97,8 @@ class Machine(Host):
 
     def await_ready(self, until=float("inf")):
         def is_ready():
+            if self.nodes[0].name == "n1" and not (self.nodes[0].home / "marks/founded").exists():
+                self.api.request(f"{self.nodes[0].url}/v1/cluster/found", method="POST")
             return all(self.api.request(f"{node.url}/readyz") is not None for node in self.nodes)
 
         wait_for(lambda: is_ready() or time.time() > until, 0.2)

@@ -17,6 +17,8 @@ pub struct Cluster {
     pub now_ms: u64,
     pub machines: BTreeMap<NodeId, Machine>,
     pub network: SimulatedNetwork,
+    /// Whether an operator asks node 1 to found the cluster whenever it starts. That ends once a node has a cluster.
+    pub asks_to_found: bool,
     seeds: BTreeMap<NodeId, String>,
     settings: Settings,
     engine: fn() -> Engine,
@@ -42,8 +44,16 @@ impl Cluster {
         rng: SeededRng,
     ) -> Self {
         let seeds = (1..=voters).map(|id| (NodeId(id), format!("n{id}"))).collect();
-        let mut cluster =
-            Self { now_ms: 0, machines: BTreeMap::new(), network, seeds, settings, engine, rng };
+        let mut cluster = Self {
+            now_ms: 0,
+            machines: BTreeMap::new(),
+            network,
+            asks_to_found: true,
+            seeds,
+            settings,
+            engine,
+            rng,
+        };
         (0..nodes).for_each(|_| cluster.add_machine());
         cluster
     }
@@ -75,6 +85,7 @@ impl Cluster {
             let seeds = self.seeds.clone();
             let seed = self.rng.next_u64();
             let now_ms = self.now_ms;
+            self.machine(id).is_asked_to_found = self.asks_to_found && id == NodeId(1);
             self.machine(id).start(port, seeds, seed, now_ms);
         }
     }
@@ -84,6 +95,8 @@ impl Cluster {
         self.network.step(self.now_ms, &self.machines);
         self.machines.values_mut().for_each(|machine| machine.run_for(STEP_MS));
         self.now_ms += STEP_MS;
+        let cluster_of = |machine: &Machine| machine.inspect(|node| node.log.cluster_state().cluster_id())?;
+        self.asks_to_found = self.asks_to_found && self.machines.values().all(|it| cluster_of(it).is_none());
     }
 
     /// Describes a node that is not ready or a replica that is still moving, if there is one.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tideline_model::NodeId;
-use tideline_node::{Config, FoundingPermit, Node, Settings};
+use tideline_node::{Config, Node, Settings};
 use tideline_runtime::{Env, MemoryDisk, SimulatedCache};
 use tideline_scan::Engine;
 use tideline_state::NodeSpec;
@@ -26,14 +26,15 @@ pub struct Machine {
     pub paused: bool,
     /// Whether an operator keeps it switched off. Nothing starts it, and no client or fault picks it.
     pub is_away: bool,
-    pub may_found: bool,
+    /// Whether its next start comes with a request to found the cluster.
+    pub is_asked_to_found: bool,
     /// How many voters the cluster should grow to, if that is more than it has seeds.
     pub voters: usize,
     /// How fast its clock runs, in percent.
     pub clock_rate: u64,
     /// Time that has passed but is less than the millisecond that timers count in.
     remainder_us: u64,
-    settings: Settings,
+    pub settings: Settings,
     engine: fn() -> Engine,
     memory_limit_bytes: u64,
 }
@@ -57,7 +58,7 @@ impl Machine {
             process: None,
             paused: false,
             is_away: false,
-            may_found: true,
+            is_asked_to_found: false,
             voters: 0,
             clock_rate: 100,
             remainder_us: 0,
@@ -89,8 +90,8 @@ impl Machine {
             voters: self.voters.max(seeds.len()),
             seeds,
             peers: Default::default(),
-            founding_permit: if self.may_found { FoundingPermit::Fresh } else { FoundingPermit::Absent },
-            vouches_for_marks: true,
+            is_asked_to_found: self.is_asked_to_found,
+            cluster_record: None,
             bootstrap_disk: Arc::new(self.bootstrap_disk.clone()),
             engine: (self.engine)(),
             settings,

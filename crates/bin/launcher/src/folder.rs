@@ -6,11 +6,9 @@
 //! root.key, monitor.key            API keys, of which nodes have only the hashes
 //! n1/node.toml                     one folder a node, which can be copied to its machine
 //! n1/peers.toml                    some nodes that are not seeds, if there are any
-//! n1/setup-id                      a random text, by which the node knows its own marks
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
-//! n1/marks/may-found               lets a seed found the cluster, and is deleted when it has
 //! n4/marks/copied-keys             the hashes of keys that an added node has yet to confirm
-//! n1/marks/, n1/data/, n1/audit/   made by the node itself
+//! n1/cluster-id, marks/, data/, audit/   made by the node itself
 //! ```
 
 use std::collections::BTreeSet;
@@ -28,8 +26,7 @@ use tideline_transport::tls::Authority;
 use crate::durable::{ANYONE_READS, OWNER_ONLY, create_folder, replace};
 use crate::node_file::read;
 use crate::peers::{PEERS_FILE, peers_text};
-use crate::permit::{is_permit_old, write_permit};
-use crate::{Access, Member, NodeFile, SETUP_ID, Seed, setup_id};
+use crate::{Access, ClusterIdFile, Member, NodeFile, Seed};
 
 const HTTPS_CERTIFICATE: &str = "https.pem";
 const LAST_NODE: &str = "last-node";
@@ -86,10 +83,6 @@ impl ClusterFolder {
             folder.write_node(&authority, seeds.clone(), access.clone(), site)?;
         }
         folder.nodes.iter().try_for_each(|file| folder.write_peers(file))?;
-        for seed in folder.nodes.iter().filter(|file| seeds.iter().any(|seed| seed.id == file.node.id)) {
-            create_folder(&seed.marks)?;
-            write_permit(&seed.marks)?;
-        }
         replace(&folder.path.join("authority.key"), &authority.key, OWNER_ONLY)?;
         replace(&folder.path.join("authority.pem"), &authority.certificate, ANYONE_READS)?;
         Ok(folder)
@@ -114,6 +107,10 @@ impl ClusterFolder {
     /// Writes the files of one more node, and returns its index. The node joins the cluster when it
     /// is started.
     pub fn add(&mut self, site: &Site) -> Result<usize> {
+        ensure!(
+            self.last_number > 1,
+            "a cluster of one node takes no other. Make a larger one, and restore a backup into it"
+        );
         let NodeFile { seeds, mut access, .. } = NodeFile::as_written(&self.config_path(0))?;
         // Two nodes of one machine can't share the folder of an audit log.
         if self.nodes.iter().any(|it| it.node.machine == site.host) {
@@ -173,10 +170,15 @@ impl ClusterFolder {
         self.nodes.remove(index);
     }
 
-    /// Whether this node is a seed of a cluster that is yet to be founded, and won't be without a request.
-    pub fn must_be_asked_to_found(&self, index: usize) -> bool {
-        let file = &self.nodes[index];
-        is_permit_old(&file.marks).is_some_and(|is_old| is_old || file.seeds.len() == 1)
+    /// The index of the node that founds the cluster, unless its folder is gone.
+    pub fn first_seed(&self) -> Option<usize> {
+        let is_first = |file: &NodeFile| file.seeds.iter().map(|seed| seed.id).min() == Some(file.node.id);
+        self.nodes.iter().position(is_first)
+    }
+
+    /// Whether no node in this folder has recorded a cluster.
+    pub(crate) fn is_new(&self) -> bool {
+        (0..self.nodes.len()).all(|index| ClusterIdFile::beside(&self.config_path(index)).read().is_none())
     }
 
     pub fn config_path(&self, index: usize) -> PathBuf {
@@ -251,7 +253,6 @@ impl ClusterFolder {
         replace(&folder.join(&file.authority), &credentials.authority, ANYONE_READS)?;
         replace(&folder.join(&file.certificate), &credentials.certificate, ANYONE_READS)?;
         replace(&folder.join(&file.key), &credentials.key, OWNER_ONLY)?;
-        replace(&folder.join(SETUP_ID), &setup_id::draw(), ANYONE_READS)?;
         let config_path = folder.join("node.toml");
         replace(&config_path, &toml::to_string(&file)?, ANYONE_READS)?;
         self.nodes.push(NodeFile::load(&config_path)?);
@@ -388,7 +389,7 @@ mod tests {
     #[test]
     fn a_cluster_opens_without_its_secrets_and_no_remains_of_one_are_written_over() {
         let root = tempfile::tempdir().unwrap();
-        let found = || ClusterFolder::found(root.path(), &[site(0)], Security::KeysAndTls).map(drop);
+        let found = || ClusterFolder::found(root.path(), &[site(0), site(1)], Security::KeysAndTls).map(drop);
         fs::create_dir_all(root.path().join("n1/data/lost+found")).unwrap();
         found().unwrap();
         let key = read(&root.path().join("n1/node.key")).unwrap();
@@ -396,8 +397,8 @@ mod tests {
             fs::remove_file(root.path().join(secret)).unwrap();
         }
         assert!(ClusterFolder::exists(root.path()) && !ClusterFolder::exists(&root.path().join("n1")));
-        let refusal = ClusterFolder::open(root.path()).unwrap().add(&site(1)).unwrap_err();
-        assert!(format!("{refusal:#}").contains("authority.key") && !root.path().join("n2").exists());
+        let refusal = ClusterFolder::open(root.path()).unwrap().add(&site(2)).unwrap_err();
+        assert!(format!("{refusal:#}").contains("authority.key") && !root.path().join("n3").exists());
         for gone in ["authority.pem", LAST_NODE, "n1/node.toml"] {
             fs::remove_file(root.path().join(gone)).unwrap();
             assert!(found().unwrap_err().to_string().contains("has no whole cluster"));
@@ -422,13 +423,13 @@ mod tests {
     #[test]
     fn a_seed_and_a_new_node_are_told_of_the_nodes_that_are_no_seeds() {
         let root = tempfile::tempdir().unwrap();
-        let mut folder = ClusterFolder::found(root.path(), &[site(0)], Security::Loopback).unwrap();
-        folder.add(&site(1)).unwrap();
+        let mut folder = ClusterFolder::found(root.path(), &[site(0), site(1)], Security::Loopback).unwrap();
+        folder.add(&site(2)).unwrap();
         let peers = |name| crate::read_peers(&root.path().join(name)).unwrap();
         let ids = |name| peers(name).iter().map(|peer| peer.id.0).collect::<Vec<_>>();
-        assert_eq!([ids("n1"), ids("n2")], [vec![2], vec![]]);
-        folder.add(&site(2)).unwrap();
-        assert_eq!([ids("n1"), ids("n3")], [vec![3, 2], vec![2]]);
+        assert_eq!([ids("n1"), ids("n3")], [vec![3], vec![]]);
+        folder.add(&site(3)).unwrap();
+        assert_eq!([ids("n1"), ids("n4")], [vec![4, 3], vec![3]]);
         let sites = Vec::from_iter((0..4).map(site));
         ClusterFolder::found(&root.path().join("four"), &sites, Security::Loopback).unwrap();
         assert_eq!([ids("four/n1"), ids("four/n3"), ids("four/n4")], [vec![4], vec![4], vec![]]);
@@ -439,16 +440,15 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let sites = Vec::from_iter((0..15).map(|it| Site { zone: (it / 5).to_string(), ..site(it) }));
         let folder = ClusterFolder::found(root.path(), &sites, Security::Insecure).unwrap();
-        let founders = folder.nodes().iter().filter(|file| file.marks.join(crate::MAY_FOUND).exists());
-        assert_eq!(Vec::from_iter(founders.map(|file| file.node.id.0)), [1, 2, 6, 7, 11]);
         assert_eq!(Vec::from_iter(folder.nodes()[14].seeds.iter().map(|seed| seed.id.0)), [1, 2, 6, 7, 11]);
     }
 
     #[test]
     fn an_added_node_has_all_its_files_in_its_own_folder() {
         let root = tempfile::tempdir().unwrap();
-        let path =
-            ClusterFolder::found(root.path(), &[site(0)], Security::KeysAndTls).unwrap().config_path(0);
+        let path = ClusterFolder::found(root.path(), &[site(0), site(9)], Security::KeysAndTls)
+            .unwrap()
+            .config_path(0);
         let mut first = NodeFile::as_written(&path).unwrap();
         first.access.archive_identity = Some("archive.key".into());
         fs::write(&path, toml::to_string(&first).unwrap()).unwrap();
@@ -456,7 +456,7 @@ mod tests {
         ClusterFolder::open(root.path()).unwrap().add(&site(1)).unwrap();
 
         let host = root.path().join("host");
-        fs::rename(root.path().join("n2"), &host).unwrap();
+        fs::rename(root.path().join("n3"), &host).unwrap();
         let identity = NodeFile::load(&host.join("node.toml")).unwrap().access.archive_identity.unwrap();
         assert_eq!(identity, host.join("archive.key"));
         assert_eq!(read(&identity).unwrap(), "secret");
@@ -466,13 +466,14 @@ mod tests {
     fn an_added_node_has_an_audit_log_of_its_own_if_the_first_has_one() {
         for (first_has, host, added_has) in [("log", 0, "log"), ("/log", 1, "/log"), ("/log", 0, "audit")] {
             let root = tempfile::tempdir().unwrap();
-            let mut folder = ClusterFolder::found(root.path(), &[site(0)], Security::KeysAndTls).unwrap();
+            let mut folder =
+                ClusterFolder::found(root.path(), &[site(0), site(9)], Security::KeysAndTls).unwrap();
             let mut first = NodeFile::as_written(&folder.config_path(0)).unwrap();
             first.access.audit = Some(first_has.into());
             fs::write(folder.config_path(0), toml::to_string(&first).unwrap()).unwrap();
             folder.add(&Site { http_port: 7702, peer_port: 7703, ..site(host) }).unwrap();
             assert_eq!(
-                NodeFile::as_written(&folder.config_path(1)).unwrap().access.audit,
+                NodeFile::as_written(&folder.config_path(2)).unwrap().access.audit,
                 Some(added_has.into())
             );
         }

@@ -51,6 +51,8 @@ pub struct LocalCluster {
     folder: ClusterFolder,
     nodes: Vec<LocalNode>,
     processes: Vec<Process>,
+    /// The node to ask to found the cluster, until it has.
+    founder: Option<usize>,
 }
 
 struct Process {
@@ -119,7 +121,8 @@ impl LocalCluster {
     ) -> Result<Self> {
         let program = std::path::absolute(program)?;
         let flags = flags.iter().map(PathBuf::from).collect();
-        let mut cluster = Self { program, flags, folder, nodes: Vec::new(), processes: Vec::new() };
+        let founder = folder.first_seed().filter(|_| folder.is_new());
+        let mut cluster = Self { program, flags, folder, founder, nodes: Vec::new(), processes: Vec::new() };
         cluster.withdraw_listing();
         for ports in reservations {
             cluster.launch(ports)?;
@@ -127,7 +130,8 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    async fn once_ready(mut self) -> Result<Self> {
+    /// Returns once all nodes are ready and `cluster.json` is written.
+    pub async fn once_ready(mut self) -> Result<Self> {
         self.wait_ready().await?;
         self.publish_listing()?;
         Ok(self)
@@ -169,7 +173,7 @@ impl LocalCluster {
         self.processes.iter().map(|process| process.client.clone()).collect()
     }
 
-    /// Waits until every running node is ready, and has a lone seed found its new cluster. It fails at once if one of them exits.
+    /// Waits until every running node is ready, and has the first seed found a new cluster. It fails at once if one of them exits.
     pub async fn wait_ready(&mut self) -> Result<()> {
         let Some((index, reason)) = self.first_unready(READY_WITHIN, None).await? else { return Ok(()) };
         bail!("{} is not ready: {reason}{}", self.nodes[index].name, self.nodes[index].log_tail())
@@ -189,7 +193,7 @@ impl LocalCluster {
                 if let Some((node, status)) = self.reap().pop() {
                     bail!("{} ended with {status}{}", node.name, node.log_tail());
                 }
-                if self.folder.must_be_asked_to_found(index) {
+                if self.founder == Some(index) {
                     // If this fails, the next probe gives the reason.
                     client.found_cluster().await.ok();
                 }
@@ -200,6 +204,7 @@ impl LocalCluster {
                 sleep(POLL_INTERVAL).await;
             }
         }
+        self.founder = None;
         Ok(None)
     }
 

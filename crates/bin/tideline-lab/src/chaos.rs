@@ -128,7 +128,11 @@ async fn run_locally(
         Upgrade::MIN_NODES
     );
     let first_program = upgrade_from.as_ref().unwrap_or(&program);
-    let (mut cluster, root_key) = start(first_program, folder, nodes.into(), extras.drills).await?;
+    let (mut cluster, root_key) = spawn(first_program, folder, nodes.into(), extras.drills)?;
+    if upgrade_from.is_some() {
+        permit_founding(&mut cluster)?;
+    }
+    let mut cluster = cluster.once_ready().await?;
     let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
     let record = folder.join("record.zst");
     let (heal, healed) = oneshot::channel::<()>();
@@ -168,21 +172,32 @@ async fn run_locally(
     outcome.and_then(|()| check(&record))
 }
 
+/// The seeds of release 0.8.0 found a cluster only if they start with this file.
+fn permit_founding(cluster: &mut LocalCluster) -> Result<()> {
+    for index in 0..cluster.nodes().len() {
+        let marks = cluster.nodes()[index].data.with_file_name("marks");
+        std::fs::create_dir_all(&marks)?;
+        std::fs::write(marks.join("may-found"), "")?;
+        cluster.restart(index)?;
+    }
+    Ok(())
+}
+
 /// Starts a cluster, and returns its root key if it is to require keys. It has no TLS either way.
-async fn start(
+fn spawn(
     program: &Path,
     folder: &Path,
     nodes: usize,
     with_keys: bool,
 ) -> Result<(LocalCluster, Option<Secret>)> {
     if !with_keys {
-        return Ok((LocalCluster::start(program, folder, nodes).await?, None));
+        return Ok((LocalCluster::spawn(program, folder, nodes, Security::Loopback, &[])?, None));
     }
     std::fs::create_dir_all(folder)?;
     // The cluster's own clients look for the key in this file.
     let root_key = write_new_secret(&folder.join("root.key"))?;
     let flags = ["--root-key-hash", &root_key.hash().to_string()];
-    let cluster = LocalCluster::start_with(program, folder, nodes, Security::Loopback, &flags).await?;
+    let cluster = LocalCluster::spawn(program, folder, nodes, Security::Loopback, &flags)?;
     Ok((cluster, Some(root_key)))
 }
 

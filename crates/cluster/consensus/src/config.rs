@@ -8,6 +8,8 @@ use tideline_model::{NodeId, VersionRange};
 use tideline_runtime::Disk;
 use tideline_state::{NodeSpec, TICK_INTERVAL};
 
+use crate::disks::ClusterRecord;
+
 #[derive(Clone)]
 pub struct Config {
     /// This node's description, which it commits to the cluster state when it joins.
@@ -19,10 +21,11 @@ pub struct Config {
     /// when the seeds are gone, a seed without marks learns that the cluster has been founded, and a voter that has
     /// gone back learns that it has grown.
     pub peers: BTreeMap<NodeId, String>,
-    pub founding_permit: FoundingPermit,
-    /// Whether the marks are new, or known to have been made under this configuration. If not, they and the data may both be
-    /// another cluster's. A log with one voter then waits for another node of its cluster, or for an operator.
-    pub vouches_for_marks: bool,
+    /// Whether whoever starts this process asks it to found a cluster, as [`crate::Log::found`] does. This must not come
+    /// from anything that a copy of the machine's disks would contain, unless the node can never have had a peer.
+    pub is_asked_to_found: bool,
+    /// It is `None` for a node that has no configuration apart from its folders.
+    pub cluster_record: Option<Arc<dyn ClusterRecord>>,
     /// How many voters the cluster should grow to: 3 or 5, or 1 if its only voter must stay alone.
     /// See [`tideline_state::plan_voters`].
     pub voters: usize,
@@ -31,17 +34,6 @@ pub struct Config {
     /// its data disk.
     pub bootstrap_disk: Arc<dyn Disk>,
     pub settings: Settings,
-}
-
-/// Whether whoever made the cluster has said that it is yet to be founded. A seed on a new machine looks just
-/// like one that starts for the first time, so without this word it founds nothing.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FoundingPermit {
-    Absent,
-    /// It may have come back with a copy of the machine, so the first seed also waits for [`crate::Log::found`].
-    Old,
-    /// Only a lone seed whose cluster can grow waits for that.
-    Fresh,
 }
 
 /// Sizes and intervals. None of them bears on safety.
@@ -53,7 +45,7 @@ pub struct Settings {
     /// kept behind it.
     pub raft_snapshot_bytes: usize,
     /// The most that one call carries of a Raft snapshot, a cluster state or a list of commands. A single
-    /// command that is larger is still sent whole.
+    /// command that is larger is sent whole, unless that has failed.
     pub chunk_bytes: usize,
     /// How many recent commands a node keeps for its followers. A follower that is further behind gets the
     /// whole cluster state.

@@ -10,7 +10,7 @@ use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tideline_model::{Digest, NodeId, Snapshot};
+use tideline_model::{Digest, NodeId, Snapshot, Version};
 use tideline_routing::Router;
 use tideline_runtime::Env;
 use tideline_transport::{Network, NoReply, Service, decode, encode};
@@ -26,7 +26,7 @@ use crate::liveness::{Leader, Liveness, Sightings};
 use crate::local_replicas::LocalReplicas;
 use crate::message::LogRequest;
 use crate::tail::LogTail;
-use crate::types::Membership;
+use crate::types::{Membership, members};
 
 /// Each task of the log holds this. The fields that change have locks of their own.
 pub struct Context {
@@ -36,8 +36,8 @@ pub struct Context {
     pub tail: Arc<LogTail>,
     /// The last node that was found to be ahead of this one, and its position. The task in `catch_up` watches this.
     pub catch_up_target: watch::Sender<Option<(NodeId, Snapshot)>>,
-    /// The cluster state that nodes which are far behind are downloading. They all share one export.
-    pub export: tokio::sync::Mutex<Option<StateExport>>,
+    /// The cluster states that nodes which are far behind are downloading, with the last one that was asked for first.
+    pub exports: tokio::sync::Mutex<Vec<StateExport>>,
     pub liveness: Liveness,
     /// Of voters that have no room for more idempotency keys.
     pub full_of_keys: Sightings,
@@ -56,6 +56,8 @@ pub struct Context {
     pub configured_keys: Mutex<BTreeMap<Digest, bool>>,
     /// Set once the data folder's file `identity` names this node and its cluster.
     pub identity_is_recorded: OnceCell<()>,
+    /// Whether the node has tried to make its configuration name its cluster.
+    pub has_configured_cluster: AtomicBool,
     /// Whether the node has a mark on disk. It is not ready until then.
     pub has_marked: AtomicBool,
     /// The seeds, and every node that this one has heard of as a voter.
@@ -78,7 +80,7 @@ impl Context {
             callers: Callers::new(router.clone(), tail.clone()),
             tail,
             catch_up_target: watch::Sender::default(),
-            export: Default::default(),
+            exports: Default::default(),
             liveness: Liveness::new(router.clone()),
             pulling: Default::default(),
             pulling_through: Default::default(),
@@ -89,6 +91,7 @@ impl Context {
             absences: Mutex::default(),
             configured_keys: Mutex::default(),
             identity_is_recorded: OnceCell::new(),
+            has_configured_cluster: AtomicBool::new(false),
             has_marked: AtomicBool::new(false),
         }
     }
@@ -115,6 +118,16 @@ impl Context {
         let is_nameless = cluster_state.position() > Snapshot(0) && cluster_state.cluster_id().is_none();
         let diverged = self.tail.alarm().map(Refusal::Diverged);
         self.tail.disks.refusal().or(diverged).or(is_nameless.then_some(Refusal::NamelessCluster))
+    }
+
+    /// Whether a cluster with these members has one node, and so takes no other. If it grew, an old copy of that
+    /// node would serve alone, and nothing could tell it from a restart. `tideline serve` has no port for another.
+    pub fn stays_alone(&self, membership: &Membership) -> bool {
+        let members = members(membership);
+        self.config.voters > 1
+            && self.config.settings.versions.newest >= Version::V7
+            && members.len() == 1
+            && self.tail.cluster_state().nodes().all(|node| members.contains(&node.spec.id))
     }
 
     /// Adds the members of a Raft configuration to the contacts, and tells the network their addresses.

@@ -6,13 +6,18 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_model::NodeId;
-use tideline_state::{ClusterState, Command};
+use tideline_state::{ClusterState, Command, HAS_BEEN_REMOVED};
 use tokio::time::{sleep, timeout};
 
 use crate::Log;
 use crate::liveness::ANNOUNCE_INTERVAL;
 use crate::message::LogRequest;
 use crate::tail::LogUpdate;
+use crate::types::{Membership, members};
+
+/// What a second node says that it waits for.
+pub const STAYS_ALONE: &str = "a place in a cluster of one node, which takes no other. Make a larger cluster, and restore \
+                               a backup into it";
 
 const JOIN_RETRY: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,6 +59,17 @@ impl Log {
 
     pub(crate) fn has_joined(&self) -> bool {
         self.cluster_state().node(self.context.me).is_some_and(|node| node.spec == self.context.config.me)
+    }
+
+    /// What a node that has not joined is waiting for.
+    pub(crate) fn obstacle_to_joining(&self, membership: &Membership) -> &'static str {
+        if self.cluster_state().has_removed(self.context.me) {
+            HAS_BEEN_REMOVED
+        } else if self.context.stays_alone(membership) && !members(membership).contains(&self.context.me) {
+            STAYS_ALONE
+        } else {
+            "its place in the cluster"
+        }
     }
 
     /// Adds this node to the cluster state, or updates its description there.

@@ -61,12 +61,12 @@ use bytes::Bytes;
 use tideline_model::{Error, Lineage, NodeId, Snapshot};
 use tideline_routing::Router;
 use tideline_runtime::{Disk, Env};
-use tideline_state::{ClusterId, ClusterState, HAS_BEEN_REMOVED, ZoneLoss, zone_losses};
+use tideline_state::{ClusterId, ClusterState, ZoneLoss, zone_losses};
 use tideline_transport::{Network, decode, encode};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-pub use config::{Config, FoundingPermit, Settings};
+pub use config::{Config, Settings};
 pub use guard::{ChangeCondition, ChangeGuard};
 pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
@@ -366,8 +366,7 @@ impl Log {
             return Some(obstacle);
         }
         if !self.has_joined() {
-            let is_removed = self.cluster_state().has_removed(self.context.me);
-            return Some(if is_removed { HAS_BEEN_REMOVED } else { "its place in the cluster" }.into());
+            return Some(self.obstacle_to_joining(&announcement.membership).into());
         }
         (!self.context.has_marked.load(SeqCst)).then(|| "its marks to be written".into())
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tideline_model::{Error, NodeId};
-use tideline_state::ClusterState;
+use tideline_state::{ClusterId, ClusterState};
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
-use crate::disks::{DataRecord, Heard, Identity, Mark, Marks, Verdict, judge};
+use crate::disks::{DataRecord, Heard, Identity, Mark, Marks, Refusal, Verdict, judge};
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
 use crate::recovery::Tip;
@@ -32,7 +32,10 @@ const MARKED_BYSTANDERS: usize = 16;
 /// Judges the disks by what they say of themselves. If they are the node's own, it joins the cluster that they name.
 pub async fn check_disks(context: &Context, store: &Store) -> io::Result<()> {
     let Context { me, config, tail, .. } = context;
-    let identity = read_identity(context, store).await?;
+    let (data, record) = (context.env.disk.clone(), config.cluster_record.clone());
+    let read = move || (Identity::read(&*data), record.and_then(|record| record.read()));
+    let (recorded, configured) = context.env.blocking(read).await;
+    let identity = complete_identity(context, store, recorded?).await?;
     let mark = store.marks().at_start.seen.as_ref();
     // Damage may have cut the log off before its id. What is left counts as lost anyway, and nothing shows whose it is.
     let is_nameless = identity.cluster.is_none() && store.tip() > Some(Tip::FOUNDED);
@@ -50,7 +53,12 @@ pub async fn check_disks(context: &Context, store: &Store) -> io::Result<()> {
     }
     // Nothing shows whose log a mark without a cluster has seen.
     let mark = mark.filter(|mark| mark.identity.cluster.is_some());
-    if let Some(cluster) = data.identity.cluster.or(mark.and_then(|mark| mark.identity.cluster)) {
+    let found = data.identity.cluster.or(mark.and_then(|mark| mark.identity.cluster));
+    if let Some(found) = found.filter(|&found| configured.is_some_and(|it| it != found)) {
+        tail.disks.refuse(Refusal::NotConfiguredFor { found });
+        return Ok(());
+    }
+    if let Some(cluster) = found.or(configured) {
         assert!(tail.join(cluster), "the node has joined a cluster before it read its folders");
     }
     context.learn_members(&store.read(|image| image.membership()));
@@ -64,9 +72,11 @@ pub async fn check_disks(context: &Context, store: &Store) -> io::Result<()> {
     Ok(())
 }
 
-async fn read_identity(context: &Context, store: &Store) -> io::Result<Identity> {
-    let data = context.env.disk.clone();
-    let recorded = context.env.blocking(move || Identity::read(&*data)).await?;
+async fn complete_identity(
+    context: &Context,
+    store: &Store,
+    recorded: Option<Identity>,
+) -> io::Result<Identity> {
     let mut identity = recorded.unwrap_or(Identity { node: context.me, cluster: None });
     if identity.cluster.is_some() {
         _ = context.identity_is_recorded.set(());
@@ -77,13 +87,43 @@ async fn read_identity(context: &Context, store: &Store) -> io::Result<Identity>
     Ok(identity)
 }
 
-/// Returns once the data folder says whose it is. The node must know its cluster.
+/// Returns once the data folder says whose it is, and so does the configuration if it can. The node must know its cluster.
 pub async fn record_identity(context: &Context) -> io::Result<()> {
     let write = || {
         let (identity, data) = (context.tail.identity(), context.env.disk.clone());
-        context.env.blocking(move || identity.write(&*data))
+        let configure = configuring(context);
+        context.env.blocking(move || {
+            configure.inspect(|configure| configure());
+            identity.write(&*data)
+        })
     };
     context.identity_is_recorded.get_or_try_init(write).await.copied()
+}
+
+/// The cluster that the node's configuration names at this moment.
+pub async fn configured_cluster(context: &Context) -> Option<ClusterId> {
+    let record = context.config.cluster_record.clone()?;
+    context.env.blocking(move || record.read()).await
+}
+
+/// Has the configuration name the node's cluster, if it names none and can be written.
+pub async fn configure_cluster(context: &Context) {
+    if let Some(configure) = configuring(context) {
+        context.env.blocking(configure).await;
+    }
+}
+
+/// The blocking work of [`configure_cluster`]. A process tries it once.
+fn configuring(context: &Context) -> Option<impl Fn() + Send + use<>> {
+    let (record, cluster) = context.config.cluster_record.clone().zip(context.tail.cluster_id())?;
+    let configure = move || {
+        if record.read().is_none()
+            && let Err(error) = record.write(cluster)
+        {
+            tracing::info!(%error, cluster = cluster.0, "can't record the cluster in {record}");
+        }
+    };
+    (!context.has_configured_cluster.swap(true, SeqCst)).then_some(configure)
 }
 
 /// Writes the mark whenever it has changed, but at most once in each interval.
@@ -138,6 +178,7 @@ async fn save(context: &Context, marks: &Arc<Marks>, mark: Mark) -> io::Result<(
     }
     // The mark is written even if the data disk is failing.
     let recorded = record_identity(context).await;
+    configure_cluster(context).await;
     recorded.and(marks.save_seen(mark).await)
 }
 

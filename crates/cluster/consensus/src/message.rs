@@ -156,6 +156,9 @@ pub struct CatchUpRequest {
     pub position: Snapshot,
     /// The export that the asker is downloading, and how many of its bytes it already has.
     pub fetching: Option<(Digest, usize)>,
+    /// Whether the asker would rather have the whole cluster state than a command that is larger than a piece of it.
+    #[serde(default)]
+    pub only_pieces: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -93,12 +93,12 @@ impl Log {
         }
         let voter = self.voter.get().ok_or_else(|| self.no_quorum())?;
         let deadline = Instant::now() + REQUEST_LIMIT;
-        voter.ask_to_found(deadline).map_err(|reason| refusal(reason.into()))?;
+        voter.ask_to_found(deadline).map_err(refusal)?;
         let mut changes = self.changes();
         let joined = changes.wait_for(|cluster_state| cluster_state.node(self.context.me).is_some());
         timeout_at(deadline, joined).await.map(drop).map_err(|_| self.no_quorum())?;
         // A seed that has been found by its cluster meanwhile has joined that one.
-        voter.has_founded().then_some(()).ok_or_else(|| refusal("it has rejoined one that exists".into()))
+        voter.report_founding().then_some(()).ok_or_else(|| refusal("it has rejoined one that exists".into()))
     }
 
     /// Waits a while for the log to be read from disk.

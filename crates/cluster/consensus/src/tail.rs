@@ -290,12 +290,15 @@ impl LogTail {
         }
     }
 
-    /// Returns a larger update, which includes the next command whatever its size. Returns `None` if that
-    /// command is no longer kept, so that the asker needs the whole cluster state.
-    pub fn page_from(&self, position: Snapshot) -> Option<LogUpdate> {
+    /// Returns a larger update, which includes the next command. Returns `None` if the asker needs the whole cluster
+    /// state instead, because that command is no longer kept, or is larger than a piece and it takes `only_pieces`.
+    pub fn page_from(&self, position: Snapshot, only_pieces: bool) -> Option<LogUpdate> {
         let recent = self.recent.lock();
         let next = recent.commands.get(recent.commands.partition_point(|(at, _)| *at <= position));
         let max_bytes = self.settings.chunk_bytes.max(next.map_or(0, |next| next.1.rough_bytes()));
+        if only_pieces && max_bytes > self.settings.chunk_bytes {
+            return None;
+        }
         let commands = recent.commands_after(position, max_bytes)?;
         Some(self.update(&recent, position, commands))
     }
@@ -445,7 +448,7 @@ mod tests {
 
     /// The positions of the commands that a follower is sent, or `None` if it needs the whole cluster state.
     fn sent_after(tail: &LogTail, position: u64) -> Option<Vec<u64>> {
-        Some(tail.page_from(Snapshot(position))?.commands.iter().map(|(at, _)| at.0).collect())
+        Some(tail.page_from(Snapshot(position), false)?.commands.iter().map(|(at, _)| at.0).collect())
     }
 
     #[tokio::test]
@@ -474,7 +477,7 @@ mod tests {
         ahead.accept(ticks(0, 1..=8));
         assert_eq!(tail.accept(ahead.update_from(Snapshot(0))), Some(Snapshot(8)));
         assert!(tail.position() > Snapshot(0));
-        assert_eq!(tail.accept(ahead.page_from(tail.position()).unwrap()), None);
+        assert_eq!(tail.accept(ahead.page_from(tail.position(), false).unwrap()), None);
     }
 
     #[tokio::test]

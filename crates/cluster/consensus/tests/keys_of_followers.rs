@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tideline_consensus::{Config, FoundingPermit, Log, Settings};
+use tideline_consensus::{Config, Log, Settings};
 use tideline_model::{CollectionId, ErrorCode, NodeId, Snapshot};
 use tideline_runtime::{Charge, Env, MemoryDisk};
 use tideline_state::{CollectionSpec, Command, Commit, IdempotencyHash, NodeSpec};
@@ -36,8 +36,8 @@ fn start(hub: &LocalHub, id: NodeId) -> Arc<Voter> {
         me: NodeSpec { id, name: format!("n{id}"), address: format!("n{id}"), ..NodeSpec::default() },
         seeds: (1..=3).map(|id| (NodeId(id), format!("n{id}"))).collect(),
         peers: [].into(),
-        founding_permit: FoundingPermit::Fresh,
-        vouches_for_marks: true,
+        is_asked_to_found: true,
+        cluster_record: None,
         voters: 3,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings { tick_interval: TICK_INTERVAL, ..Settings::default() },

@@ -23,8 +23,8 @@ use bytes::Bytes;
 pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
-pub use tideline_consensus::disks::has_joined_no_cluster;
-pub use tideline_consensus::{ChangeCondition, ChangeGuard, FoundingPermit, HAD_API_KEYS_MARK, cluster_of};
+pub use tideline_consensus::disks::ClusterRecord;
+pub use tideline_consensus::{ChangeCondition, ChangeGuard, HAD_API_KEYS_MARK};
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
     AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot, Version,
@@ -50,8 +50,8 @@ pub struct Config {
     pub me: NodeSpec,
     pub seeds: BTreeMap<NodeId, String>,
     pub peers: BTreeMap<NodeId, String>,
-    pub founding_permit: FoundingPermit,
-    pub vouches_for_marks: bool,
+    pub is_asked_to_found: bool,
+    pub cluster_record: Option<Arc<dyn ClusterRecord>>,
     pub voters: usize,
     pub bootstrap_disk: Arc<dyn Disk>,
     pub engine: Engine,
@@ -98,8 +98,8 @@ impl Node {
             me,
             seeds,
             peers,
-            founding_permit,
-            vouches_for_marks,
+            is_asked_to_found,
+            cluster_record,
             voters,
             bootstrap_disk,
             engine,
@@ -110,8 +110,8 @@ impl Node {
             me,
             seeds,
             peers,
-            founding_permit,
-            vouches_for_marks,
+            is_asked_to_found,
+            cluster_record,
             voters,
             bootstrap_disk: bootstrap_disk.clone(),
             settings: settings.log,

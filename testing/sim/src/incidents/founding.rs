@@ -1,6 +1,6 @@
-//! A cluster's first moments, and a seed that later comes back as it was before them.
+//! A cluster's first moments, and seeds that later come back as they were before them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
@@ -19,6 +19,10 @@ pub fn founding(seed: u64) -> Outcome<Summary> {
     run.stir(4_000);
     let victim = NodeId(if run.rng.percent(60) { 1 } else { 1 + run.rng.below(seeds.into()) as u32 });
     for _ in 0..3 {
+        // A lone seed that is asked again after it has gone back would found a second cluster, as it was told to.
+        if seeds > 1 {
+            run.ask_to_found();
+        }
         run.pass_up_to(FOUNDING_MS)?;
         if run.rng.percent(30) {
             run.restart_all();
@@ -29,13 +33,18 @@ pub fn founding(seed: u64) -> Outcome<Summary> {
     run.finish_founding(shape)?;
     require_one_id(&run)?;
 
-    // The seed still has its permission, and no node is there to tell it that the cluster exists.
+    // No node is there to tell the seeds that the cluster exists. If all of them go back, they later get their folders again.
     run.pass(MARKING_MS)?;
     let all = run.cluster.ids();
     all.iter().for_each(|&id| run.take_away(id));
-    start_from_first_copy(&mut run, victim);
+    let newest = BTreeMap::from_iter(all.iter().map(|&id| (id, run.folders(id))));
+    let gone_back = if run.rng.percent(50) { Vec::from_iter((1..=seeds).map(NodeId)) } else { vec![victim] };
+    gone_back.iter().for_each(|&id| start_from_first_copy(&mut run, id));
     run.pass(4 * MARKING_MS)?;
-    require_nothing_founded(&run, victim, seeds == 1)?;
+    gone_back.iter().try_for_each(|&id| require_nothing_founded(&run, id))?;
+    for &id in gone_back.iter().filter(|_| gone_back.len() > 1) {
+        run.put(id, &newest[&id].data, &newest[&id].marks);
+    }
     all.iter().for_each(|&id| run.bring_back(id));
     run.settle()?;
     require_one_id(&run)?;
@@ -49,9 +58,8 @@ fn start_from_first_copy(run: &mut Run, id: NodeId) {
 }
 
 /// A late packet from before the others went away may have told a lone seed that it has a cluster.
-fn require_nothing_founded(run: &Run, seed: NodeId, is_alone: bool) -> Outcome {
-    let reasons: &[_] =
-        if is_alone { &[ASKS_TO_FOUND, "takes it for a voter"] } else { &["no cluster is founded until"] };
+fn require_nothing_founded(run: &Run, seed: NodeId) -> Outcome {
+    let reasons = [ASKS_TO_FOUND, "takes it for a voter"];
     let state = run.cluster.machines[&seed].inspect(|node| (node.log.last_entry(), node.log.waiting_for()));
     tracing::info!(?state, "the seed's last entry, and what it waits for");
     let is_waiting = matches!(state, Some((None, _))) && reasons.iter().any(|words| run.says(seed, words));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tideline_corpus::SeededRng;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version, VersionRange};
 use tideline_node::{Node, Settings};
 use tideline_runtime::MemoryDisk;
 use tideline_scan::Engine;
@@ -21,7 +21,7 @@ pub const MARKING_MS: u64 = 2_500;
 /// How often an operator repeats a command that has had no effect yet.
 const RETRY_MS: u64 = 2_000;
 
-/// What a lone seed says while it has no cluster.
+/// What a seed says while it has no cluster.
 pub const ASKS_TO_FOUND: &str = "tideline cluster found";
 
 pub type Outcome<T = ()> = Result<T, String>;
@@ -45,6 +45,11 @@ impl Shape {
         self.seeds.max(3) as usize
     }
 
+    /// Only a program of version 6 lets a cluster grow from one node. Such a cluster is upgraded once it has.
+    fn grows_from_one(self) -> bool {
+        self.seeds == 1 && self.nodes > 1
+    }
+
     fn final_voters(self) -> usize {
         if self.nodes >= 10 { 5 } else { self.voters().min(self.nodes as usize) }
     }
@@ -65,7 +70,6 @@ impl Run {
     pub fn begin(seed: u64, shape: Shape) -> Outcome<Self> {
         let mut run = Self::before_founding(seed, shape);
         run.finish_founding(shape)?;
-        run.cluster.machines.values_mut().for_each(|machine| machine.may_found = false);
         run.pass(MARKING_MS)?;
         Ok(run)
     }
@@ -83,22 +87,38 @@ impl Run {
         let clients = Clients::new(seed, shape.replicas);
         let mut run = Self { cluster, clients, rng: rng(9), has_split: false, faults, faulty_until_ms: None };
         run.cluster.machines.values_mut().for_each(|machine| machine.voters = shape.voters());
-        run.restart_all();
+        run.cluster.asks_to_found = false;
+        run.restart_all_at(if shape.grows_from_one() { Version::V6 } else { VersionRange::SUPPORTED.newest });
         run
     }
 
-    /// Asks a lone seed to found the cluster, as often as an operator would have to, and waits for the rest.
+    fn restart_all_at(&mut self, newest: Version) {
+        self.cluster.machines.values_mut().for_each(|machine| machine.settings.log.versions.newest = newest);
+        self.restart_all();
+    }
+
+    /// Sends node 1 the request of `tideline cluster found`, if it is running.
+    pub fn ask_to_found(&self) {
+        if let Some(process) = &self.cluster.machines[&NodeId(1)].process {
+            let log = process.node.log.clone();
+            process.runtime.spawn(async move { log.found().await });
+        }
+    }
+
+    /// Asks the first seed to found the cluster, as often as an operator would have to, and waits for the rest.
     pub fn finish_founding(&mut self, shape: Shape) -> Outcome {
         let mut due_ms = 0;
         self.until("the cluster is not founded", |run| {
-            if shape.seeds == 1 && run.cluster.now_ms >= due_ms && run.says(NodeId(1), ASKS_TO_FOUND) {
+            if run.cluster.now_ms >= due_ms && run.says(NodeId(1), ASKS_TO_FOUND) {
                 due_ms = run.cluster.now_ms + RETRY_MS;
-                let process = run.cluster.machines[&NodeId(1)].process.as_ref().expect("it has just spoken");
-                let log = process.node.log.clone();
-                process.runtime.spawn(async move { log.found().await });
+                run.ask_to_found();
             }
             run.clients.created && run.voters().len() == shape.final_voters()
         })?;
+        if shape.grows_from_one() {
+            self.settle()?;
+            self.restart_all_at(VersionRange::SUPPORTED.newest);
+        }
         self.settle()
     }
 

@@ -25,10 +25,9 @@ pub fn former_voters(seed: u64) -> Outcome<Summary> {
         !voters.is_empty() && seeds.iter().all(|id| !voters.contains(id))
     })?;
     run.settle()?;
-    // A copy of the folder from before the first start may still found a cluster, so only new marks can stop it.
-    let may_found = run.rng.percent(30);
+    let keep_marks = run.rng.percent(30);
     for &id in &seeds {
-        if may_found || run.rng.percent(30) {
+        if keep_marks || run.rng.percent(30) {
             lose_disks(&mut run, id, &Folders::default());
             run.settle()?;
         }
@@ -39,9 +38,9 @@ pub fn former_voters(seed: u64) -> Outcome<Summary> {
     for &id in &seeds {
         let own = run.folders(id);
         let source = if all_are_new { &new } else { *run.rng.pick(&[&old[&id], &old[&id], &own, &new]) };
-        let marks = if may_found || !all_are_new && run.rng.percent(30) { &own.marks } else { &source.marks };
+        let marks =
+            if keep_marks || !all_are_new && run.rng.percent(30) { &own.marks } else { &source.marks };
         run.put(id, &source.data, marks);
-        run.cluster.machine(id).may_found = may_found;
         run.bring_back(id);
     }
     run.stir(10_000);

@@ -170,8 +170,8 @@ pub async fn go_on_without(State(app): Shared, body: Body) -> HandlerResult {
 
 /// Found a cluster
 ///
-/// Send this to the first seed, once, when the cluster is new. Several seeds found their cluster by
-/// themselves within an hour of `cluster init`. Any other node, and one that belongs to a cluster already, refuses with `conflict`.
+/// Send this to the first seed, once, when the cluster is new. Any other node, and one
+/// that belongs to a cluster already, refuses with `conflict`.
 #[utoipa::path(post, path = "/v1/cluster/found", responses((status = 200, body = Done)))]
 pub async fn found(State(app): Shared) -> HandlerResult {
     app.node.log.found().await?;

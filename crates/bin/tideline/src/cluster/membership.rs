@@ -89,8 +89,16 @@ fn is_vote_moving(cluster: &ClusterBody, node: &str) -> bool {
 
 pub async fn remove(Remove { node, connection }: Remove) -> Result<()> {
     let name = &node;
-    connection.patient_failover()?.once(|node| async move { node.remove_node(name).await }).await?;
+    let nodes = connection.patient_failover()?;
+    let is_last_but_one =
+        nodes.with_retries(|node| async move { node.cluster().await }).await?.nodes.len() == 2;
+    nodes.once(|node| async move { node.remove_node(name).await }).await?;
     println!("{node} is removed; stop its process");
+    if is_last_but_one {
+        println!(
+            "One node is left, and a cluster of one takes no other. To grow again, restore a backup into a new cluster"
+        );
+    }
     Ok(())
 }
 

@@ -17,7 +17,7 @@ pub enum Command {
     Up(up::Arguments),
     /// Write the configurations and certificates of a new cluster, for a list of hosts
     Init(setup::Init),
-    /// Found a new cluster that has a single seed, or whose folders are over an hour old, once its nodes are running
+    /// Found a new cluster, once its nodes are running
     Found(membership::Found),
     /// Write the configurations and certificates for more hosts of an existing cluster
     Add(setup::Arguments),

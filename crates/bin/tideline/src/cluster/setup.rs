@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tideline_launcher::{ClusterFolder, Security, Site};
+use tideline_launcher::{ClusterFolder, FoundingRequest, Security, Site};
 
 use crate::connection::DEFAULT_PORT;
 
@@ -38,11 +38,17 @@ pub fn init(Init { arguments: Arguments { folder, hosts }, insecure }: Init) -> 
     if !insecure {
         explain_keys(&folder);
     }
-    if let [lone] = written.nodes() {
-        println!("Once the node is running, found the cluster:");
-        println!("  tideline cluster found --url {}", lone.node.url);
-    } else {
-        println!("If the nodes first start over an hour from now, they wait for `tideline cluster found`.");
+    let first = &written.nodes()[written.first_seed().expect("a new folder has all its seeds")];
+    FoundingRequest::to(first)?.leave();
+    println!(
+        "Once the nodes are running, found the cluster, unless {} runs here as this user:",
+        first.node.name
+    );
+    println!("  tideline cluster found --url {}", first.node.url);
+    if hosts.len() == 1 {
+        println!(
+            "A cluster of one node can never take another. If it may have to grow, give two hosts or more"
+        );
     }
     Ok(())
 }

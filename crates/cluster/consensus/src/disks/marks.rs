@@ -80,11 +80,6 @@ impl MarksRecord {
     }
 }
 
-/// Whether these marks can be read, and show no cluster.
-pub fn has_joined_no_cluster(marks: &dyn Disk) -> bool {
-    MarksRecord::read(marks).is_ok_and(|record| record.founded.is_none() && record.seen.is_none())
-}
-
 impl Mark {
     pub fn write(&self, marks: &dyn Disk) -> io::Result<()> {
         assert!(self.identity.cluster.is_some(), "a mark must name its cluster");

@@ -16,6 +16,7 @@
 //! marks up to date.
 
 mod check;
+mod cluster_record;
 mod data;
 mod log_end;
 mod marks;
@@ -28,9 +29,10 @@ use tideline_codec::stored::{Stored, decode, encode};
 use tideline_runtime::Disk;
 
 pub(crate) use check::DiskCheck;
+pub use cluster_record::ClusterRecord;
 pub use data::{DataRecord, Followed, Identity, LogRecord, ReplicasRecord, Settled};
 pub(crate) use marks::Marks;
-pub use marks::{Mark, MarksRecord, has_joined_no_cluster};
+pub use marks::{Mark, MarksRecord};
 pub use verdict::{Heard, Refusal, Verdict, judge};
 
 use crate::frame;

@@ -60,6 +60,10 @@ pub enum Refusal {
     DataOf(NodeId),
     MarksOf(NodeId),
     TwoClusters,
+    /// The folders are of `found`, and the [`super::ClusterRecord`] names another cluster.
+    NotConfiguredFor {
+        found: ClusterId,
+    },
     NamelessLog,
     NamelessCluster,
     Diverged(Alarm),
@@ -164,6 +168,12 @@ impl fmt::Display for Refusal {
             Self::TwoClusters => {
                 write!(f, "its own disk: the data folder is of another cluster than the node's marks. {REPLACE}")
             }
+            Self::NotConfiguredFor { found } => write!(
+                f,
+                "its own disk: its folders are of another cluster, {}, than the `cluster-id` beside its configuration \
+                 names. Stop the node, and give it its own `data` and `marks`, or empty ones",
+                found.0
+            ),
             Self::NamelessLog => f.write_str(
                 "its own disk: the log names no cluster, so it is from before cluster version 4. Stop the cluster \
                  and run `tideline migrate`, or put the node's own folder or an empty one in its place",

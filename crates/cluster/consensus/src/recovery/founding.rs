@@ -1,7 +1,7 @@
 //! How the seeds of a new cluster agree on its id.
 //!
 //! 1. Every seed and every peer answers a survey, and none of them has been part of a cluster.
-//! 2. The first seed draws the id, and writes the log's first entries, which hold it.
+//! 2. While an operator asks it to, the first seed draws the id, and writes the log's first entries, which hold it.
 //! 3. The other seeds see those entries in their own surveys, and write the same.
 //! 4. A seed goes on with its recovery once it has seen that all seeds have them. Only then is the id final.
 //!
@@ -59,7 +59,9 @@ impl Recovery {
         let first = *self.seeds.first()?;
         let seeds = self.seeds.iter().map(|seed| &reports[seed]);
         let wanted = match seeds.clone().find_map(|report| report.founding) {
-            None if self.me == first => return seeds.map(|it| it.supports).min().map(RecoveryStep::Draw),
+            None if self.me == first && self.is_asked => {
+                return seeds.map(|it| it.supports).min().map(RecoveryStep::Draw);
+            }
             found if self.me == first => found,
             _ => reports[&first].founding,
         };

@@ -199,8 +199,10 @@ pub struct Circumstances {
     /// Whether the log has one voter, and was either founded so or comes without marks. If it is another
     /// cluster's, no quorum would show that.
     pub may_be_foreign_and_alone: bool,
-    /// Whether the node started with marks that its configuration doesn't vouch for.
-    pub has_unproven_marks: bool,
+    /// Whether the node's folders are of a cluster that its configuration doesn't name.
+    pub has_unproven_folders: bool,
+    /// See [`Recovery::is_asked`].
+    pub is_asked_to_found: bool,
 }
 
 impl Circumstances {
@@ -243,6 +245,8 @@ pub struct Recovery {
     pub seeds: BTreeSet<NodeId>,
     /// The other nodes that the configuration names. A cluster is founded only once they have answered.
     pub peers: BTreeSet<NodeId>,
+    /// Whether an operator is asking this node to found a cluster. No id is drawn otherwise.
+    pub is_asked: bool,
     /// Whether an operator has accepted that the best log of a bare majority may lack committed entries.
     pub forced: bool,
     /// Whether an operator has ended a roll call, so that a quorum need allow for only one unnoticed old disk.

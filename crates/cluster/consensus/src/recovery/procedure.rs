@@ -131,6 +131,7 @@ impl Procedure {
         if self.has_changed_cluster() {
             return Err(Obstacle::OtherCluster);
         }
+        self.recovery.is_asked = circumstances.is_asked_to_found;
         // A target from a log that can't lead would never be reached, so its voter counts as absent.
         let electable = self.reports.values().filter(|it| !it.cannot_vote).filter_map(|it| it.tip).max();
         self.reports.retain(|_, report| report.tip <= electable);
@@ -202,7 +203,7 @@ impl Procedure {
     fn doubts_folders(&self, circumstances: &Circumstances) -> bool {
         let is_vouched_for =
             self.is_recognised || circumstances.is_forced || circumstances.standing.has_recovered();
-        circumstances.votes_alone && circumstances.has_unproven_marks && !is_vouched_for
+        circumstances.votes_alone && circumstances.has_unproven_folders && !is_vouched_for
     }
 
     /// Whether the reports may be of another cluster than the one that this node was configured for. The

@@ -40,7 +40,7 @@ fn step(
     forced: bool,
     reports: impl IntoIterator<Item = VoterReport>,
 ) -> Option<RecoveryStep> {
-    Recovery { me: NodeId(1), seeds: ids(3), forced, ..Recovery::default() }
+    Recovery { me: NodeId(1), seeds: ids(3), forced, is_asked: true, ..Recovery::default() }
         .next(ask, &(1..).map(NodeId).zip(reports).collect())
 }
 

@@ -1,8 +1,8 @@
-//! Writes the first entries of a new cluster's log, if this seed may. `recovery::founding` decides what they say.
+//! Takes an operator's request to found a cluster, and writes the first entries of its log. `recovery::founding`
+//! decides when, and what they say.
 //!
-//! A seed that is set up again from a copy made before its first start can't tell that its cluster exists. Other
-//! seeds would tell it. A lone seed has none, so it waits for an operator's request, which no copy can contain.
-//! All seeds may be such copies, so the first of several waits for that too if its permit is old.
+//! Seeds that are put back to before their first start can't tell that their cluster exists. So nothing on a disk lets
+//! them found one. The request lives only in the first seed's memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,19 +13,9 @@ use tideline_state::{Command, LeaderEpoch};
 use tokio::time::Instant;
 
 use super::Voter;
-use crate::FoundingPermit;
 use crate::recovery::{Founding, Recovery, VoterReports};
 use crate::store::JournalRecord;
 use crate::types::{Entry, LogId, NOBODY, Vote};
-
-const NOT_PERMITTED: &str = "its cluster: it has neither a log nor marks, and no permission to found a new cluster. \
-                             See \"A seed that founds no cluster\" in the runbook";
-pub(super) const NOT_ASKED: &str = "its cluster: it is the only seed, and has neither a log nor marks. If the cluster \
-                                    is new, run `tideline cluster found`. If it exists, start its other nodes";
-
-const OLD_PERMIT: &str = "its cluster: it has neither a log nor marks, and its permission to found one is old. If the \
-                          cluster is new, run `tideline cluster found` on this node. If it has run before, see \
-                          \"A seed that founds no cluster\" in the runbook";
 
 /// What decides whether this process may found a cluster.
 #[derive(Default)]
@@ -35,50 +25,55 @@ pub(super) struct Founder {
     /// The last node that took this one for a voter of a cluster that exists.
     pub caller: Option<NodeId>,
     has_founded: bool,
+    /// Whether an operator has been told so. Any later request is a repeat.
+    has_said_so: bool,
 }
 
 impl Voter {
     /// Lets the first seed found its cluster, if it can do so by `deadline`. It fails, with the reason, on any other node.
-    pub fn ask_to_found(&self, deadline: Instant) -> Result<(), &'static str> {
-        self.why_founding_is_void().map_or(Ok(()), Err)?;
-        self.founder.lock().asked_until = Some(deadline);
-        Ok(())
-    }
-
-    /// Whether this process has written the log's first entries.
-    pub fn has_founded(&self) -> bool {
-        self.founder.lock().has_founded
-    }
-
-    fn why_founding_is_void(&self) -> Option<&'static str> {
-        let config = &self.context.config;
-        if self.context.tail.cluster_id().is_some() || !self.is_new() {
-            Some("it belongs to a cluster that has been founded already")
-        } else if !config.seeds.contains_key(&self.context.me) {
-            Some("it is not a seed")
-        } else if config.founding_permit == FoundingPermit::Absent {
-            Some("it has no permission to. See \"A seed that founds no cluster\" in the runbook")
-        } else if config.seeds.len() > 1 && config.founding_permit == FoundingPermit::Fresh {
-            Some(
-                "there are several seeds, which found the cluster by themselves once all of them are running",
-            )
-        } else {
-            (config.seeds.keys().next() != Some(&self.context.me))
-                .then_some("only the seed with the lowest number can")
+    pub fn ask_to_found(&self, deadline: Instant) -> Result<(), String> {
+        let is_founded = self.context.tail.cluster_id().is_some() || !self.is_new();
+        let founder = &mut *self.founder.lock();
+        match self.context.config.seeds.keys().next() {
+            Some(first) if *first != self.context.me => {
+                Err(format!("only node {first}, the first seed, can"))
+            }
+            _ if is_founded && (founder.has_said_so || !founder.has_founded) => {
+                Err("it belongs to a cluster that has been founded already".into())
+            }
+            _ => {
+                founder.asked_until = Some(deadline);
+                Ok(())
+            }
         }
     }
 
-    /// Whether only an operator's request is missing for this node to found a cluster. One that must stay a single
-    /// node needs none, since no other node can hold its data.
-    pub(super) fn must_be_asked(&self) -> bool {
-        let is_asked = self.founder.lock().asked_until.is_some_and(|until| Instant::now() < until);
-        self.context.config.voters > 1 && self.why_founding_is_void().is_none() && !is_asked
+    /// Whether this process has written the log's first entries.
+    pub(super) fn has_founded(&self) -> bool {
+        self.founder.lock().has_founded
     }
 
-    /// Writes the log's first entries in one frame, so that a crash leaves all of them or none. If this node may
-    /// not, it returns what it is waiting for.
-    pub(super) async fn found(&self, Founding { cluster, version }: Founding) -> Result<(), String> {
-        self.require_permission()?;
+    /// The same, for the answer to an operator's request.
+    pub fn report_founding(&self) -> bool {
+        let founder = &mut *self.founder.lock();
+        founder.has_said_so = founder.has_founded;
+        founder.has_founded
+    }
+
+    pub(super) fn is_asked_to_found(&self) -> bool {
+        let is_awaited = self.founder.lock().asked_until.is_some_and(|until| Instant::now() < until);
+        (self.context.config.is_asked_to_found || is_awaited) && self.objector().is_none()
+    }
+
+    /// A node that has shown a lone seed that its cluster exists. Several seeds would hear that from each other.
+    fn objector(&self) -> Option<NodeId> {
+        let config = &self.context.config;
+        let heeds_callers = config.seeds.len() == 1 && config.voters > 1 && !self.progress.lock().is_forced;
+        self.founder.lock().caller.filter(|_| heeds_callers)
+    }
+
+    /// Writes the log's first entries in one frame, so that a crash leaves all of them or none.
+    pub(super) async fn found(&self, Founding { cluster, version }: Founding) {
         let seeds = self.context.config.seeds.iter().map(|(&id, address)| (id, BasicNode::new(address)));
         let command = |command: Command| EntryPayload::Normal(Arc::new(command).into());
         // The version comes before the id, so that a cluster state with an id always has it.
@@ -93,45 +88,36 @@ impl Voter {
         self.store.write(entries.chain([JournalRecord::Whole]));
         self.founder.lock().has_founded = true;
         self.store.flush().await;
-        Ok(())
     }
 
-    fn require_permission(&self) -> Result<(), String> {
-        let config = &self.context.config;
-        let heeds_callers = config.seeds.len() == 1 && config.voters > 1 && !self.progress.lock().is_forced;
-        let caller = self.founder.lock().caller.filter(|_| heeds_callers);
-        match caller {
-            _ if config.founding_permit == FoundingPermit::Absent => Err(NOT_PERMITTED.into()),
-            Some(node) => Err(called_by(node)),
-            None if self.must_be_asked() && config.seeds.len() > 1 => Err(OLD_PERMIT.into()),
-            None if self.must_be_asked() => Err(NOT_ASKED.into()),
-            None => Ok(()),
-        }
-    }
-
-    /// What to add to the reason for a wait, if other nodes keep the cluster from being founded.
+    /// What a node is waiting for while no node that answers knows of a cluster.
     pub(super) fn obstacles_to_founding(&self, recovery: &Recovery, reports: &VoterReports) -> String {
+        if let Some(node) = self.objector() {
+            return called_by(node);
+        }
+        let mut reason = String::from("its cluster, which no node that answers knows of");
+        if let Some(first) = recovery.seeds.first().filter(|_| !recovery.is_asked) {
+            reason += &format!(
+                ". If the cluster is new, run `tideline cluster found` on node {first}. If it has run before, start \
+                 its other nodes, or see \"A seed that founds no cluster\" in the runbook"
+            );
+        }
         let numbers = |nodes: Vec<NodeId>| Vec::from_iter(nodes.iter().map(|node| node.0));
         let absent = numbers(recovery.absent_founders(reports));
         let outdated = numbers(recovery.outdated_founders(reports));
-        let mut obstacles = String::new();
         if !absent.is_empty() {
-            obstacles +=
+            reason +=
                 &format!("; no cluster is founded until nodes {absent:?} have said that they know of none");
         }
         if !outdated.is_empty() {
-            obstacles += &format!("; no cluster is founded until seeds {outdated:?} have been upgraded");
+            reason += &format!("; no cluster is founded until seeds {outdated:?} have been upgraded");
         }
-        let config = &self.context.config;
-        if config.founding_permit == FoundingPermit::Absent {
-            obstacles += &format!("; it is also waiting for {NOT_PERMITTED}");
-        } else if config.founding_permit == FoundingPermit::Old && config.seeds.len() > 1 {
-            obstacles += "; the permission to found is old, so a new cluster also needs `tideline cluster found` \
-                          on the seed with the lowest number";
-        } else if self.must_be_asked() {
-            obstacles += "; a new cluster with one seed also needs `tideline cluster found`";
-        }
-        obstacles
+        reason
+    }
+
+    /// Whether the marks show no cluster.
+    pub(super) fn is_new(&self) -> bool {
+        self.marks().founded().is_none()
     }
 }
 

@@ -103,7 +103,8 @@ impl Voter {
         commands: &[Arc<Command>],
         ticket: Option<Ticket>,
     ) -> Result<(), LeaderError> {
-        let room = self.require_room(raft, commands).await;
+        let room =
+            self.require_room(raft, commands).await.and_then(|()| self.require_no_second_node(commands));
         let ticket = match (commands.first().map(Arc::as_ref), &ticket) {
             (Some(Command::Once { ticket, .. }), _) | (_, Some(ticket)) => ticket,
             _ => return room.map_err(LeaderError::Refused),

@@ -4,19 +4,20 @@
 //! treats it as one. It then goes through these steps, and again whenever Raft stops:
 //!
 //! 1. It recovers (`recover`), which the other nodes `answer`. A seed may have to `found` the cluster first, and one
-//!    that takes itself for the only voter must `listen` for others.
+//!    that votes `alone` has checks of its own.
 //! 2. It quarantines its log, if that is the verdict.
 //! 3. It runs openraft (`inbound`, `outbound`, `compact`), and catches up with its recovery target.
 //! 4. It may be elected (`lead`), or help to replace a late leader (`challenge`, `timing`).
 
+mod alone;
 mod answer;
 mod challenge;
 mod compact;
 mod confirmations;
 mod found;
+mod from_version_6;
 mod inbound;
 mod lead;
-mod listen;
 mod members;
 mod outbound;
 mod proposals;
@@ -32,9 +33,9 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
-use tideline_model::NodeId;
+use tideline_model::{NodeId, Version};
 use tideline_state::{ClusterId, Roll};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
@@ -79,6 +80,8 @@ pub struct Voter {
     should_stop: Notify,
     /// The roll at the end of this node's log, and where the log ended when it was replayed.
     replayed_roll: Mutex<Option<(Tip, Arc<Roll>)>>,
+    /// The cluster's version at the end of the log that this process found. Only a lone voter works it out.
+    version_at_start: OnceCell<Version>,
     founder: Mutex<found::Founder>,
     leadership: lead::Leadership,
     challenges: Mutex<challenge::Challenges>,
@@ -113,6 +116,7 @@ impl Voter {
             should_start: Notify::new(),
             should_stop: Notify::new(),
             replayed_roll: Default::default(),
+            version_at_start: Default::default(),
             founder: Default::default(),
             leadership: Default::default(),
             challenges: Default::default(),
@@ -213,7 +217,7 @@ impl Voter {
         if is_member || is_marked || self.context.config.seeds.contains_key(&me) {
             self.should_start.notify_one();
         }
-        self.listen_if_alone().await;
+        self.listen_if_it_may_have_grown().await;
         let mut pause = ANNOUNCE_INTERVAL;
         while !self.is_refused() {
             self.should_start.notified().await;

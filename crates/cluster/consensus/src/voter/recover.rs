@@ -52,9 +52,9 @@ impl Voter {
             match self.end_round(&mut procedure).await {
                 Ok(RecoveryStep::Draw(version)) => {
                     let cluster = ClusterId(self.context.env.random());
-                    self.found_or_wait(Founding { cluster, version }).await
+                    self.found(Founding { cluster, version }).await
                 }
-                Ok(RecoveryStep::Found(founding)) => self.found_or_wait(founding).await,
+                Ok(RecoveryStep::Found(founding)) => self.found(founding).await,
                 Ok(RecoveryStep::Ask(next)) => request = next,
                 Ok(RecoveryStep::Outside) => break None,
                 Ok(RecoveryStep::Start(target)) => break Some(self.adopt(target, procedure).await),
@@ -77,9 +77,10 @@ impl Voter {
         Procedure::new(Recovery { me: *me, seeds, peers, witnessed, heard, ..Recovery::default() })
     }
 
-    fn circumstances(&self) -> Circumstances {
-        let Context { me, config, tail, absences, .. } = &*self.context;
-        let votes_alone = self.store.read(|image| image.membership().voter_ids().eq([*me]));
+    async fn circumstances(&self) -> Circumstances {
+        let has_unproven_folders = self.has_unproven_folders().await;
+        let Context { config, tail, absences, .. } = &*self.context;
+        let votes_alone = self.votes_alone();
         let progress = self.progress.lock().clone();
         let excused = absences.lock().excused();
         // The only voter needs no quorum, so nothing else would make it wait for one that it has heard of.
@@ -93,12 +94,13 @@ impl Voter {
             stays_alone: config.voters == 1 && self.context.bystanders().is_empty(),
             votes_alone,
             may_be_foreign_and_alone: self.was_founded_alone() || votes_alone && self.is_new(),
-            has_unproven_marks: !config.vouches_for_marks,
+            has_unproven_folders,
+            is_asked_to_found: self.is_asked_to_found(),
         }
     }
 
     async fn run_round(&self, procedure: &mut Procedure, request: RecoveryRequest) {
-        procedure.begin_round(request, &self.circumstances());
+        procedure.begin_round(request, &self.circumstances().await);
         let is_survey = request == RecoveryRequest::Survey;
         let limit = if is_survey && !procedure.recovery.forced { SURVEY_TIMEOUT } else { ROUND_TIMEOUT };
         let asked = self.nodes_to_ask(procedure, is_survey);
@@ -151,7 +153,7 @@ impl Voter {
     /// Has the procedure decide, and tells the rest of the node what it has found.
     async fn end_round(&self, procedure: &mut Procedure) -> Result<RecoveryStep, Obstacle> {
         let Context { me, tail, absences, .. } = &*self.context;
-        let circumstances = self.circumstances();
+        let circumstances = self.circumstances().await;
         if procedure.will_call_roll(&circumstances) {
             self.replay_roll().await;
             procedure.roll_call.hear(*me, &self.report_with_roll().into());
@@ -213,12 +215,6 @@ impl Voter {
             tracing::info!("waiting for {reason}");
         }
         sleep(ROUND_PAUSE).await;
-    }
-
-    async fn found_or_wait(&self, founding: Founding) {
-        if let Err(reason) = self.found(founding).await {
-            self.wait_for(reason).await;
-        }
     }
 
     /// Waits until the log has reached the recovery target, and then records that the store can be trusted.

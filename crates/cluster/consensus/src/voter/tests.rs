@@ -33,8 +33,8 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         seeds: [(me, String::new())].into(),
         voters: 1,
         peers: Default::default(),
-        founding_permit: crate::FoundingPermit::Fresh,
-        vouches_for_marks: true,
+        is_asked_to_found: true,
+        cluster_record: None,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };

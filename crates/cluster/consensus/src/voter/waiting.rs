@@ -9,14 +9,16 @@ use crate::absences::absence;
 use crate::recovery::{Integrity, Obstacle, Procedure};
 
 pub(super) const OTHER_VOTERS: &str = "the other voters";
-const UNPROVEN_FOLDERS: &str = "an operator: it is the only voter, and its `data` and `marks` were last used under \
-                                another configuration, so they may be of another cluster. See \"A lost disk\" in the runbook";
 
 impl Voter {
     pub(super) fn describe(&self, obstacle: &Obstacle, procedure: &Procedure) -> String {
+        let Procedure { recovery, reports, .. } = procedure;
         let reason = match obstacle {
             Obstacle::OtherCluster => OTHER_VOTERS.into(),
-            Obstacle::UnprovenFolders => UNPROVEN_FOLDERS.into(),
+            Obstacle::UnprovenFolders => self.unproven_folders(),
+            Obstacle::Quorum if recovery.is_founding(reports) => {
+                self.obstacles_to_founding(recovery, reports)
+            }
             Obstacle::Quorum => self.more_voters(procedure),
             Obstacle::RollCall { absent, has_quorum: true } => absence(absent),
             Obstacle::RollCall { absent, .. } => {
@@ -24,6 +26,15 @@ impl Voter {
             }
         };
         reason + &self.foreign_disks(&procedure.strangers)
+    }
+
+    fn unproven_folders(&self) -> String {
+        let record = self.context.config.cluster_record.as_ref().map(ToString::to_string).unwrap_or_default();
+        let cluster = self.context.tail.cluster_id().map_or(0, |cluster| cluster.0);
+        format!(
+            "an operator: it is the only voter, and its configuration doesn't name its cluster, so its folders may be \
+             of another cluster. If they are its own, write the line {cluster} into {record}"
+        )
     }
 
     fn more_voters(&self, Procedure { recovery, reports, .. }: &Procedure) -> String {
@@ -39,11 +50,14 @@ impl Voter {
                 "; voters {silent:?} have answered before, so the force waits for them. If they are gone for good, \
                  name them to `tideline cluster go-on-without`: see \"A lost majority\" in the runbook"
             );
+        } else if recovery.has_gone_back(reports)
+            && reports.values().all(|it| it.committed_membership.is_none())
+        {
+            reason += "; a `cluster-id` says that the cluster has been founded, but none has its log or marks. See \
+                       \"A seed that founds no cluster\" in the runbook";
         } else if recovery.has_gone_back(reports) {
             reason += "; none has all the changes that were seen before. Start the voter or put back the disk \
                        that has them, or see \"A log that has gone back\" in the runbook";
-        } else if recovery.is_founding(reports) {
-            reason += &self.obstacles_to_founding(recovery, reports);
         }
         reason
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tideline_model::NodeId;
+use tideline_state::Command;
 use tokio::time::sleep;
 
 use crate::A_WHILE;
@@ -99,13 +100,53 @@ async fn a_former_lone_voter_that_went_on_alone_stops_when_it_hears_of_later_vot
     cluster.create(2, "later").await.unwrap();
 }
 
-/// A known issue: see docs/known-issues.md. To node 1 this is a restart of a cluster of one, which needs no operator.
+/// To node 1 its old copy is a restart of a cluster of one, so that cluster must never have had another node.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
-async fn a_former_lone_voter_that_goes_back_with_its_configuration_serves_nothing_while_it_is_cut_off() {
-    let (mut cluster, alone) = grown(0).await;
+async fn a_cluster_of_one_takes_no_other_node_so_no_old_copy_of_it_can_serve_beside_one() {
+    for founders in 1..=2 {
+        let mut cluster = Cluster::new(founders, 0);
+        cluster.voters = 3;
+        cluster.start_all(1..=founders);
+        cluster.found().await;
+        sleep(MARKING).await;
+        let with_second = cluster.image(1);
+        if founders == 2 {
+            cluster.log(1).commit(Command::RemoveNode(NodeId(2))).await.unwrap().unwrap();
+            cluster.wait_for("one voter", |log| log.status().voters.len() == 1).await;
+            cluster.crash(2);
+        }
+        for _restart in 0..2 {
+            cluster.start_all(3..=4);
+            sleep(A_WHILE).await;
+            assert_eq!(cluster.log(1).cluster_state().nodes().count(), 1, "the cluster has grown");
+            assert!(cluster.log(3).waiting_for().unwrap().contains("one node, which takes no other"));
+            cluster.crash_all([1, 3, 4]);
+            cluster.start(1);
+        }
+        if founders == 2 {
+            cluster.put_back(1, with_second);
+            cluster.start(1);
+            cluster.expect_refusal([1], "more voters").await;
+        }
+    }
+}
+
+/// It is the only voter, but its log names a node that may since have got a vote.
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_goes_back_to_when_the_other_node_was_drained_waits_for_that_one() {
+    let mut cluster = Cluster::growing_from(2, 0);
+    cluster.start_all(1..=2);
+    cluster.found().await;
+    cluster.move_vote_off(2, 1).await;
+    sleep(MARKING).await;
+    let alone = cluster.image(1);
+    cluster.start_all(3..=4);
+    cluster.wait_for("three voters", |log| log.status().voters.len() == 3 && log.is_ready()).await;
+    cluster.create(3, "late").await.unwrap();
     cluster.cut_off(&[1]);
     cluster.put_back(1, alone);
     cluster.start(1);
-    cluster.expect_all_or_nothing(1, 2).await;
+    cluster.expect_refusal([1], "nodes [2] to answer").await;
+    cluster.cut_off(&[]);
+    cluster.expect_collections(1).await;
 }

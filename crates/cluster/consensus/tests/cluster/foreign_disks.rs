@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tideline_consensus::disks::ClusterRecord;
 use tideline_model::NodeId;
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::Command;
@@ -106,7 +107,7 @@ fn takes_no_foreign_log(voters: &[u32], others: Others) {
                     "foreign" => foreign_marks.copy(),
                     _ => MemoryDisk::default(),
                 };
-                cluster.put_back(1, (data.copy(), marks));
+                cluster.put_foreign(1, (data.copy(), marks));
                 cluster.start_beside(others).await;
                 cluster.expect_own_or_refusal(&case).await;
                 assert!(others.restart() || voters == 2 || cluster.log(2).is_ready(), "{case}");
@@ -142,7 +143,7 @@ async fn a_foreign_follower_makes_no_voter_doubt_its_own_disk() {
     let mut cluster = Cluster::ready(3, 4, 0).await;
     cluster.create_many(1, "own", 20).await;
     sleep(MARKING).await;
-    cluster.put_back(4, foreign);
+    cluster.put_foreign(4, foreign);
     cluster.crash_all(1..=3);
     cluster.start_all(1..=4);
     cluster.expect_refusal(1..=3, "nodes [4] have the disks of another cluster").await;
@@ -174,7 +175,7 @@ async fn a_short_foreign_log_is_refused_whoever_led_first() {
         cluster.restart_on(2, cluster.disks[&2].copy());
         cluster.wait_ready().await;
         let marks = if has_marks { cluster.image(1).1 } else { MemoryDisk::default() };
-        cluster.put_back(1, (foreign.copy(), marks));
+        cluster.put_foreign(1, (foreign.copy(), marks));
         cluster.start(1);
         cluster.expect_refusal([1], "another cluster").await;
         assert_eq!(cluster.disks[&1].read("log/journal").unwrap(), foreign.read("log/journal").unwrap());
@@ -236,13 +237,14 @@ async fn goes_not_on_alone(mut cluster: Cluster, data: MemoryDisk, marks: Option
     cluster.create_many(1, "own", 6).await;
     sleep(MARKING).await;
     let own = cluster.image(1);
-    let others = 2..=cluster.voters as u32;
+    let (others, record) = (2..=cluster.voters as u32, cluster.records[&1].read());
     cluster.crash_all(others.clone());
-    cluster.put_back(1, (data, marks.unwrap_or(own.1.copy())));
+    cluster.put_foreign(1, (data, marks.unwrap_or(own.1.copy())));
     cluster.start(1);
     sleep(A_WHILE).await;
     assert!(cluster.log(1).read_index().await.is_err(), "the foreign log is served");
     cluster.start_all(others.clone());
+    *cluster.records[&1].cluster.lock() = record;
     cluster.expect_no_harm(others, own).await;
 }
 
@@ -278,26 +280,26 @@ async fn empty_seeds_vouch_for_no_foreign_lone_voter() {
     cluster.disks.insert(1, foreign.0);
     cluster.bootstrap_disk.insert(1, foreign.1);
     cluster.start_all(1..=3);
-    cluster.expect_refusal([1], "last used under another configuration").await;
+    cluster.expect_refusal([1], "doesn't name its cluster").await;
     cluster.expect_refusal([2, 3], "").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_voter_with_a_new_authority_goes_on_when_it_is_forced_and_loses_nothing() {
+async fn a_lone_voter_with_a_new_configuration_goes_on_when_it_is_forced_and_loses_nothing() {
     let mut cluster = own(1).await;
     cluster.crash(1);
-    cluster.authority += 1;
+    cluster.records.remove(&1);
     cluster.start(1);
-    cluster.expect_refusal([1], "last used under another configuration").await;
+    cluster.expect_refusal([1], "doesn't name its cluster").await;
     cluster.log(1).force_recovery();
     cluster.expect_collections(6).await;
     assert_eq!(cluster.log(1).lineage(), Default::default());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_voter_with_a_new_authority_goes_on_beside_another_node_of_its_cluster() {
+async fn a_lone_voter_with_a_new_configuration_goes_on_beside_another_node_of_its_cluster() {
     let mut cluster = lone_beside_drained(0).await;
-    cluster.authority += 1;
+    cluster.records.remove(&1);
     cluster.start(1);
     cluster.expect_collections(60).await;
 }
@@ -373,6 +375,7 @@ fn a_drained_voter_vouches_for_no_foreign_lone_voter() {
         simulate(async {
             let (data, marks) = foreign_image(shrunk(1).await, 3, 120).await;
             let mut cluster = lone_beside_drained(0).await;
+            cluster.records.remove(&1);
             cluster.disks.insert(1, data);
             if has_foreign_marks {
                 cluster.bootstrap_disk.insert(1, marks);
@@ -392,7 +395,7 @@ fn a_force_on_a_foreign_disk_harms_no_other_voter() {
                 let foreign = foreign_image(Cluster::ready(voters, voters, 1).await, 3, collections).await;
                 let mut cluster = own(voters).await;
                 let own = cluster.image(1);
-                cluster.put_back(1, foreign);
+                cluster.put_foreign(1, foreign);
                 cluster.start_beside(others).await;
                 sleep(MARKING).await;
                 cluster.log(1).force_recovery();
@@ -430,7 +433,7 @@ async fn a_new_machine_forgets_what_a_foreign_disk_has_told_it() {
     let mut cluster = own(3).await;
     let first = cluster.image(1);
     cluster.crash(3);
-    cluster.put_back(1, foreign);
+    cluster.put_foreign(1, foreign);
     cluster.replace(2);
     cluster.start_all(1..=2);
     sleep(A_WHILE).await;

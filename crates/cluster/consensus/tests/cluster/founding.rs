@@ -1,21 +1,22 @@
 //! How a cluster comes into being, and gets its id.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{ErrorCode, Snapshot, Version, VersionRange};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
-use tideline_state::LeaderEpoch;
+use tideline_state::{ClusterId, LeaderEpoch};
 use tokio::time::sleep;
 
 use crate::A_WHILE;
 use crate::foreign_disks::simulate;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Record};
 use crate::rollbacks::Image;
 
-/// A cluster that can grow, whose only seed has just started.
+/// A cluster whose only seed has just started, and has not been asked to found it.
 fn lone_seed() -> Cluster {
     let mut cluster = Cluster::new(1, 0);
-    cluster.voters = 3;
+    (cluster.voters, cluster.is_asked_to_found) = (3, false);
     cluster.start(1);
     cluster
 }
@@ -71,30 +72,32 @@ async fn a_lone_seed_founds_only_when_it_is_asked_and_only_once() {
     cluster.expect_refusal([1], "tideline cluster found").await;
     assert!(cluster.disks[&1].files().is_empty());
     let refusal = cluster.log(2).found().await.unwrap_err();
-    assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains("not a seed"), "{refusal}");
+    assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains("the first seed"), "{refusal}");
 
     cluster.log(1).found().await.unwrap();
     cluster.create(1, "first").await.unwrap();
     let refusal = cluster.log(1).found().await.unwrap_err();
     assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains("already"), "{refusal}");
     cluster.crash_all(1..=2);
-    cluster.start_all(1..=2);
+    cluster.start(1);
     cluster.expect_collections(1).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_seed_without_the_permission_founds_nothing_although_it_is_asked() {
+async fn an_emptied_seed_whose_configuration_names_a_cluster_founds_nothing_although_it_is_asked() {
     let mut cluster = lone_seed();
-    cluster.replace(1);
+    cluster.found().await;
+    cluster.put_back(1, Image::default());
+    cluster.is_asked_to_found = true;
     cluster.start(1);
     assert_eq!(cluster.log(1).found().await.unwrap_err().code, ErrorCode::Conflict);
-    cluster.expect_refusal([1], "no permission to found").await;
+    cluster.expect_refusal([1], "`cluster-id`").await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_to_found_that_has_failed_founds_nothing_later() {
     let mut cluster = Cluster::new(1, 0);
-    (cluster.voters, cluster.peers) = (3, vec![2]);
+    (cluster.peers, cluster.is_asked_to_found) = (vec![2], false);
     cluster.start(1);
     let error = cluster.log(1).found().await.unwrap_err();
     assert!(error.message.contains("until nodes [2] have said"), "{error}");
@@ -104,15 +107,15 @@ async fn a_request_to_found_that_has_failed_founds_nothing_later() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn seeds_with_an_old_permit_found_only_when_the_first_is_asked() {
+async fn several_seeds_found_only_when_the_first_is_asked() {
     let mut cluster = Cluster::new(3, 0);
-    cluster.permit = tideline_consensus::FoundingPermit::Old;
+    cluster.is_asked_to_found = false;
     cluster.start_all(1..=3);
     cluster.expect_refusal(1..=3, "tideline cluster found").await;
-    assert!(cluster.log(2).found().await.unwrap_err().message.contains("lowest number"));
+    assert!(cluster.log(2).found().await.unwrap_err().message.contains("only node 1"));
     cluster.log(1).found().await.unwrap();
     cluster.create(3, "first").await.unwrap();
-    cluster.put_back(1, Image::default());
+    cluster.replace(1);
     cluster.start(1);
     cluster.expect_collections(1).await;
 }
@@ -128,7 +131,8 @@ fn seeds_agree_on_one_id_whenever_one_of_them_goes_back_to_before_its_first_star
                 cluster.start_all(1..=seeds);
                 sleep(Duration::from_millis(after_ms)).await;
                 cluster.delay(victim, Duration::ZERO);
-                cluster.put_back(victim, Image::default());
+                cluster.replace(victim);
+                cluster.is_asked_to_found = true;
                 cluster.start(victim);
                 cluster.expect_collections(0).await;
             });
@@ -140,9 +144,9 @@ fn seeds_agree_on_one_id_whenever_one_of_them_goes_back_to_before_its_first_star
 #[tokio::test(start_paused = true)]
 async fn the_entries_of_a_founding_that_came_to_nothing_are_set_aside() {
     let mut abortive = Cluster::new(3, 1);
-    abortive.replaced.insert(3);
     abortive.start_all(1..=3);
-    abortive.expect_refusal([3], "no permission to found").await;
+    abortive.disks[&3].set_fault(DiskFault::Full);
+    sleep(A_WHILE).await;
     let (data, _) = abortive.image(2);
     assert!(data.length("log/journal").is_ok() && tideline_consensus::cluster_of(&data).unwrap().is_none());
 
@@ -218,13 +222,38 @@ async fn a_founding_names_the_one_node_of_32_that_died_at_its_start_and_ends_onc
     }
 }
 
-/// A known issue: see docs/known-issues.md. While their permit is fresh, this is their first start to the seeds.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
 async fn seeds_that_all_go_back_to_before_their_first_start_found_no_second_cluster() {
     let mut cluster = Cluster::ready(3, 3, 0).await;
     cluster.create(1, "cases").await.unwrap();
-    (1..=3).for_each(|seed| cluster.put_back(seed, Image::default()));
+    (1..=3).for_each(|seed| cluster.replace(seed));
     cluster.start_all(1..=3);
     cluster.expect_all_or_nothing(1, 1).await;
+    cluster.expect_refusal(1..=3, "tideline cluster found").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_seed_with_a_read_only_configuration_serves_once_that_names_its_cluster() {
+    let mut cluster = Cluster::growing_from(1, 0);
+    cluster.records.insert(1, Arc::new(Record { is_read_only: true, ..Record::default() }));
+    cluster.start(1);
+    cluster.expect_refusal([1], "write the line").await;
+    let reason = cluster.log(1).waiting_for().unwrap();
+    *cluster.records[&1].cluster.lock() = reason.split(' ').find_map(|word| word.parse().ok()).map(ClusterId);
+    cluster.expect_collections(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_seed_needs_no_operator_whenever_it_loses_power_after_its_founding() {
+    for after_ms in 0..30 {
+        let mut cluster = Cluster::new(1, after_ms);
+        cluster.voters = 3;
+        cluster.start(1);
+        sleep(Duration::from_millis(after_ms)).await;
+        cluster.crash(1);
+        cluster.is_asked_to_found = true;
+        cluster.start(1);
+        cluster.expect_collections(0).await;
+        cluster.crash(1);
+    }
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tideline_consensus::{Config, FoundingPermit, Log, Settings};
-use tideline_model::{NodeId, Result, Snapshot, VersionRange};
-use tideline_runtime::{Disk, Env, MemoryDisk};
-use tideline_state::{CollectionSpec, Command, NodeSpec};
+use tideline_consensus::disks::ClusterRecord;
+use tideline_consensus::{Config, Log, Settings};
+use tideline_model::{NodeId, Result, Snapshot, Version, VersionRange};
+use tideline_runtime::{Env, MemoryDisk};
+use tideline_state::{ClusterId, CollectionSpec, Command, NodeSpec};
 use tideline_transport::{Network, NoReply, Service};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -128,15 +129,41 @@ impl Network for TestNetwork {
     fn send(&self, _: NodeId, _: Bytes) {}
 }
 
+/// A node's file `cluster-id`.
+#[derive(Default)]
+pub struct Record {
+    pub cluster: Mutex<Option<ClusterId>>,
+    pub is_read_only: bool,
+}
+
+impl ClusterRecord for Record {
+    fn read(&self) -> Option<ClusterId> {
+        *self.cluster.lock()
+    }
+
+    fn write(&self, cluster: ClusterId) -> std::io::Result<()> {
+        if self.is_read_only {
+            return Err(std::io::ErrorKind::ReadOnlyFilesystem.into());
+        }
+        *self.cluster.lock() = Some(cluster);
+        Ok(())
+    }
+}
+
+impl std::fmt::Display for Record {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("cluster-id")
+    }
+}
+
 pub struct Cluster {
     network_state: Arc<Mutex<NetworkState>>,
     founders: u32,
     /// The other nodes that the configuration names.
     pub peers: Vec<u32>,
-    /// The nodes that have lost their permission to found the cluster, with the machine that they first had.
-    pub replaced: BTreeSet<u32>,
-    /// The permit of the other nodes.
-    pub permit: FoundingPermit,
+    /// Whether the next start of node 1 comes with a request to found the cluster.
+    pub is_asked_to_found: bool,
+    pub records: BTreeMap<u32, Arc<Record>>,
     pub voters: usize,
     pub settings: Settings,
     /// What the nodes that start from now on support.
@@ -146,8 +173,6 @@ pub struct Cluster {
     pub bootstrap_disk: BTreeMap<u32, MemoryDisk>,
     /// Counts the starts of nodes, and gives each its seed.
     draw: u64,
-    /// Stands for the certificate authority, which each cluster has its own of.
-    pub authority: u64,
 }
 
 impl Cluster {
@@ -156,8 +181,8 @@ impl Cluster {
             network_state: Default::default(),
             founders,
             peers: Vec::new(),
-            replaced: BTreeSet::new(),
-            permit: FoundingPermit::Fresh,
+            is_asked_to_found: true,
+            records: BTreeMap::new(),
             voters: founders as usize,
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
@@ -165,7 +190,6 @@ impl Cluster {
             disks: Default::default(),
             bootstrap_disk: Default::default(),
             draw: seed << 16,
-            authority: seed,
         }
     }
 
@@ -176,14 +200,14 @@ impl Cluster {
         cluster
     }
 
-    /// Does what the program does if no node has a setup id: new marks record the authority, and others must have it.
-    fn vouches_for_marks(&mut self, node: u32) -> bool {
-        let (marks, own) = (self.bootstrap_disk.entry(node).or_default(), self.authority.to_le_bytes());
-        let Ok(Some(marked)) = marks.read("authority") else {
-            _ = marks.replace("authority", &own);
-            return true;
-        };
-        marked[..] == own
+    /// A cluster that grows to three voters. If it has one seed, its nodes run a program of version 6, which let it.
+    pub fn growing_from(founders: u32, seed: u64) -> Self {
+        let mut cluster = Self::new(founders, seed);
+        cluster.voters = 3;
+        if founders == 1 {
+            cluster.versions.newest = Version::V6;
+        }
+        cluster
     }
 
     pub fn start(&mut self, node: u32) {
@@ -200,8 +224,8 @@ impl Cluster {
             },
             seeds: (1..=self.founders).map(|seed| (NodeId(seed), String::new())).collect(),
             peers: self.peers.iter().map(|&peer| (NodeId(peer), String::new())).collect(),
-            founding_permit: if self.replaced.contains(&node) { FoundingPermit::Absent } else { self.permit },
-            vouches_for_marks: self.vouches_for_marks(node),
+            is_asked_to_found: node == 1 && std::mem::take(&mut self.is_asked_to_found),
+            cluster_record: Some(self.records.entry(node).or_default().clone()),
             voters: self.voters,
             bootstrap_disk: Arc::new(self.bootstrap_disk.entry(node).or_default().clone()),
             settings: Settings { versions: self.versions, ..self.settings.clone() },
@@ -217,6 +241,9 @@ impl Cluster {
         self.network_state.lock().running.remove(&NodeId(node));
         for disks in [&mut self.disks, &mut self.bootstrap_disk] {
             disks.insert(node, disks[&node].after_power_loss(self.draw));
+        }
+        if let Some(record) = self.records.get_mut(&node) {
+            *record = Arc::new(Record { cluster: Mutex::new(record.read()), ..**record });
         }
     }
 
@@ -332,11 +359,9 @@ impl Cluster {
         self.wait_for("readiness", |log| log.is_ready()).await;
     }
 
-    /// Has the first seed found the cluster if it is the only one, as an operator would, and waits for all nodes.
+    /// Has the first seed found the cluster, as an operator would, and waits for all nodes.
     pub async fn found(&self) {
-        if self.founders == 1 {
-            self.log(1).found().await.unwrap();
-        }
+        self.log(1).found().await.unwrap();
         self.wait_ready().await;
     }
 

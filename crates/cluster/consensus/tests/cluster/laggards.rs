@@ -60,8 +60,7 @@ async fn former_voters_that_return_with_a_power_cut_outvote_no_present_one() {
 
 #[tokio::test(start_paused = true)]
 async fn a_seed_that_went_back_to_when_it_was_alone_serves_nothing_beside_a_log_that_it_can_t_place() {
-    let mut cluster = Cluster::new(1, 0);
-    cluster.voters = 3;
+    let mut cluster = Cluster::growing_from(1, 0);
     cluster.start(1);
     cluster.found().await;
     cluster.create(1, "first").await.unwrap();
@@ -106,7 +105,7 @@ async fn a_new_machine_between_two_clusters_joins_neither_until_the_foreign_disk
     }
     sleep(MARKING).await;
     cluster.crash_all(3..=5);
-    cluster.put_back(1, foreign.image(1));
+    cluster.put_foreign(1, foreign.image(1));
     cluster.replace(2);
     cluster.start_all(1..=2);
     sleep(A_WHILE).await;

@@ -121,6 +121,7 @@ async fn founding_survives_a_power_loss_after_any_disk_operation() {
             .for_each(|(&node, disk)| disk.set_fault(DiskFault::StopAfter(steps / u64::from(node))));
         sleep(Duration::from_secs(2)).await;
         (1..=voters).for_each(|node| cluster.crash(node));
+        cluster.is_asked_to_found = true;
         (1..=voters).for_each(|node| cluster.start(node));
         cluster.expect_collections(0).await;
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{ErrorCode, Lineage, NodeId};
+use tideline_model::{ErrorCode, Lineage, NodeId, Version};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 use tideline_state::{CollectionSpec, Command};
 use tokio::time::sleep;
@@ -35,18 +35,23 @@ impl Cluster {
         (self.disks[&node].copy(), self.bootstrap_disk[&node].copy())
     }
 
-    /// Stops the node, and gives it these folders. Empty ones are those of a new machine.
+    /// Stops the node, and gives it these folders. Its configuration stays.
     pub fn put_back(&mut self, node: u32, (data, marks): Image) {
         self.crash(node);
         self.disks.insert(node, data);
         self.bootstrap_disk.insert(node, marks);
     }
 
-    /// Stops the node, and gives it a new machine with nothing but its configuration. A seed that gets empty
-    /// folders from [`Self::put_back`] is a copy from before its first start, and so may still found a cluster.
+    /// The same, but its configuration names no cluster, which would show at once that the folders are foreign.
+    pub fn put_foreign(&mut self, node: u32, image: Image) {
+        self.put_back(node, image);
+        self.records.remove(&node);
+    }
+
+    /// Stops the node, and gives it a new machine with its configuration as it was before its first start.
     pub fn replace(&mut self, node: u32) {
         self.put_back(node, Image::default());
-        self.replaced.insert(node);
+        self.records.remove(&node);
     }
 
     pub fn start_all(&mut self, nodes: impl IntoIterator<Item = u32>) {
@@ -100,7 +105,7 @@ async fn seeds_that_were_replaced_as_followers_found_no_second_cluster() {
         cluster.move_vote_off(seed, 4).await;
     }
     for seed in 1..=3 {
-        cluster.put_back(seed, Image::default());
+        cluster.replace(seed);
         cluster.start(seed);
         cluster.wait_ready().await;
     }
@@ -263,7 +268,7 @@ async fn a_removed_voter_on_an_old_or_foreign_disk_leaves_the_leader_alone() {
         let mut cluster = named(3, 4, 0).await;
         let old = cluster.image(1);
         cluster.move_vote_off(1, 4).await;
-        cluster.put_back(1, foreign.unwrap_or(old));
+        cluster.put_foreign(1, foreign.unwrap_or(old));
         cluster.start(1);
         sleep(A_WHILE).await;
         let leader = cluster.log(2).leader();
@@ -282,7 +287,7 @@ async fn a_roll_call_names_the_follower_that_has_another_cluster_s_disk() {
     let foreign = named(3, 4, 1).await.image(4);
     let mut cluster = named(3, 4, 0).await;
     cluster.crash_all(1..=3);
-    cluster.put_back(4, foreign);
+    cluster.put_foreign(4, foreign);
     cluster.start_all(1..=4);
     cluster.expect_refusal(1..=3, "nodes [4] have the disks of another cluster").await;
     cluster.replace(4);
@@ -296,7 +301,7 @@ async fn a_foreign_disk_does_not_make_a_restarting_seed_take_its_cluster_for_a_s
     sleep(A_WHILE).await;
     let own = cluster.image(2);
     cluster.crash(3);
-    cluster.put_back(2, earlier.image(2));
+    cluster.put_foreign(2, earlier.image(2));
     cluster.start(2);
     sleep(A_WHILE).await;
     cluster.restart_on(1, cluster.disks[&1].copy());
@@ -438,7 +443,8 @@ async fn a_replaced_lone_seed_founds_no_second_cluster() {
     for (peers, words) in [(vec![2], "none has all the changes"), (vec![], "node 2 has seen changes")] {
         let mut cluster = named(1, 2, 0).await;
         cluster.peers = peers;
-        cluster.put_back(1, Image::default());
+        cluster.replace(1);
+        cluster.is_asked_to_found = true;
         cluster.start(1);
         cluster.expect_refusal([1], words).await;
         cluster.crash(2);
@@ -692,7 +698,7 @@ pub fn without_identity(data: MemoryDisk) -> MemoryDisk {
 async fn a_foreign_log_without_an_identity_is_refused_on_a_node_without_marks() {
     let foreign = without_identity(foreign_image().await.0);
     let mut cluster = named(3, 3, 0).await;
-    cluster.put_back(1, (foreign, MemoryDisk::default()));
+    cluster.put_foreign(1, (foreign, MemoryDisk::default()));
     for _ in 0..2 {
         cluster.restart_on(1, cluster.disks[&1].copy());
         cluster.expect_refusal([1], "another cluster").await;
@@ -717,8 +723,7 @@ async fn two_logs_from_the_first_moment_recover_from_a_third_that_starts_slowly(
 
 /// A cluster that began with node 1 alone and has three voters now, and that node's folders from before it grew.
 pub async fn grown(seed: u64) -> (Cluster, Image) {
-    let mut cluster = Cluster::new(1, seed);
-    cluster.voters = 3;
+    let mut cluster = Cluster::growing_from(1, seed);
     cluster.start(1);
     cluster.found().await;
     mark(&cluster).await;
@@ -746,7 +751,11 @@ impl Cluster {
 async fn a_seed_that_has_forgotten_that_its_cluster_grew_rejoins_it() {
     for is_replaced in [false, true] {
         let (mut cluster, alone) = grown(0).await;
-        cluster.put_back(1, if is_replaced { Image::default() } else { alone });
+        if is_replaced {
+            cluster.replace(1)
+        } else {
+            cluster.put_back(1, alone)
+        }
         cluster.start(1);
         cluster.expect_all_or_nothing(1, 2).await;
         cluster.expect_collections(2).await;
@@ -774,7 +783,11 @@ async fn a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it() {
     for is_replaced in [false, true] {
         let (mut cluster, alone) = grown(0).await;
         cluster.cut_off(&[1]);
-        cluster.put_back(1, if is_replaced { Image::default() } else { alone });
+        if is_replaced {
+            cluster.replace(1)
+        } else {
+            cluster.put_back(1, alone)
+        }
         cluster.start(1);
         if is_replaced {
             cluster.log(1).found().await.unwrap();
@@ -789,8 +802,9 @@ async fn a_seed_that_went_on_alone_refuses_once_the_other_voters_reach_it() {
 async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_calls() {
     let mut cluster = named(1, 2, 0).await;
     cluster.voters = 3;
-    cluster.put_back(1, Image::default());
+    cluster.replace(1);
     cluster.start(1);
+    sleep(MARKING).await;
     assert!(cluster.log(1).found().await.is_err(), "an operator's mistake founds a second cluster");
     cluster.expect_all_or_nothing(1, 1).await;
     cluster.expect_refusal([1], "node 2 takes it for a voter").await;
@@ -800,7 +814,8 @@ async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_cal
 async fn a_second_cluster_is_stopped_even_if_its_lone_seed_has_restarted() {
     let mut cluster = named(1, 2, 0).await;
     cluster.cut_off(&[2]);
-    cluster.put_back(1, Image::default());
+    cluster.replace(1);
+    cluster.is_asked_to_found = true;
     for _ in 0..2 {
         cluster.restart_on(1, cluster.disks[&1].copy());
         sleep(MARKING).await;
@@ -944,8 +959,9 @@ async fn a_node_with_a_full_or_empty_disk_answers_the_roll_call() {
 #[tokio::test(start_paused = true)]
 async fn a_voter_that_goes_back_whole_to_when_it_was_alone_listens_although_it_knows_of_a_former_node() {
     for (founders, seed) in (1..=2).flat_map(|founders| (0..crate::SEEDS).map(move |seed| (founders, seed))) {
-        let mut cluster = Cluster::new(founders, seed);
-        (cluster.voters, cluster.peers) = (3, Vec::from_iter((founders == 1).then_some(2)));
+        let mut cluster = Cluster::growing_from(founders, seed);
+        (cluster.versions.newest, cluster.peers) =
+            (Version::V6, Vec::from_iter((founders == 1).then_some(2)));
         cluster.start_all(1..=2);
         cluster.found().await;
         cluster.wait_for("two voters", |log| log.status().voters.len() == 2).await;
@@ -1010,17 +1026,17 @@ async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_all_are
     cluster.start(1);
     cluster.expect_all_or_nothing(1, 2).await;
     cluster.log(1).force_recovery();
-    cluster.expect_refusal([1], "no permission to found").await;
+    cluster.expect_refusal([1], "tideline cluster found").await;
     cluster.cut_off(&[]);
     cluster.expect_collections(2).await;
 }
 
-/// To the seed, this is its first start, permission included.
+/// To the seed, this is its first start.
 #[tokio::test(start_paused = true)]
 async fn a_lone_seed_on_a_copy_from_before_its_first_start_founds_nothing_while_all_are_away() {
     let (mut cluster, _) = grown(0).await;
     cluster.cut_off(&[1]);
-    cluster.put_back(1, Image::default());
+    cluster.replace(1);
     cluster.start(1);
     cluster.expect_all_or_nothing(1, 2).await;
     cluster.expect_refusal([1], "tideline cluster found").await;
@@ -1030,13 +1046,12 @@ async fn a_lone_seed_on_a_copy_from_before_its_first_start_founds_nothing_while_
 
 #[tokio::test(start_paused = true)]
 async fn seeds_that_are_all_replaced_found_nothing_while_the_other_nodes_are_away() {
-    for (has_first_folders, words) in [(false, "no permission to found"), (true, "until nodes [4] have said")]
-    {
+    for (is_asked, words) in [(false, "tideline cluster found"), (true, "until nodes [4] have said")] {
         let mut cluster = named(3, 4, 0).await;
         cluster.cut_off(&[4]);
         (1..=3).for_each(|seed| cluster.replace(seed));
-        if has_first_folders {
-            (cluster.peers, cluster.replaced) = (vec![4], Default::default());
+        if is_asked {
+            (cluster.peers, cluster.is_asked_to_found) = (vec![4], true);
         }
         cluster.start_all(1..=3);
         cluster.expect_refusal(1..=3, words).await;

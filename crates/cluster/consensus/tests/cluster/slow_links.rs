@@ -55,6 +55,23 @@ async fn a_large_cluster_state_arrives_in_pieces() {
     returns_after(4, Settings { tail_commands: 8, ..Settings::default() }, commands).await;
 }
 
+/// The command would take over twice the longest time that a call may.
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_not_stranded_by_a_command_that_its_link_cannot_carry_in_one_call() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.settings = Settings { direct_nodes: usize::MAX, chunk_bytes: 16 << 10, ..Settings::default() };
+    (1..=5).for_each(|node| cluster.start(node));
+    cluster.wait_ready().await;
+    cluster.slow_down(4, 16 << 10);
+    cluster.slow_down(5, 24 << 10);
+    for number in 0..2 {
+        cluster.log(1).commit(large_command(number, 160)).await.unwrap().unwrap();
+        let head = cluster.log(1).cluster_state().position();
+        sleep(Duration::from_secs(60)).await;
+        cluster.wait_for("the command", |log| log.cluster_state().position() >= head && log.is_ready()).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_list_of_commands_arrives_in_pages() {
     returns_after(4, Settings::default(), (0..200).map(|number| large_command(number, 1))).await;

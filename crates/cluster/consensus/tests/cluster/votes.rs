@@ -50,8 +50,7 @@ async fn a_removed_voter_that_was_stopped_too_soon_ends_the_wait_when_it_is_star
 
 #[tokio::test(start_paused = true)]
 async fn a_cluster_that_grows_from_one_node_to_three_outlasts_the_first_one() {
-    let mut cluster = Cluster::new(1, 0);
-    cluster.voters = 3;
+    let mut cluster = Cluster::growing_from(1, 0);
     (1..=3).for_each(|node| cluster.start(node));
     cluster.found().await;
     await_voters(&cluster, &[1, 2, 3]).await;
@@ -62,8 +61,7 @@ async fn a_cluster_that_grows_from_one_node_to_three_outlasts_the_first_one() {
 
 #[tokio::test(start_paused = true)]
 async fn the_only_voter_hands_its_vote_on_when_it_is_drained() {
-    let mut cluster = Cluster::new(1, 0);
-    cluster.voters = 3;
+    let mut cluster = Cluster::growing_from(1, 0);
     (1..=2).for_each(|node| cluster.start(node));
     cluster.found().await;
     cluster.log(2).commit(Command::DrainNode { node: NodeId(1), draining: true }).await.unwrap().unwrap();
@@ -78,8 +76,7 @@ async fn the_only_voter_hands_its_vote_on_when_it_is_drained() {
 
 /// A cluster of two that was founded on this many nodes.
 async fn pair(founders: u32, seed: u64) -> Cluster {
-    let mut cluster = Cluster::new(founders, seed);
-    cluster.voters = 3;
+    let mut cluster = Cluster::growing_from(founders, seed);
     (1..=founders.max(2)).for_each(|node| cluster.start(node));
     cluster.found().await;
     if founders == 3 {
@@ -104,7 +101,7 @@ async fn a_cluster_of_two_outlasts_the_loss_of_either_disk_or_machine() {
             cluster.disks.insert(node, if round < 2 { old } else { MemoryDisk::default() });
             if round >= 4 {
                 cluster.bootstrap_disk.remove(&node);
-                cluster.replaced.insert(node);
+                cluster.records.remove(&node);
             }
             cluster.start(node);
             cluster.expect_collections(round + 1).await;
@@ -133,8 +130,7 @@ async fn one_of_two_voters_gives_up_its_vote_when_it_is_drained() {
 /// Drains the leader of two nodes, whose messages are slow. `after` that it restarts the leader, the other
 /// node or both.
 async fn restart_while_the_vote_moves(founders: u32, after: Duration, restarts: [bool; 2]) {
-    let mut cluster = Cluster::new(founders, 0);
-    cluster.voters = 3;
+    let mut cluster = Cluster::growing_from(founders, 0);
     (1..=2).for_each(|node| cluster.start(node));
     cluster.found().await;
     let (leader, other) = (cluster.leader(), 3 - cluster.leader());
@@ -182,8 +178,8 @@ fn a_node_may_restart_at_any_moment_while_it_gets_a_vote() {
 
 #[tokio::test(start_paused = true)]
 async fn nodes_whose_votes_a_forced_recovery_has_undone_get_them_again() {
-    let mut cluster = Cluster::new(1, 0);
-    (cluster.voters, cluster.settings.raft_snapshot_entries) = (3, 10_000);
+    let mut cluster = Cluster::growing_from(1, 0);
+    cluster.settings.raft_snapshot_entries = 10_000;
     cluster.start(1);
     cluster.found().await;
     mark(&cluster).await;

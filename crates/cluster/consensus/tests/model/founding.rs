@@ -1,7 +1,9 @@
 //! An exhaustive check of how seeds agree on their cluster's id, with the production rules.
 //!
 //! A survey reaches one seed at a time, and what it decides is written in a later step. Between any two steps a
-//! seed may go back to a copy from before its first start.
+//! seed may go back to a copy from before its first start. An operator asks for the founding until a seed has gone on.
+
+use std::collections::BTreeSet;
 
 use stateright::{Checker, Model, Property};
 use tideline_consensus::recovery::{
@@ -13,6 +15,7 @@ use tideline_state::ClusterId;
 use crate::scope::{id, ids};
 
 const ONE_ID: &str = "all seeds that have gone on have the same id";
+const ONE_CLUSTER: &str = "no second cluster is ever founded";
 const ALL_GO_ON: &str = "all seeds go on";
 /// So no seed may take an id for final as soon as it has written it.
 const OVERWRITES: &str = "a seed overwrites an id that the first seed has forgotten";
@@ -21,6 +24,8 @@ struct Seeds {
     count: usize,
     /// The seeds that lose both their folders, each at most once and in this order.
     losses: &'static [usize],
+    /// Whether the request outlasts the founding, as it would in a file that goes back with the seed.
+    keeps_request: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,12 +37,14 @@ struct Seed {
     survey: Vec<(VoterReport, Option<ClusterId>)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct World {
     seeds: Vec<Seed>,
     losses: usize,
     drawn: u64,
     has_overwritten: bool,
+    /// Every id with which any seed has ever gone on.
+    founded: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +80,8 @@ impl Seeds {
         let seed = &mut world.seeds[me];
         let (reports, joined): (Vec<_>, Vec<_>) = std::mem::take(&mut seed.survey).into_iter().unzip();
         let reports: VoterReports = (0..).map(id).zip(reports).collect();
-        let recovery = Recovery { me: id(me), seeds: ids(self.all()), ..Recovery::default() };
+        let is_asked = world.founded.is_empty() || self.keeps_request;
+        let recovery = Recovery { me: id(me), seeds: ids(self.all()), is_asked, ..Recovery::default() };
         match recovery.next(RecoveryRequest::Survey, &reports) {
             Some(RecoveryStep::Draw(version)) => {
                 world.drawn += 1;
@@ -86,6 +94,7 @@ impl Seeds {
                 let cluster = joined.into_iter().flatten().next().or(seed.written.map(|it| it.cluster));
                 seed.written = cluster.map(|cluster| Founding { cluster, version: Version::V5 });
                 seed.joined = cluster;
+                world.founded.extend(cluster.map(|it| it.0));
             }
             _ => {}
         }
@@ -97,7 +106,7 @@ impl Model for Seeds {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World { seeds: vec![Seed::default(); self.count], losses: 0, drawn: 0, has_overwritten: false }]
+        vec![World { seeds: vec![Seed::default(); self.count], ..World::default() }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -130,6 +139,7 @@ impl Model for Seeds {
                 let mut joined = world.seeds.iter().filter_map(|seed| seed.joined);
                 joined.next().is_none_or(|first| joined.all(|other| other == first))
             }),
+            Property::always(ONE_CLUSTER, |_, world: &World| world.founded.len() <= 1),
             Property::sometimes(ALL_GO_ON, |seeds: &Seeds, world: &World| {
                 world.losses == seeds.losses.len() && world.seeds.iter().all(|seed| seed.joined.is_some())
             }),
@@ -141,8 +151,17 @@ impl Model for Seeds {
 #[test]
 fn seeds_go_on_with_one_id_whichever_of_them_forget() {
     for (count, losses) in [(2, &[0, 0][..]), (3, &[0, 0]), (3, &[0, 1]), (3, &[1, 0]), (3, &[2, 0])] {
-        let checker = Seeds { count, losses }.checker().spawn_dfs().join();
+        let checker = Seeds { count, losses, keeps_request: true }.checker().spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
         checker.assert_properties();
+    }
+}
+
+#[test]
+fn seeds_that_all_go_back_found_a_second_cluster_only_if_the_request_goes_back_with_them() {
+    for (count, losses) in [(1, &[0][..]), (2, &[0, 1]), (2, &[1, 0]), (3, &[0, 1, 2]), (3, &[2, 1, 0])] {
+        let check = |keeps_request| Seeds { count, losses, keeps_request }.checker().spawn_dfs().join();
+        check(false).assert_no_discovery(ONE_CLUSTER);
+        check(true).assert_any_discovery(ONE_CLUSTER);
     }
 }

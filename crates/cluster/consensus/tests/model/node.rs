@@ -129,6 +129,7 @@ impl Node {
 
     pub fn recovery(&self, me: usize, scope: &Scope) -> Recovery {
         Recovery {
+            is_asked: true,
             me: id(me),
             seeds: ids(scope.groups[0]),
             is_vouched_for: scope.is_vouched_for,

@@ -1,31 +1,59 @@
-//! A node that takes itself for the only voter may have forgotten the others, because its machine was replaced or
-//! has gone back whole. It can't ask those, so it gives them time to call before it goes on alone.
+//! What a cluster's only voter must do that a quorum does for others: take no second node if it is the only one, make
+//! sure that its folders are its own, and stop if another node shows that it is not alone.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use tideline_model::{NodeId, Snapshot};
-use tokio::time::{Instant, sleep};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
+use tideline_state::Command;
 
-use super::found::{NOT_ASKED, called_by};
-use super::{SURVEY_TIMEOUT, Voter};
+use super::Voter;
 use crate::context::Context;
 use crate::disks::Refusal;
-use crate::liveness::CUT_OFF_AFTER;
+use crate::join::STAYS_ALONE;
+use crate::marking::{configure_cluster, configured_cluster};
 use crate::message::LogRequest;
 use crate::recovery::{Alarm, Tip};
 use crate::types::{Membership, members};
 
-/// Other voters call a voter within the time that an election takes, and other nodes call a seed sooner.
-const LISTENING_IF_NEW: Duration = Duration::from_secs(2);
-/// A node whose vote has been moved is called only when the leader next tells the silent nodes who the members are.
-const LISTENING: Duration =
-    CUT_OFF_AFTER.saturating_add(SURVEY_TIMEOUT).saturating_add(Duration::from_secs(1));
-/// A leader takes up to about ten seconds to tell a silent voter who the members are. A caller that has not done
-/// so by this time is a former voter.
-const LISTENING_IF_CALLED: Duration = Duration::from_secs(20);
-const PAUSE: Duration = Duration::from_millis(50);
-
 impl Voter {
+    /// Fails if these commands would add a node to a cluster of one.
+    pub(super) fn require_no_second_node(&self, commands: &[Arc<Command>]) -> Result<(), Error> {
+        let is_refused = commands.iter().any(|command| adds_other_than(self.context.me, command))
+            && self.context.stays_alone(&self.store.read(|image| image.membership()));
+        if is_refused {
+            Err(Error::new(ErrorCode::Conflict, format!("this node can't get {STAYS_ALONE}")))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn votes_alone(&self) -> bool {
+        self.store.read(|image| image.membership().voter_ids().eq([self.context.me]))
+    }
+
+    /// Whether the log names one voter, and has not reached this version. It is false for `tideline serve`.
+    pub(super) async fn votes_alone_below(&self, version: Version) -> bool {
+        let replayed = async || self.store.replay().await.map(|state| state.version()).unwrap_or_default();
+        self.context.config.voters > 1
+            && self.votes_alone()
+            && *self.version_at_start.get_or_init(replayed).await < version
+    }
+
+    /// Whether this node votes alone in a cluster that its configuration doesn't name. It names the cluster itself if the
+    /// log has no history yet, or is from before configurations did.
+    pub(super) async fn has_unproven_folders(&self) -> bool {
+        let context = &*self.context;
+        let cluster = context.tail.cluster_id();
+        let is_unnamed = async || configured_cluster(context).await != cluster;
+        if context.config.cluster_record.is_none() || !self.votes_alone() || !is_unnamed().await {
+            return false;
+        }
+        if self.store.tip() <= Some(Tip::FOUNDED) || self.votes_alone_below(Version::V6).await {
+            configure_cluster(context).await;
+        }
+        is_unnamed().await
+    }
+
     /// Remembers the sender of a request that would not be sent to a node which is alone or new.
     pub fn note_caller(&self, from: NodeId, request: &LogRequest) {
         let is_raft = matches!(request, LogRequest::Raft(_) | LogRequest::RaftFor(..));
@@ -84,39 +112,12 @@ impl Voter {
         let membership = self.store.read(|image| image.membership());
         membership.log_id().map(Tip::from) == Some(Tip::FIRST) && members(&membership).len() == 1
     }
+}
 
-    /// Returns once this node has met another voter, or may take itself for the only one. A new node that has been
-    /// called never may, unless it is forced.
-    pub(super) async fn listen_if_alone(&self) {
-        let began = Instant::now();
-        let listening = if self.is_new() { LISTENING_IF_NEW } else { LISTENING };
-        let contacts = self.context.contacts();
-        while self.is_alone() && self.context.contacts() == contacts && !self.progress.lock().is_forced {
-            let caller = self.founder.lock().caller;
-            let reason = match caller {
-                // The recovery asks this one. A call through a relay seems to come from this node itself.
-                Some(node) if node != self.context.me && contacts.contains(&node) => return,
-                None if began.elapsed() < listening && self.must_be_asked() => NOT_ASKED.into(),
-                None if began.elapsed() < listening => "a moment, in case another node calls".into(),
-                Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => called_by(node),
-                _ => return,
-            };
-            self.progress.lock().waiting_for = Some(reason);
-            sleep(PAUSE).await;
-        }
-    }
-
-    /// Whether this node could go on without a word from any other, although its cluster is one that can grow.
-    /// The nodes that its configuration names may all have left.
-    fn is_alone(&self) -> bool {
-        let context = &self.context;
-        let knows_nobody = context.contacts().iter().eq([&context.me]) && context.bystanders().is_empty();
-        let votes_alone = self.store.read(|image| members(&image.membership()).iter().eq([&context.me]));
-        context.config.voters > 1 && (knows_nobody || votes_alone && !self.is_new())
-    }
-
-    /// Whether the marks show no cluster.
-    pub(super) fn is_new(&self) -> bool {
-        self.marks().founded().is_none()
+fn adds_other_than(me: NodeId, command: &Command) -> bool {
+    match command {
+        Command::Once { command, .. } => adds_other_than(me, command),
+        Command::AddNodes(specs) => specs.iter().any(|spec| spec.id != me),
+        _ => false,
     }
 }

@@ -1,0 +1,53 @@
+# Explicit founding
+
+Three rules replace permits, setup ids and the digest of the authority: nothing on a disk lets a seed found a cluster, a cluster of one node takes
+no other, and a node takes part only in the cluster that its `cluster-id` names.
+
+## The problem
+
+0.8.0 had three known wrong answers with one cause. A node decided from its own disks whether it was new or alone, and a copy of those disks says the same.
+
+1. Seeds that all went back to before their first start founded a second cluster, within an hour of `cluster init`.
+2. A machine that went back to when it was the only node served alone while it was cut off.
+3. A lone voter with a read-only configuration served another cluster's folders, if both came from one `cluster init`.
+
+## Who may found
+
+| option | verdict |
+|---|---|
+| A shorter life for the permit | It narrows the gap and needs a clock. |
+| `cluster init` writes the first entries itself | A copy from before the first start is then the same cluster without its writes, for ever and not for an hour. |
+| Only `cluster found` | Safe. But it adds a step to every trial and test on one machine, where nothing needs it. |
+| `cluster init` leaves a process that sends the request | It would call hosts for an hour after the command has ended, and could found a later cluster at the same address. |
+| A permit in the cluster's folder, outside the nodes' | That folder is backed up and copied whole. |
+| **`cluster found`, or a request that `cluster init` leaves in shared memory** | Chosen. It is in no copy of a folder or a disk, and the first seed's first start takes it. |
+
+The request is named by the seed's certificate, and counts only if the node's own user left it. On a machine that never runs the seed, an empty object stays until the next reboot.
+An image of a running machine's memory has the request, as it would have one from `cluster found`.
+
+Instructions must not depend on where the seed runs. So `cluster found` succeeds once on the process that has founded, whichever request made it. Only drawing the id needs a request: the other seeds copy it.
+The rule is in the pure `Recovery`, so the model checks it. With all of one, two or three seeds going back it finds no second cluster, and finds one as soon as the request goes back with them.
+
+## One node stays one
+
+A lone node must restart without an operator, and its old copy is the same restart. So either it never gets a peer, or the copy can serve beside them.
+
+- The first plan also forbade shrinking to one node. That is needless once being alone is final: every earlier copy names a second node, and the roll call waits for it. `cluster remove` says that the step is final.
+- It is the lone *node* that matters. A lone voter beside a drained node has that one on its roll.
+- So nothing new is recorded, and no rule of the state changes. The lone leader refuses `AddNodes`.
+- Growing on one machine only would keep `cluster up --nodes 1` growable. We left that out, since one node's folder can go back there too.
+- An operator's word at the upgrade of each one-node cluster would also cover copies that 0.8.0 made. It would stop every such upgrade, so those logs keep the five seconds of listening instead, in `voter/from_version_6.rs`.
+  A lone node at version 7 starts without that wait.
+
+## Whose folders they are
+
+`cluster-id` existed, as the third of three records. Alone it suffices if a lone voter *needs* it. The node writes it before `data/identity`, so a power cut leaves no lone voter with data and without the file.
+A log below version 6 is from before the file, and is adopted. That gives up what setup ids did for folders of 0.7.0, until a node's first start with a later release.
+
+The tests of foreign disks all passed at once, and proved less: the file now refused every disk before the recovery saw it. They now run without the file.
+
+## A slow read that was no regression
+
+`busy_voters_replace_a_slow_leader_at_their_first_try` failed with 504 ms of 500 for one seed, while reading and writing `cluster-id` were steps of their own. Each simulated step draws a random number, so all
+later delays had moved. The election did succeed at its first try, after 233 ms. One voter then missed a burst of thirty entries, and its log stood still for over half a second. The tests' settings compact
+after sixteen entries and send pieces of 1 KiB, which is the likely cause. The file is now read and written together with `identity`, which leaves the test's draws as they were. Another change of the draws can meet that case again.
