@@ -69,6 +69,22 @@ def test_a_table_is_no_list_of_ids(empty):
         empty.write(delete=pd.DataFrame({"id": ["a"]}))
 
 
+@pytest.mark.parametrize("value", [{"eq": {"id": "a"}}, {}, "a", b"a", bytearray(b"a")], ids=repr)
+def test_a_mapping_or_a_string_is_no_list(empty, value):
+    calls = [empty.write, empty.upload, empty.embed, empty.terms, empty.search_all]
+    calls += [lambda it, name=name: empty.write(**{name: it}) for name in ("delete", "patch")]
+    calls += [lambda it, name=name: empty.upload([], **{name: it}) for name in ("override", "bring_back")]
+    for call in calls:
+        with pytest.raises(TypeError, match="takes a"):
+            call(value)
+
+
+@pytest.mark.parametrize("parts", [{}, ""])
+def test_a_ranking_makes_no_list_of_a_filters_parts(empty, parts):
+    with pytest.raises(tideline.InvalidRequest, match="filter.and"):
+        empty.ranking(filter={"and": parts})
+
+
 @pytest.mark.parametrize("bound", [np.datetime64("2001-12"), np.datetime64("NaT", "D"), pd.NaT])
 def test_a_bound_that_is_no_one_day_is_refused(empty, bound):
     empty.add_attributes({"sent": "date"})

@@ -1,4 +1,4 @@
-"""The second token rule, which folds accents, beside the first."""
+"""The later token rules, which fold accents, beside the first."""
 
 import json
 import uuid
@@ -31,9 +31,9 @@ def ids(cases, **query):
     return "".join(sorted(hit.id for hit in cases.search(**query)))
 
 
-@pytest.fixture(scope="module")
-def folded(cluster):
-    return filled(cluster)
+@pytest.fixture(scope="module", params=[2, 3])
+def folded(cluster, request):
+    return filled(cluster, token_rule=request.param)
 
 
 @pytest.mark.parametrize(
@@ -99,7 +99,7 @@ def test_a_put_that_names_no_rule_fits_either(cluster):
         cluster.client().create_collection("fourth", token_rule=4)
 
 
-@pytest.mark.parametrize("rule, found", [(1, "b"), (2, "ab")])
+@pytest.mark.parametrize("rule, found", [(1, "b"), (2, "ab"), (3, "ab")])
 def test_receipts_archives_and_restores_keep_the_rule(cluster, rule, found):
     cases = filled(cluster, token_rule=rule)
     Path("terms.txt").write_text("muñoz\nsubject:jos*")
@@ -115,7 +115,7 @@ def test_receipts_archives_and_restores_keep_the_rule(cluster, rule, found):
     receipt = cases.search(text="jose").receipt
     assert receipt["scoring"] == rule
     with pytest.raises(tideline.InvalidRequest, match="signature"):
-        cluster.client().rerun(receipt | {"scoring": 3 - rule})
+        cluster.client().rerun(receipt | {"scoring": rule % 3 + 1})
 
     cluster.run("collection", "drop", cases.name, "--yes")
     cluster.run("restore", cases.name, "--archive=archive")
@@ -124,7 +124,7 @@ def test_receipts_archives_and_restores_keep_the_rule(cluster, rule, found):
 
     [path] = Path("archive").rglob("manifest.json")
     manifest = json.loads(path.read_text())
-    manifest["seal"]["settings"]["token_rule"] = 3 - rule
+    manifest["seal"]["settings"]["token_rule"] = rule % 3 + 1
     path.write_text(json.dumps(manifest))
     assert "signature" in cluster.refuse(*verify)
 

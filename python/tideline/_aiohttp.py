@@ -62,7 +62,7 @@ class AsyncIo:
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout_s: float
     ) -> tuple[int, Mapping[str, str], bytes]:
         timeout = aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S)
-        # The path is escaped already. Normalised again, the id `..` would be a step up.
+        # The path is escaped already. Normalised again, a name in it could become another.
         address = yarl.URL(url, encoded=True)
         body = io.BytesIO(content) if content and len(content) > LARGEST_PLAIN_BODY else content
         with _own_errors(url):

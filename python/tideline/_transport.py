@@ -12,15 +12,14 @@ import uuid
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
-from functools import cache, lru_cache
+from functools import cache
 from itertools import chain
 from typing import Any, Self
-from urllib.parse import quote
 
 import numpy as np
 
 from ._io import BlockingIo, Io, finish
-from .errors import BY_CODE, Conflict, Error, Incomplete, NoAnswer, NotSent, OutcomeUnknown
+from .errors import BY_CODE, Conflict, Error, Incomplete, InvalidRequest, NoAnswer, NotSent, OutcomeUnknown
 
 DEFAULT_URL = "http://127.0.0.1:7700"
 #: It stands for a vector within `encoded`. It never leaves this process, so no text has it.
@@ -136,6 +135,11 @@ class Transport:
             unknown.idempotency_key = (body or {}).get("idempotency_key")
             raise unknown from last
 
+    async def perform(self, method: str, path: str, body: Mapping[str, Any] | None = None) -> None:
+        """A change that is never sent twice, and has nothing to return."""
+        if await self.change(method, path, body, repeatable=False) != {}:
+            raise OutcomeUnknown(f"the answer to {method} {path} is that of another request")
+
     async def _send_with_retries(
         self,
         method: str,
@@ -211,6 +215,8 @@ class Transport:
             self._nodes.has_connected = True
             raise
         self._nodes.has_connected = True
+        if 300 <= status < 400:
+            raise InvalidRequest(f"{url} redirects with status {status}; give a URL that needs no redirect")
         try:
             answer = json.loads(reply)
             if status == 200:
@@ -251,12 +257,6 @@ def _one_line(name: str) -> str:
     if name != name.strip() or any(character < " " or character == "\x7f" for character in name):
         raise ValueError(f"the name {name!r} has a control character, or a blank at one end")
     return name
-
-
-@lru_cache
-def path_of(*segments: str) -> str:
-    """Dots are escaped too, or the id `..` would be read as a step up."""
-    return "/v1/" + "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
 
 
 def given(**fields: Any) -> dict[str, Any]:

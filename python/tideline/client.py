@@ -6,7 +6,8 @@ from collections.abc import Mapping, Sequence
 from datetime import datetime
 from typing import Any, Literal, Self
 
-from ._transport import Transport, given, path_of
+from ._paths import named, path_of
+from ._transport import Transport, given
 from .collection import AsyncCollection, AttributeKind
 from .reports import Explanation, TermReport
 from .results import Answer, Receipt
@@ -55,11 +56,11 @@ class Calls:
         """
         body = given(role=role, collections=collections, scopes=scopes, filter=filter, may_patch=may_patch)
         body |= given(weight=weight, expires_at=expires_at)
-        await self._transport.change("PUT", path_of("grants", group), body, repeatable=False)
+        await self._transport.perform("PUT", named("group", "grants", group), body)
 
     async def revoke_grant(self, group: str) -> None:
         """Never sent twice: the second might revoke a new grant."""
-        await self._transport.change("DELETE", path_of("grants", group), None, repeatable=False)
+        await self._transport.perform("DELETE", named("group", "grants", group))
 
     async def grants(self) -> list[dict[str, Any]]:
         return list((await self._transport.read("GET", path_of("grants")))["grants"])
@@ -95,7 +96,7 @@ class Calls:
 
     async def drop_collection(self, name: str) -> None:
         """Never sent twice: the second might drop a new collection of the same name."""
-        await self._transport.change("DELETE", path_of("collections", name), None, repeatable=False)
+        await self._transport.perform("DELETE", path_of("collections", name))
 
     async def rerun(self, receipt: Receipt, *, timeout_ms: int | None = None) -> Answer:
         """The answer that came with `receipt`, computed again and checked against it."""
@@ -121,7 +122,7 @@ class Calls:
 
     async def cancel(self, request_id: str) -> None:
         """Ends the search of that name with `Incomplete`. Raises `NotFound` if none is running."""
-        await self._transport.read("DELETE", path_of("searches", request_id))
+        await self._transport.read("DELETE", named("request_id", "searches", request_id))
 
     async def cluster(self) -> dict[str, Any]:
         return dict(await self._transport.read("GET", path_of("cluster")))

@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._documents import OWN_FIELDS, batches, columns, copied, document_body, last_records, packed
-from ._transport import Transport, encoded, given, path_of
+from ._paths import named, path_of, query_of
+from ._transport import Transport, encoded, given
 from ._upload import Upload
 from .errors import Error, InvalidRequest, TooLarge
 from .history import Change
@@ -116,7 +117,9 @@ class AsyncCollection:
         Each patch has an `id` and the fields of an `Edit`. With `if_unchanged_since`, it raises `Conflict`
         if a write after that snapshot has changed one of the ids. So 0 means that they never existed.
         """
+        _require_list("`upsert` takes a list of documents", upsert)
         _require_list("`delete` takes a list of ids", delete)
+        _require_list("`patch` takes a list of patches", patch)
         documents = [document_body(record) for record in upsert]
         changes = {"upsert": documents, "patch": [copied(each) for each in patch], "delete": list(delete)}
         body = changes | given(if_unchanged_since=if_unchanged_since)
@@ -160,9 +163,10 @@ class AsyncCollection:
         one, embeds each that has a text and no vector. With `replace` and `reembed`, it also embeds those
         whose documents have one. Each batch is atomic, but the whole is not.
         """
-        for name, words in {"bring_back": bring_back, "override": override}.items():
-            if isinstance(words, str):
-                raise TypeError(f'`{name}` takes a list, such as ["{words}"]')
+        _require_list("`bring_back` takes a list, such as ['deleted']", bring_back)
+        _require_list("`override` takes a list of attributes", override)
+        if not columns(documents):
+            _require_list("`upload` takes a table, or a list of documents", documents)
         described, names = await self.describe(), columns(documents)
         if embed and not described.get("model"):
             raise InvalidRequest("the collection was made without a `model`, so give a vector")
@@ -223,6 +227,7 @@ class AsyncCollection:
 
         They are sent in batches of up to a thousand, each of which has `timeout_ms` to end.
         """
+        _require_list("`search_all` takes a list of searches", searches)
         bodies = [_search_body(given(**search)) for search in searches]
         answers: list[Answer] = []
         size = SEARCHES_PER_CALL
@@ -295,27 +300,30 @@ class AsyncCollection:
         return TermReport.from_json(await self._transport.read("POST", self._path("terms"), body))
 
     async def document(self, id: str, *, snapshot: int | None = None) -> Document:
-        path = self._path("documents", id) + ("" if snapshot is None else f"?snapshot={snapshot:d}")
+        path = self._path("documents") + query_of(id=id, snapshot=snapshot)
         return Document.from_json(await self._transport.read("GET", path))
 
     async def history(self, id: str) -> list[Change]:
         """Who changed the document and when, newest first."""
         changes: list[Change] = []
-        query = "?limit=1000"
+        before = None
         while True:
-            page = await self._transport.read("GET", self._path("documents", id, "history") + query)
+            path = self._path("document-history") + query_of(id=id, limit=1000, before=before)
+            page = await self._transport.read("GET", path)
             changes += map(Change.from_json, page["changes"])
-            if "before" not in page:
+            if (before := page.get("before")) is None:
                 return changes
-            query = f"?limit=1000&before={page['before']}"
 
     async def place_hold(self, label: str, *, scope: str | int | bool | None = None) -> None:
         """Forbids dropping the collection, and purging from it, or only from one `scope`."""
-        await self._transport.change("PUT", self._path("holds", label), given(scope=scope), repeatable=False)
+        await self._transport.perform("PUT", self._hold(label), given(scope=scope))
 
     async def release_hold(self, label: str) -> None:
         """Never sent twice: the second might release a new hold with the same label."""
-        await self._transport.change("DELETE", self._path("holds", label), None, repeatable=False)
+        await self._transport.perform("DELETE", self._hold(label))
+
+    def _hold(self, label: str) -> str:
+        return named("label", "collections", self.name, "holds", label)
 
     def _describe_blocking(self) -> Mapping[str, Any]:
         return dict(self._transport.get_blocking(self._path()))
@@ -329,7 +337,7 @@ class AsyncCollection:
                 return {**filter, "not": await self._without_sentences(inner)}
             case {"related": {"to": inner, **rest}} if isinstance(inner, Mapping):
                 return {**filter, "related": rest | {"to": await self._without_sentences(inner)}}
-        lists = filter.keys() & {"and", "or"}
+        lists = [name for name in ("and", "or") if isinstance(filter.get(name), list)]
         return {
             **filter,
             **{name: [await self._without_sentences(it) for it in filter[name]] for name in lists},
@@ -342,9 +350,9 @@ class AsyncCollection:
 
 
 def _require_list(rule: str, value: object) -> None:
-    """To iterate over a string would give its letters, and over a table the names of its columns."""
-    if isinstance(value, str) or columns(value):
-        raise TypeError(f"{rule}, not one alone or a whole table")
+    """Iterating would give a string's letters, a mapping's keys, or the names of a table's columns."""
+    if isinstance(value, str | bytes | bytearray | memoryview | Mapping) or columns(value):
+        raise TypeError(f"{rule}, not one alone, a mapping or a whole table")
 
 
 def _search_body(body: dict[str, Any]) -> dict[str, Any]:

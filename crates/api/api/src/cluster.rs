@@ -180,6 +180,7 @@ pub struct NodeUsageBody {
     pub collection_bytes: BTreeMap<String, u64>,
 }
 
-/// An empty object, which answers a request that has nothing to return.
+/// An empty object, which answers a request that has nothing to return. Any other object answers another request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Done {}

@@ -37,10 +37,10 @@ pub struct CollectionSettings {
     /// be left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
-    /// How texts are turned into tokens. Rule 2 folds accents and rule 1 keeps them. Left out, it is
-    /// 2 for a new collection once every node supports that, and fits an existing collection of
-    /// either rule. A seal leaves it out for rule 1.
-    #[schema(value_type = Option<u32>, minimum = 1, maximum = 2)]
+    /// How texts are turned into tokens. Rule 3 folds accents and the variants of letters, rule 2 only accents, and
+    /// rule 1 neither. Left out, it is 3 for a new collection once every node supports that, and fits an existing
+    /// collection of any rule. A seal leaves it out for rule 1.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 3)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token_rule: Option<TokenRule>,
 }
@@ -116,7 +116,7 @@ pub struct CollectionBody {
     pub cluster_by: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
-    /// How texts are turned into tokens. Rule 2 folds accents and rule 1 keeps them.
+    /// How texts are turned into tokens. See `CollectionSettings`.
     #[schema(value_type = u32)]
     #[serde(default)]
     pub token_rule: TokenRule,

@@ -5,6 +5,7 @@
 //! that has already been scaled for `cosine` would be scaled twice.
 
 mod access;
+mod address;
 mod disclosure;
 mod failover;
 mod protocol;
@@ -385,8 +386,10 @@ impl Client {
     }
 
     fn request(&self, method: Method, segments: &[&str]) -> Request {
-        let mut url = self.node.clone();
-        url.path_segments_mut().expect("a URL with a host has a path").pop_if_empty().extend(segments);
+        let (url, refusal) = match address::url_of(&self.node, segments) {
+            Ok(url) => (url, None),
+            Err(refusal) => (self.node.clone(), Some(refusal)),
+        };
         let request =
             self.connections.for_next_request(&self.node).request(method, url).timeout(self.timeout);
         let request =
@@ -398,6 +401,7 @@ impl Client {
         let is_keyed = matches!(segments, ["v1", "collections", _, "write" | "load" | "patch"]);
         Request {
             builder,
+            refusal,
             witness: self.witness.clone(),
             in_doubt_since: self.in_doubt_since.filter(|_| is_keyed),
         }

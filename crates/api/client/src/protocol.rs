@@ -101,6 +101,7 @@ fn probe_url(node: &Url) -> Url {
 fn builder() -> ClientBuilder {
     reqwest::Client::builder()
         .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
         .pool_idle_timeout(KEEP_IDLE_FOR)
         .http2_keep_alive_interval(PING_AFTER)
         .http2_keep_alive_timeout(PING_TIMEOUT)

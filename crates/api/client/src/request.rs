@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use reqwest::header::LOCATION;
 use reqwest::{Body, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use tideline_api::{ErrorBody, POSITION_HEADER};
@@ -16,6 +17,8 @@ const RESENDS_IF_LATE: usize = 3;
 
 pub(crate) struct Request {
     pub builder: RequestBuilder,
+    /// Why it must not be sent, if it must not.
+    pub refusal: Option<Error>,
     pub witness: Arc<Witness>,
     /// The position and the time of an earlier try that may have taken effect.
     pub in_doubt_since: Option<(Place, Instant)>,
@@ -44,7 +47,8 @@ impl Request {
 
     /// Fails unless the status is 200.
     pub async fn send(self) -> Result<Response> {
-        let Self { mut builder, witness, mut in_doubt_since } = self;
+        let Self { mut builder, refusal, witness, mut in_doubt_since } = self;
+        refusal.map_or(Ok(()), |it| Err(Failure::Refused(it)))?;
         let mut resends = 0..RESENDS_IF_LATE;
         loop {
             let copy = resends.next().and_then(|_| builder.try_clone());
@@ -54,6 +58,9 @@ impl Request {
             given.inspect(|&given| witness.note_answer(seen, given));
             if response.status() == StatusCode::OK {
                 return Ok(response);
+            }
+            if response.status().is_redirection() {
+                return Err(Failure::Refused(redirected(&response)));
             }
             let refusal: ErrorBody = response.json().await?;
             // A new collection of the same name doesn't know the first try's idempotency key.
@@ -72,4 +79,13 @@ impl Request {
             builder = copy;
         }
     }
+}
+
+/// No node redirects. To follow could change the method, or take the body to someone else.
+fn redirected(response: &Response) -> Error {
+    let (origin, status) = (response.url().origin().ascii_serialization(), response.status().as_u16());
+    let target = response.headers().get(LOCATION).and_then(|it| it.to_str().ok()).unwrap_or("another URL");
+    Error::invalid(format!(
+        "{origin} redirects to {target} with status {status}; give a URL that needs no redirect"
+    ))
 }

@@ -228,6 +228,7 @@ async fn answer(
         move |frame: &Frame<Bytes>| stranger.note_body_taken(frame.data_ref().map_or(0, Bytes::len) as u64);
     let mut request = request.map(|body| body.inspect_frame(note_taken));
     request.extensions_mut().insert(streams.clone());
+    super::names::move_into_path(&mut request);
     let Ok(mut response) = tokio::select! {
         biased;
         response = router.call(request) => response,

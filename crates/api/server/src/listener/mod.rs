@@ -4,6 +4,7 @@
 mod buffers;
 mod connection;
 mod intake;
+mod names;
 mod socket;
 mod stranger;
 mod streams;
@@ -38,6 +39,7 @@ pub(crate) use buffers::keep_until_read;
 use connection::Connection;
 pub(crate) use connection::ThreadWait;
 use intake::RequestMemory;
+pub(crate) use names::{NAMES_IN_QUERIES, describe_names_in_queries};
 pub(crate) use streams::{Streams, reserve_read_ahead};
 
 /// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the

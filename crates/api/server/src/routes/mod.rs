@@ -34,7 +34,7 @@ use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::{Method, Uri};
 use axum::response::Response;
-use axum::routing::get;
+use axum::routing::{get, on};
 use axum::{Router, middleware};
 use tideline_api::{Bounds, ErrorBody, RelatedBody, SimilarBody, nearest};
 use tideline_model::{Error, ErrorCode};
@@ -47,6 +47,7 @@ use utoipa_axum::routes;
 
 use crate::App;
 use crate::auth::{authorize, header_parameters, refuse_unrouted};
+use crate::listener::{NAMES_IN_QUERIES, describe_names_in_queries};
 use crate::observe::observe;
 use crate::reply::{encoded, to_json};
 
@@ -132,6 +133,7 @@ pub fn router(app: Arc<App>) -> Router {
     describe_errors(&mut description);
     describe_keys(&mut description);
     describe_headers(&mut description);
+    describe_names_in_queries(&mut description);
     let patterns: Arc<[String]> = description.paths.paths.keys().cloned().collect();
     // It needs no key, so all who ask share one copy.
     let description = Bytes::from(to_json(&defaults::in_words(&description)));
@@ -139,12 +141,21 @@ pub fn router(app: Arc<App>) -> Router {
         .route("/openapi.json", get(move || async move { encoded(description) }))
         .route_layer(middleware::from_fn_with_state(app.clone(), authorize))
         .merge(console::router())
+        .merge(without_names())
         .method_not_allowed_fallback(|app, method, uri, request| {
             refuse(app, request, wrong_method(method, uri))
         })
         .fallback(move |app, uri, request| refuse(app, request, unknown_route(uri, &patterns)))
         .layer(middleware::from_fn_with_state(app.clone(), observe))
         .with_state(app)
+}
+
+/// Refuses what is left of the routes with a name in the query, once the listener has moved each name into its path.
+fn without_names() -> Router<Arc<App>> {
+    NAMES_IN_QUERIES.into_iter().fold(Router::new(), |router, (route, name, methods)| {
+        let error = Error::invalid(format!("{name}: give it once, in the query or at the end of the path"));
+        router.route(route, on(methods, |app, request| refuse(app, request, error)))
+    })
 }
 
 fn describe_errors(description: &mut openapi::OpenApi) {

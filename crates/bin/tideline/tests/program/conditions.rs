@@ -78,8 +78,8 @@ async fn a_condition_is_part_of_the_body_that_an_idempotency_key_names() {
     let first = commit(&serve, "write", body(json!(0))).await;
     commit(&serve, "purge", json!({"ids": ["a"]})).await;
     assert_eq!(commit(&serve, "write", body(json!(0))).await, first);
-    for other in [json!(first), Value::Null] {
-        let raw = post(&serve, "write", body(other)).await;
+    for other in [body(json!(first)), json!({"upsert": [{"id": "a"}], "idempotency_key": "k"})] {
+        let raw = post(&serve, "write", other).await;
         assert_eq!((raw.status, &raw.body["error"]["ids"]), (409, &Value::Null));
     }
 }

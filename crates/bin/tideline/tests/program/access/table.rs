@@ -53,6 +53,8 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 333 33 3 3 33", "GET /v1/grants"),
     ("111 3y 33y 333 33 3 3 33", "PUT /v1/grants/{group}"),
     ("111 3y 33y 333 33 3 3 33", "DELETE /v1/grants/{group}"),
+    ("111 3y 33y 333 33 3 3 33", "PUT /v1/grants?group=a/b"),
+    ("111 3y 33y 333 33 3 3 33", "DELETE /v1/grants?group=a/b"),
     ("111 3y 33y 333 33 3 3 33", "GET /v1/keys"),
     ("111 3y 33y 333 33 3 3 33", "PUT /v1/keys/{key}"),
     ("111 3y 33y 333 33 3 3 33", "DELETE /v1/keys/{key}"),
@@ -77,6 +79,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 3yy 3yy 3y 3 3 33", "POST /v1/collections/{name}/load"),
     ("111 3y 3yy 3yy 3y 3 3 yy", "POST /v1/collections/{name}/patch"),
     ("111 yy yyy yyy yy y y yy", "DELETE /v1/searches/{request_id}"),
+    ("111 yy yyy yyy yy y y yy", "DELETE /v1/searches?request_id=a/b"),
     // `access_filter.rs` tests which receipts a key may rerun.
     ("111 yy yyy yyy yy y y yy", "POST /v1/rerun"),
     ("111 yy yyy yyy yy y y yy", "GET /v1/signers"),
@@ -85,12 +88,16 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/purge/preview"),
     ("111 3y 33y 33y 33 3 3 33", "PUT /v1/collections/{name}/holds/{label}"),
     ("111 3y 33y 33y 33 3 3 33", "DELETE /v1/collections/{name}/holds/{label}"),
+    ("111 3y 33y 33y 33 3 3 33", "PUT /v1/collections/{name}/holds?label=.."),
+    ("111 3y 33y 33y 33 3 3 33", "DELETE /v1/collections/{name}/holds?label=.."),
     ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/seal"),
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/seal/files"),
     ("111 3y 33y 33y 33 3 3 33", "GET /v1/collections/{name}/history"),
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/plan"),
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/page"),
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/run"),
+    ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/ending"),
+    ("111 yy yyy yyy yy y y yy", "GET /v1/backup/dropped"),
     ("111 3y 33y 333 33 3 3 33", "PUT /v1/collections/{name}/restore"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/restore"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/restore/blocks"),
@@ -133,7 +140,8 @@ fn routes_in(description: &Value) -> BTreeSet<String> {
 async fn every_route_answers_every_kind_of_key_as_the_table_says() {
     let secure = SecureCluster::start(3).await;
     let routes = routes_in(&secure.ok("", "GET /openapi.json", json!({})).await);
-    let rows: BTreeSet<String> = TABLE.iter().map(|(_, route)| route.to_string()).collect();
+    let rows: BTreeSet<String> =
+        TABLE.iter().map(|(_, route)| route.split('?').next().unwrap().to_owned()).collect();
     assert_eq!(routes.symmetric_difference(&rows).collect::<Vec<_>>(), [""; 0], "each route needs a row");
 
     let mut secrets = Vec::new();
