@@ -8,6 +8,7 @@ import pytest
 import tideline
 from support import PROGRAM, TIMEOUT_S, Cluster, reserved_port
 from test_archive_ahead import forget_places, put_back, restart
+from test_console import visit  # noqa: F401
 from test_forced_recovery import force_without
 from test_runbook import load
 
@@ -58,6 +59,20 @@ def test_no_client_that_has_seen_a_lost_write_is_served_or_given_its_number(copi
     assert fresh.ranking().count == 2 + later_writes
     forget_places()
     cluster.run("search", "cases", "price")
+
+
+def test_the_console_stays_a_witness_when_an_earlier_answer_comes_last(copied, visit):  # noqa: F811
+    cluster, _ = copied
+    page = visit(cluster)
+    call = "import('/console/api.js').then(api => api.call('/v1/collections'))"
+    call += ".then(() => 'served', error => error.message)"
+    assert page.evaluate(call) == "served"
+    log = ask(cluster, "0").headers[HEADER].split(".")[1]
+    overtaken = {"json": {}, "headers": {HEADER: f"1.{log}.{0:016}"}}
+    page.route("**/v1/collections", lambda route: route.fulfill(**overtaken), times=1)
+    assert [page.evaluate(call), page.evaluate(call)] == ["served", "served"]
+    restart(cluster, lambda: put_back(cluster))
+    assert all(LACKS in page.evaluate(call) for _ in range(2))
 
 
 def test_a_bare_number_is_a_witness_until_the_log_has_passed_it(copied):

@@ -21,8 +21,18 @@ function exactly(integer) {
   return JSON.rawJSON(String(integer));
 }
 
-// The last position of the log that the node has given. By it, the node refuses a change that arrives too late.
+// The highest place in the log that the node has given. By it, the node refuses a change that arrives too late, and
+// any request if it has itself gone back.
 let position = "0";
+
+// A place is a number, perhaps with the names of its log and its moment after dots. The node gives one of another log
+// only if that replaces the log of the one that was sent.
+function noteAnswer(sent, given) {
+  const logOf = (place) => place.split(".")[1];
+  const isLater = logOf(given) === logOf(position) ? parseInt(given) > parseInt(position) : logOf(sent) === logOf(position);
+  if (isLater) position = given;
+}
+
 const RESENDS_IF_LATE = 3;
 // A node ends a search after this long, unless it names another deadline. One that is silent for longer still has hung.
 const NODES_DEADLINE_MS = 30_000;
@@ -41,13 +51,14 @@ async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE) {
   };
   const response = await fetch(path, { method, headers, body: toJson(body), signal: limit }).catch(unanswered);
   const text = await response.text().catch(unanswered);
-  position = response.headers.get("tideline-position") ?? position;
+  const given = response.headers.get("tideline-position");
+  if (given) noteAnswer(headers["tideline-position"], given);
   if (response.ok) return { text, fingerprint: response.headers.get("tideline-fingerprint") };
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   if (response.status === 401 && !headers.authorization) throw new Error("This cluster needs an API key, or a sign-in.");
   const { message, code, position: newer } = fromJson(text).error;
   if (newer && resends > 0) {
-    position = String(newer);
+    if (!given) noteAnswer(headers["tideline-position"], String(newer));
     return exchange(method, path, body, signal, resends - 1);
   }
   throw Object.assign(new Error(message), { code });
