@@ -26,7 +26,7 @@ and its past, because no structure was ordered by document. A node shared its sh
 
 | fact | where it is recorded | what it replaces or allows |
 |---|---|---|
-| Which history a number belongs to | A random history id, drawn by each force or restore, with the number at which it forked. Answers carry it. | Skipping to numbers that a clock gave |
+| Which history a number belongs to | In the number: each force or restore skips to a random one. `Tideline-Position` also names the log and its leader epoch. | Skipping to numbers that a clock gave |
 | That a cluster was founded, and whether it may grow | The founding entry | Permits, setup ids, and listening for a former cluster |
 | The first answer of a load | Beside its idempotency key, or derived from what is | Judging a resend's records anew |
 | The root and monitor keys' hashes | The cluster state, changed by a command | Asking other nodes about configured keys |
@@ -58,7 +58,7 @@ The archive's manifest goes from version 3 to 4, and receipts from 2 to 3. Earli
 |---|---|
 | A salt for each version of a document, and the idempotency key in a request's digest | Runs, and so the hash chains |
 | That a collection was dropped or closed | A signed [ending](dropped-in-archives.md) beside its manifest, so that a restore doesn't bring it back |
-| History ids and their forks | Seals and receipts |
+| That a history goes back to a seal which may not list its lost snapshots | The seal's `vague_through` |
 | What a follower needs: shard counts, keys and grants if asked for, and which site may add to the archive | The manifest, and one index of the archive's collections |
 | Several collections, each with its history | One receipt |
 | The sentence and the model of a search by meaning | The receipt, as signed notes that a rerun ignores |

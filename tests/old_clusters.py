@@ -9,7 +9,7 @@ import tomllib
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from support import PROGRAM, ROOT, Cluster, eventually
+from support import PROGRAM, ROOT, Cluster, eventually, forget_places
 
 STAGED = ROOT / "tests/fixtures/staged"
 
@@ -38,6 +38,7 @@ def stopped_cluster(path):
                 return turn.bind((host, int(port) + 1)) is None
 
         eventually("the pack's ports", take_turn)
+        forget_places()
         yield Path("old").resolve()
 
 

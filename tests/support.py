@@ -50,6 +50,11 @@ def corpus(size):
     return records, dice.normal(size=(size, 8)).astype(np.float32)
 
 
+def forget_places():
+    """Lets the command line use a cluster that has been put back from a copy."""
+    shutil.rmtree(Path(os.environ["XDG_STATE_HOME"], "tideline/places"), ignore_errors=True)
+
+
 def eventually(what, probe):
     deadline = time.monotonic() + TIMEOUT_S
     while not (value := probe()):

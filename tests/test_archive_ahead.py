@@ -1,14 +1,12 @@
 """An archive that is ahead of its cluster, because the cluster's log has gone back since the backup."""
 
-import os
 import shutil
 import signal
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from support import TIMEOUT_S, Cluster, Proxy
+from support import TIMEOUT_S, Cluster, Proxy, forget_places
 from test_archives import Case
 from test_runbook import force_recovery, replace_disks
 
@@ -32,10 +30,6 @@ def restart(cluster, meanwhile):
 def put_back(cluster):
     shutil.rmtree(cluster.folder / "n1")
     shutil.copytree("earlier", cluster.folder / "n1")
-
-
-def forget_places():
-    shutil.rmtree(Path(os.environ["XDG_STATE_HOME"], "tideline/places"), ignore_errors=True)
 
 
 def go_back(cluster):
@@ -139,7 +133,7 @@ def test_no_new_cluster_uses_a_number_that_was_given_out_after_the_backup(case, 
                 ["first", "kept"],
                 ["first", "kept", f"{name}-0"],
             ]
-            assert max(lost) < new[0] < 2**53
+            assert min(abs(new[0] - number) for number in lost) > 10**5 and new[0] < 2**53
             lost += new
 
 

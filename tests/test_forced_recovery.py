@@ -87,7 +87,7 @@ def test_a_force_that_loses_a_restore_refuses_the_snapshots_after_it(own_cluster
     assert Case(own_cluster, "cases").found(lost) == "conflict"
 
 
-def test_a_restore_passes_the_numbers_of_a_cluster_that_was_restored_and_forced(own_cluster, tmp_path):
+def test_a_restore_avoids_the_numbers_of_a_cluster_that_was_restored_and_forced(own_cluster, tmp_path):
     with Cluster(tmp_path / "first", nodes=1) as first:
         load(first)
         Case(first, "cases").backup()
@@ -97,7 +97,7 @@ def test_a_restore_passes_the_numbers_of_a_cluster_that_was_restored_and_forced(
     with Cluster(tmp_path / "third", nodes=1) as third:
         third.run("restore", "--archive", "archive")
         assert Case(third, "cases").found(lost) == "snapshot_purged"
-        assert Case(third, "cases").write("new") > lost
+        assert abs(Case(third, "cases").write("new") - lost) > 10**5
 
 
 def test_a_force_that_loses_a_finished_split_keeps_the_history(tmp_path, monkeypatch):

@@ -6,8 +6,8 @@ import subprocess
 import pytest
 
 import tideline
-from support import PROGRAM, TIMEOUT_S, Cluster, reserved_port
-from test_archive_ahead import forget_places, put_back, restart
+from support import PROGRAM, TIMEOUT_S, Cluster, forget_places, reserved_port
+from test_archive_ahead import put_back, restart
 from test_console import visit  # noqa: F401
 from test_forced_recovery import force_without
 from test_runbook import load

@@ -28,4 +28,4 @@ The log can then pass them in two ways:
 
 No rule can close the second way. Take one disk or archive, and go on from it twice, losing all of the first history. If the clocks read the same both times, the rule has the same input, and gives out the same numbers.
 A margin or a count of lineages is part of that rule. A random skip only makes the overlap unlikely. It would also put the second history below the first half of the time, on right clocks too, where the present rule is sure.
-`a_skip_passes_a_lost_one_whose_clock_was_fast` is expected to fail.
+Release 0.9.0 [draws the skip all the same](../../a-number-names-its-history.md#the-skip).

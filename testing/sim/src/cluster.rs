@@ -84,9 +84,8 @@ impl Cluster {
             let port = self.network.port(id);
             let seeds = self.seeds.clone();
             let seed = self.rng.next_u64();
-            let now_ms = self.now_ms;
             self.machine(id).is_asked_to_found = self.asks_to_found && id == NodeId(1);
-            self.machine(id).start(port, seeds, seed, now_ms);
+            self.machine(id).start(port, seeds, seed);
         }
     }
 

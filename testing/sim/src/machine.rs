@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tideline_model::NodeId;
 use tideline_node::{Config, Node, Settings};
@@ -13,9 +13,6 @@ use tideline_state::NodeSpec;
 use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
 
 use crate::port::Port;
-
-/// The time of day at which every run begins, counted from 1970.
-const BEGINS_MS: u64 = 1_800_000_000_000;
 
 pub struct Machine {
     pub spec: NodeSpec,
@@ -68,7 +65,7 @@ impl Machine {
         }
     }
 
-    pub fn start(&mut self, port: Port, seeds: BTreeMap<NodeId, String>, seed: u64, now_ms: u64) {
+    pub fn start(&mut self, port: Port, seeds: BTreeMap<NodeId, String>, seed: u64) {
         let runtime = Builder::new_current_thread()
             .enable_time()
             .start_paused(true)
@@ -101,10 +98,7 @@ impl Machine {
         let env = Env::simulated(Arc::new(self.disk.clone()), seed);
         env.memory.set_limit(self.memory_limit_bytes);
         let port = Arc::new(port);
-        // An eighth of the processes start with a clock that was never set.
-        let shown_ms = if (seed >> 24).is_multiple_of(8) { 0 } else { BEGINS_MS + now_ms };
-        let now = SystemTime::UNIX_EPOCH + Duration::from_millis(shown_ms);
-        let node = runtime.block_on(async { Node::start(env.with_time_of_day(now), port.clone(), config) });
+        let node = runtime.block_on(async { Node::start(env, port.clone(), config) });
         self.process = Some(Process { runtime, node, port });
     }
 

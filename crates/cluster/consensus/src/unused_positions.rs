@@ -1,55 +1,61 @@
 //! Where a log goes on after a force or a restore, which can't know how far the lost history got.
 //!
-//! It skips to the time of day, counted in steps that are shorter than any command takes. So no log is ever ahead of
-//! the clock, however often it has skipped, and the next skip passes them all.
-
-use std::time::{Duration, SystemTime};
+//! It skips to a random position, so a number's leading digits name its history, and no clock is read. The lost history
+//! may have begun with such a skip from the very same state. The two then share a number only if their draws are closer
+//! than they are long: for a hundred million commands each, about twice in a million times.
 
 use tideline_model::Snapshot;
+use tideline_state::ClusterState;
 
-const TIME_PER_POSITION: Duration = Duration::from_micros(10);
-/// The beginning of 2025. A clock that shows less is wrong.
-const EARLIEST: u64 = 173_568_960_000_000;
-/// However wrong a clock is, numbers stay well within those that JavaScript and an archive's names can hold.
-const LATEST: u128 = 1 << 52;
-/// No history has this many commands.
-const LONGEST_HISTORY: u64 = 1_000_000_000_000;
+/// A draw takes at most one of so many shares of the room that is left, so that the room never runs out.
+const SHARES: u64 = 8;
+/// Beyond the end of the room numbers still stay exact in JavaScript.
+const LEAST_SHARE: u64 = 1 << 36;
+/// A draw leaves out the first of so many parts of its share, in which a history without a skip would go on.
+const PARTS: u64 = 256;
 
 /// A position beyond so many lost `histories`, which went on from `known` one after another.
-/// If the clock is plainly wrong, this can only assume that none of them had a right one.
-pub fn position_beyond(known: Snapshot, histories: u32, now: SystemTime) -> Snapshot {
-    let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let by_clock = (time.as_micros() / TIME_PER_POSITION.as_micros()).min(LATEST) as u64;
-    let by_count = known.0.saturating_add(u64::from(histories) * LONGEST_HISTORY);
-    Snapshot(if by_clock > known.0.max(EARLIEST) { by_clock } else { by_count })
+pub fn position_beyond(known: Snapshot, histories: u32, random: u64) -> Snapshot {
+    let room = ClusterState::DRAWN_POSITIONS;
+    let share = |from: u64| (room.end.0.saturating_sub(from) / SHARES).max(LEAST_SHARE);
+    let from = (1..histories).fold(known.max(room.start).0, |from, _| from + share(from));
+    let gap = share(from) / PARTS;
+    Snapshot(from + gap + random % (share(from) - gap))
 }
 
 #[cfg(test)]
 mod tests {
+    use tideline_model::Digest;
+
     use super::*;
 
-    fn at(seconds: u64) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
-    }
+    const LONG_HISTORY: u64 = 100_000_000;
 
-    /// A known issue: see docs/known-issues.md.
-    #[test]
-    #[should_panic(expected = "lost numbers are still to come")]
-    fn a_skip_passes_a_lost_one_whose_clock_was_fast() {
-        let skip = |seconds: u64| position_beyond(Snapshot(50), 1, at(1_800_000_000 + seconds));
-        assert!(skip(1) > skip(20), "lost numbers are still to come");
+    fn randoms(count: u64) -> impl Iterator<Item = u64> {
+        (0..count).map(|it| u64::from_le_bytes(*Digest::of(&it.to_le_bytes()).0.first_chunk().unwrap()))
     }
 
     #[test]
-    fn a_skip_passes_all_earlier_ones_and_needs_no_clock_to_pass_a_plain_history() {
-        let (known, today) = (Snapshot(50), 1_800_000_000);
-        let restored = position_beyond(known, 1, at(today));
-        let forced = position_beyond(restored, 3, at(today + 1));
-        assert!(restored < forced && forced < position_beyond(known, 1, at(today + 2)));
-        for (known, wrong) in [(known, 0), (known, 60), (forced, today)] {
-            assert_eq!(position_beyond(known, 2, at(wrong)).0, known.0 + 2 * LONGEST_HISTORY);
+    fn skips_from_one_state_leave_room_for_a_long_history_after_each() {
+        let mut skips = Vec::from_iter(randoms(100).map(|it| position_beyond(Snapshot(50), 1, it).0));
+        skips.sort_unstable();
+        assert!(skips.windows(2).all(|pair| pair[1] - pair[0] > LONG_HISTORY));
+    }
+
+    #[test]
+    fn a_skip_passes_a_plain_history_and_the_lost_forces_that_it_knows_of() {
+        let by_a_clock_in_2050 = Snapshot(252_460_800_000_000);
+        assert!(position_beyond(Snapshot(50), 1, 0) > by_a_clock_in_2050);
+        for random in randoms(1000) {
+            let lost = position_beyond(Snapshot(50), 1, random);
+            assert!(position_beyond(lost, 1, 0).0 > lost.0 + LONG_HISTORY);
+            assert!(position_beyond(Snapshot(50), 2, 0).0 > lost.0 + LONG_HISTORY);
         }
-        let farthest = position_beyond(known, 1, at(1 << 50));
-        assert!(position_beyond(farthest, 256, at(today)).0 < 1 << 53);
+    }
+
+    #[test]
+    fn a_thousand_skips_stay_exact_in_javascript() {
+        let last = randoms(1000).fold(Snapshot(50), |known, it| position_beyond(known, 3, it));
+        assert!(last.0 < 1 << 53);
     }
 }

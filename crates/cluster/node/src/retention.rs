@@ -161,13 +161,12 @@ impl Node {
             cluster_state = self.log.read_index().await?;
         }
         // The restore then counts every number that its source may have given out since the backup as lost.
-        // It adds no count to an archive that is ahead of the clock, which could pass the limit on restored numbers.
-        let unused = position_beyond(origin.through, 0, self.env.time_of_day());
-        if is_new
-            && cluster_state.version() >= Version::V6
-            && !cluster_state.has_made(&origin)
-            && unused > cluster_state.position()
-        {
+        let is_apart = cluster_state.has_drawn() && cluster_state.position() > origin.through;
+        // A draw beyond the room could pass the limit on restored numbers.
+        let can_draw =
+            cluster_state.version() >= Version::V6 && origin.through < ClusterState::DRAWN_POSITIONS.end;
+        if is_new && can_draw && !is_apart && !cluster_state.has_made(&origin) {
+            let unused = position_beyond(origin.through.max(cluster_state.position()), 1, self.env.random());
             self.commit(Command::SkipPast(unused)).await?;
         }
         let seen = cluster_state.position();

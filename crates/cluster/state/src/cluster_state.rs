@@ -286,6 +286,12 @@ impl ClusterState {
                 format!("snapshot {asked} is of another history: this cluster has skipped that number");
             return Err(Error::new(ErrorCode::Conflict, message));
         }
+        // A lost history may have drawn higher numbers than this one as well as lower ones.
+        if self.has_drawn() && asked.0.saturating_sub(self.position.0) > u32::MAX.into() {
+            let code =
+                if collection.origin.is_some() { ErrorCode::SnapshotPurged } else { ErrorCode::Conflict };
+            return Err(Error::new(code, format!("snapshot {asked} is of another history")));
+        }
         if asked > self.position {
             return Err(Error::invalid(format!("snapshot {asked} doesn't exist yet")));
         }

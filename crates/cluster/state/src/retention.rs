@@ -146,8 +146,11 @@ impl ClusterState {
         let inherited = earlier.into_iter().flat_map(|origin| &origin.signers);
         // The numbers before this are those of its archive, or are from before it was made.
         let first_own = Snapshot(earlier.map_or(collection.id.0, |origin| origin.through.0) + 1);
+        // The skips of earlier releases are left out, since each restore made one.
+        let drawn = self.passed_over.iter().copied().filter(|it| it.1 >= Self::DRAWN_POSITIONS.start);
         let given_up = self
             .given_up_for(collection)
+            .chain(drawn)
             .map(|(first, last)| (first.max(first_own), last.min(self.position)));
         let mut lost = self.lost_snapshots(collection);
         lost.extend(given_up.filter(|(first, last)| first <= last));

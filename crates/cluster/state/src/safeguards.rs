@@ -3,6 +3,7 @@
 //! out snapshots, so their numbers are skipped.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tideline_model::{Lineage, NodeId, Snapshot, Version};
@@ -11,6 +12,15 @@ use crate::command::NewLineage;
 use crate::{ClusterState, Collection, Command, LeaderEpoch, Safeguard, SnapshotRange};
 
 impl ClusterState {
+    /// Where a force or a restore draws the position at which the log goes on. Up to release 0.8.0 it took that from
+    /// the time of day, which stays below this. An archive may have any number up to the end.
+    pub const DRAWN_POSITIONS: Range<Snapshot> = Snapshot(1 << 48)..Snapshot(1 << 50);
+
+    /// Whether this log goes on from a drawn position, so that no other history has its next numbers.
+    pub fn has_drawn(&self) -> bool {
+        self.position >= Self::DRAWN_POSITIONS.start
+    }
+
     /// Whether a recovery has been forced since the last confirmation. `lineage` is that of this state's log.
     pub fn awaits_confirmation(&self, safeguard: Safeguard, lineage: Lineage) -> bool {
         self.confirmed.get(&safeguard).is_some_and(|&confirmed| confirmed < lineage)

@@ -19,7 +19,6 @@ mod recent_searches;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
@@ -61,8 +60,6 @@ pub struct Env {
     /// Runs the CPU work of requests. Without one, that work runs on the threads for blocking work.
     scheduler: Option<Scheduler>,
     simulated: bool,
-    /// What the simulated clock showed at some instant.
-    clock: Option<(SystemTime, tokio::time::Instant)>,
     /// While this is true, simulated work waits as if every thread were busy.
     threads_are_taken: Arc<watch::Sender<bool>>,
     threads_are_prompt: Arc<AtomicBool>,
@@ -89,7 +86,6 @@ impl Env {
             rng,
             scheduler: None,
             simulated,
-            clock: None,
             threads_are_taken: Arc::default(),
             threads_are_prompt: Arc::default(),
         }
@@ -107,19 +103,6 @@ impl Env {
     /// Ends the delay of up to 39 ms that one call in 16 of simulated work has. It is for tests of shorter times.
     pub fn make_threads_prompt(&self) {
         self.threads_are_prompt.store(true, Relaxed);
-    }
-
-    /// Sets the simulated time of day, which otherwise stands still in 1970.
-    pub fn with_time_of_day(self, now: SystemTime) -> Self {
-        Self { clock: Some((now, tokio::time::Instant::now())), ..self }
-    }
-
-    pub fn time_of_day(&self) -> SystemTime {
-        match self.clock {
-            Some((shown, at)) => shown + at.elapsed(),
-            None if self.simulated => SystemTime::UNIX_EPOCH,
-            None => SystemTime::now(),
-        }
     }
 
     pub fn random(&self) -> u64 {

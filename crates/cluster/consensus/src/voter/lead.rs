@@ -182,7 +182,7 @@ impl Voter {
     fn opening(&self, raft: &Raft) -> Option<Command> {
         let leader_epoch = self.leader_epoch_in(raft.metrics().borrow_watched().current_term);
         let (lineage, cluster_state) = self.context.tail.whole();
-        let beyond = |lost| position_beyond(cluster_state.position(), lost, self.context.env.time_of_day());
+        let beyond = |lost| position_beyond(cluster_state.position(), lost, self.context.env.random());
         (cluster_state.moment().leader_epoch != Some(leader_epoch))
             .then(|| cluster_state.opening(leader_epoch, lineage, beyond))
     }

@@ -1003,19 +1003,23 @@ async fn going_on_without_an_absent_node_loses_nothing_and_stops_no_other() {
     assert!(cluster.logs().iter().all(|log| log.lineage() == Lineage(0)));
 }
 
-/// A known issue: see docs/known-issues.md. To the voters, this is a power cut after which every node is back.
+/// To the voters, this is a power cut after which every node is back. Only a client can tell them otherwise.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves without a write")]
-async fn machines_that_all_go_back_to_before_a_node_joined_serve_nothing_while_it_is_away() {
+async fn machines_that_all_go_back_to_before_a_node_joined_lack_the_place_of_its_client() {
     let mut cluster = named(3, 3, 0).await;
     let old = [1, 2, 3].map(|node| cluster.image(node));
     cluster.start(4);
     cluster.wait_ready().await;
     cluster.create(4, "late").await.unwrap();
+    let seen = cluster.log(4).cluster_state().place(cluster.log(4).lineage());
     (1..).zip(old).for_each(|(node, image)| cluster.put_back(node, image));
     cluster.cut_off(&[4]);
     cluster.start_all(1..=3);
-    cluster.expect_all_or_nothing(1, 2).await;
+    sleep(Duration::from_secs(10)).await;
+    for number in 0..=seen.position.0 {
+        cluster.create(1, &format!("other-{number}")).await.unwrap();
+        assert_eq!(cluster.log(1).cluster_state().locate(cluster.log(1).lineage(), seen), None);
+    }
 }
 
 #[tokio::test(start_paused = true)]

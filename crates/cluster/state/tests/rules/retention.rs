@@ -377,7 +377,21 @@ fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster
     assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a lost snapshot is answered");
 }
 
-/// The lost cluster was restored by a fast clock, so its numbers lie between those of two restores into this one.
+#[test]
+fn the_numbers_of_a_lost_history_are_refused_whether_it_drew_lower_ones_or_higher() {
+    let mut story = at_version_6(false);
+    story.create(Some(1), None).unwrap();
+    story.log(&Command::SkipPast(Snapshot(1 << 50))).unwrap();
+    story.log(&Command::Tick(1)).unwrap();
+    for lost in [1 << 49, 1 << 51].map(Snapshot) {
+        let code = story.state.snapshot_for(story.cases(), Some(lost)).map_err(|it| it.code);
+        assert_eq!(code, Err(ErrorCode::Conflict));
+    }
+    let sealed = story.state.origin_for(story.cases()).lost;
+    assert!(sealed.iter().any(|&(first, last)| (first..=last).contains(&Snapshot(1 << 49))));
+}
+
+/// The lost cluster's numbers lie between those of two restores into this one.
 #[test]
 fn the_numbers_that_a_later_restore_skips_are_refused() {
     let mut story = at_version_6(false);

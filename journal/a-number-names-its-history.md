@@ -1,0 +1,61 @@
+# A number names its history
+
+## The problem
+
+Three known issues of 0.8.0 had one cause: a position in the log was a bare number, and two histories can have the same one.
+
+- One node had 32 documents at position 50, and was then put back from a copy. A search with `Tideline-Position: 50` got status 200 and 2 documents,
+  and a write got a used number. The clients then adopted the lower position.
+- A force or a restore skipped to the time of day. With a clock that was behind that of a lost skip, the log walked into the lost numbers.
+- A seal from before version 4 doesn't list the snapshots that an earlier restore lost, so those were answered with other hits.
+
+## Can any system notice that all its machines went back?
+
+No. Copy all machines at noon. In one run they lose power at that moment. In the other they acknowledge a write, and then start from the copies, while each node that joined since
+is away. Every node reads the same disks, clocks and messages in both, so it acts alike, and in the first run it must serve. We looked for a hole in that:
+
+| idea | why it fails |
+|---|---|
+| Never serve after a power cut without an operator | It is a different product, and the operator who restored the copies would confirm. |
+| A clock | The outage can be as long as the lost stretch. |
+| A counter that can't go back, in a TPM or an object store | That is a machine which didn't go back. A node of the roll that is never put back does the same today. |
+
+So the argument stands, for a client that has seen nothing. But the runs do differ in one input: what a client that saw the write sends.
+[An earlier entry](bugs/log-and-replicas/bug-machines-that-all-go-back.md) dismissed that, because no client has a number for a hold. Since then every answer has had a position.
+
+## The header
+
+| option | outcome |
+|---|---|
+| Refuse a bare number that is ahead of the log | Kept for bare numbers. It stops working once the log has passed the number, and takes a new cluster at the same address for a rollback. |
+| A second header for the history | A program that repeats `Tideline-Position`, as the manual says, would get only the bare check. |
+| The cluster, lineage and leader epoch in the header | It shows a confined key each election. |
+| **The position and two digests** | Chosen. One names the cluster, plus the lineage, and the other the leader epoch together with the position. |
+
+- It stays bare until version 7, because a node of 0.8.0 takes anything else for an undated request.
+- A refusal repeats the request's header. So a program that only repeats the last answer's never adopts a lower place.
+- A place that the node's own state has costs two short hashes. Otherwise the node reads the log first. A search reads it anyway, so it is checked afterwards and pays no second round trip.
+- A place raises no alarm, since anyone with a key can make one up. A signed receipt could, but a node's stolen key would then stop the cluster, so that is not built.
+- The command line saves its place by address, and not by cluster. By cluster, a staging copy at another address would be refused for the writes of production.
+
+## The skip
+
+The plan was a random history id in each answer, which a request for a later snapshot would have to repeat. That breaks every program that pages by `snapshot` after a force or a restore,
+and adds a field to each request, receipt and seal. Drawing the *number* does the same with no field: its leading digits are the id.
+
+The price is fewer bits. A draw has a range of about 10^14, so two histories of 10^8 commands that were drawn from one state overlap about twice in a million times. The clock had no such risk while it was right, and a sure overlap when it was a little behind.
+It takes the loss of a history that itself began with a skip. A draw still surely passes a plain history, a skip of 0.8.0, and each lost force whose lineage the voters know.
+
+The other price is order: the later of two restores from one archive may get the lower numbers. Can a clock and a draw together keep both? Safety at equal clocks needs a spread R far above a history's length. Order between skips two seconds apart needs
+the numbers to rise by R in that time. A century then leaves R below 6 million within 2^53. So one must go, and nothing but two tests relied on the order. A number far beyond the log gets the same refusal as a skipped one.
+
+Each draw takes at most an eighth of the room below 2^50, which every release accepts in an archive. A restore draws nothing if the log has drawn already and is past the archive, so 5,000 restores take one draw.
+After about a hundred draws in one line of descent the range has shrunk to 7 × 10^10. From about there on an archive may be beyond the room, and its restore then skips only past its own numbers.
+
+## Old seals
+
+A search at a restored number up to `vague_through` asks the shards for the last write up to it, and is refused unless that is the number itself. Answers give out only such numbers, unless a request names another, or a write changed nothing.
+A rerun is exempt, since its receipt has the chain. The field is signed in later seals, or one more backup would launder the archive.
+
+Refusing those numbers in *every* restored history would need no field, and would also cover what 0.3.0 to 0.8.0 have restored and sealed anew. But it breaks each program that searches just before a write, to mend a case that needs a restore under 0.2.0 or earlier.
+Listing the gaps in `lost` would take a range for each write.

@@ -1,0 +1,40 @@
+"""No snapshot's number comes to mean other documents, whatever the clocks and the archive's age."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from support import ROOT, Cluster
+from test_archives import Case
+
+OLD = ROOT / "crates/bin/tideline/tests/fixtures/0.2"
+STOPPED_CLOCK = """
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    if (clock != CLOCK_REALTIME) return syscall(SYS_clock_gettime, clock, now);
+    *now = (struct timespec){NOW, 0};
+    return 0;
+}
+"""
+
+
+def restore(cluster, archive):
+    seal = json.loads(Path(archive, "cases/manifest.json").read_text())["seal"]
+    cluster.run("restore", "--archive", archive, "--signer", seal["signer"], "--replicas=1")
+    return Case(cluster, "cases")
+
+
+def test_two_restores_at_the_same_time_by_their_clocks_share_no_number(tmp_path, monkeypatch):
+    now = subprocess.check_output(["date", "+%s"], text=True).strip()
+    compile = ["cc", "-shared", "-fPIC", f"-DNOW={now}", "-xc", "-", "-o", "clock.so"]
+    subprocess.run(compile, input=STOPPED_CLOCK, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(Path("clock.so").resolve()))
+    with Cluster(tmp_path / "first", nodes=1) as first, Cluster(tmp_path / "second", nodes=1) as second:
+        lost, copy = restore(first, OLD / "archive"), restore(second, OLD / "archive")
+        number = lost.write("lost")
+        for later in range(20):
+            copy.write(f"later{later}")
+        assert copy.found(number) == "snapshot_purged"
