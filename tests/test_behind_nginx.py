@@ -7,6 +7,7 @@ import uuid
 from types import SimpleNamespace
 
 import pytest
+from playwright.sync_api import expect
 
 import tideline
 from browsing import search, shown
@@ -175,3 +176,8 @@ def test_the_console_opens_any_id(visit, cluster, nginx, documents):  # noqa: F8
             page.click(".hit")
         assert opened.value.json()["id"] == id
         page.keyboard.press("Escape")
+
+
+def test_the_console_follows_no_redirect(visit, cluster, nginx):  # noqa: F811
+    page = visit(SimpleNamespace(urls=[f"{nginx}/moving/"], key=cluster.key))
+    expect(page.locator("body")).to_contain_text("redirects")

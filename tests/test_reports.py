@@ -40,7 +40,7 @@ def test_the_term_report_counts_as_one_would_by_hand(cluster, mail):
     records, collection = mail
     searched = [record for record in records if record["custodian"] != "c1"]
     others = {"not": {"eq": {"custodian": "c1"}}}
-    report = collection.terms(TERMS, filter=others, families="family", split="custodian")
+    report = collection.terms(list(TERMS), filter=others, families="family", split="custodian")
     assert report.documents == len(searched)
     assert [*(term.counts for term in report.terms), report.total] == list(
         by_hand(records, searched, records)

@@ -49,7 +49,8 @@ async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE) {
     const inTime = limit.reason?.name === "TimeoutError" ? " in time" : "";
     throw new Error(`The node that served this page doesn't answer${inTime}. Any other node has the same console.`);
   };
-  const response = await fetch(path, { method, headers, body: toJson(body), signal: limit }).catch(unanswered);
+  const response = await fetch(path, { method, headers, body: toJson(body), signal: limit, redirect: "manual" }).catch(unanswered);
+  if (response.type === "opaqueredirect") throw new Error("A proxy redirects the console's requests. If it wants a sign-in, reload the page.");
   const text = await response.text().catch(unanswered);
   const given = response.headers.get("tideline-position");
   if (given) noteAnswer(headers["tideline-position"], given);
