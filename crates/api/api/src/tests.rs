@@ -56,7 +56,14 @@ fn strict_bounds_at_the_ends_of_the_integers_let_nothing_through() {
     assert!(range(r#"{"gt": 9223372036854775807}"#).is_empty());
     assert!(range(r#"{"lt": -9223372036854775808}"#).is_empty());
     assert_eq!(range(r#"{"gt": 1, "gte": 0, "lt": 9, "lte": 5}"#), 2..=5);
-    assert_eq!(range("{}"), i64::MIN..=i64::MAX);
+}
+
+#[test]
+fn a_range_without_bounds_is_refused_except_in_a_receipt() {
+    let request = || parse::<SearchRequest>(br#"{"filter": {"range": {"d": {}}}}"#).unwrap();
+    assert!(request().into_parts().is_err());
+    let (recorded, _) = request().into_parts_as(tideline_model::Syntax::Tideline).unwrap();
+    assert_eq!(recorded.filter, Some(Filter::Range { attribute: "d".into(), min: i64::MIN, max: i64::MAX }));
 }
 
 #[test]
