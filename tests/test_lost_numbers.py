@@ -38,3 +38,27 @@ def test_two_restores_at_the_same_time_by_their_clocks_share_no_number(tmp_path,
         for later in range(20):
             copy.write(f"later{later}")
         assert copy.found(number) == "snapshot_purged"
+
+
+def test_a_seal_from_before_version_4_answers_only_the_numbers_of_its_writes(tmp_path):
+    """Any other may be that of a write which an earlier restore lost. The second archive has a new seal."""
+    replies = [json.loads(line) for line in (OLD / "replies.jsonl").read_text().splitlines()]
+    for name, archive in [("first", OLD / "archive"), ("second", "archive")]:
+        with Cluster(tmp_path / name, nodes=1) as cluster:
+            case = restore(cluster, archive)
+            assert isinstance(case.found(75), list) and isinstance(case.found(79), list)
+            refusals = [it for it in range(75, 81) if case.found(it) == "snapshot_purged"]
+            assert refusals[-1] == 80 and len(refusals) > 1
+            for route, body in [
+                ("/search", {}),
+                ("/searches", {"searches": [{}]}),
+                ("/terms", {"terms": ["a"]}),
+            ]:
+                assert "the write before it is 79" in case.send("POST", route, body | {"snapshot": 80}).text
+            assert "the write before it is 79" in case.send("GET", "/documents/a?snapshot=80").text
+            rerun = cluster.http.post(f"{cluster.urls[0]}/v1/rerun", json={"receipt": replies[-1]["receipt"]})
+            assert rerun.json()["hits"] == replies[-1]["hits"]
+            new = case.write("new")
+            case.write("newer")
+            assert "new" in case.found(new)
+            case.backup()

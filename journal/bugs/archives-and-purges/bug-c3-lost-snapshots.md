@@ -14,4 +14,4 @@ its signed field `lost`. They are refused on any cluster.
 
 **What is left.** Seals from before version 4 don't say what was lost. Suppose that number 50 was a write which a restore lost, or else another collection's write, at which this one was searched.
 Both histories give the same archive. The first wants snapshot 50 refused, and the second wants it answered, so no cure exists.
-`a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster` is expected to fail. A rerun still notices, by its receipt's hash chain.
+A rerun still notices, by its receipt's hash chain. Release 0.9.0 [refuses both](../../a-number-names-its-history.md#old-seals).

@@ -126,6 +126,7 @@ impl RetentionClient {
             holds: BTreeSet::new(),
             hold_scopes: Default::default(),
             lost: Vec::new(),
+            vague_through: None,
         };
         this.requests.push_front(Request::Begin(spec, origin));
         this

@@ -122,6 +122,11 @@ pub struct Seal {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<u64>>)]
     pub lost: Vec<(Snapshot, Snapshot)>,
+    /// Up to this number the history was restored from a seal without a version, which may not have listed all
+    /// that was lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub vague_through: Option<Snapshot>,
     /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
@@ -410,6 +415,8 @@ impl Seal {
         let values = (version, self.settings.shards, self.settings.replicas, &self.ends, &self.files);
         let mut values = serde_json::to_vec(&values).expect("plain data");
         values.extend(self.scopes.iter().flat_map(|digest| format!("scopes={digest}").into_bytes()));
+        values
+            .extend(self.vague_through.iter().flat_map(|last| format!("vague_through={last}").into_bytes()));
         if !self.hold_scopes.is_empty() {
             values.extend(serde_json::to_vec(&self.hold_scopes).expect("plain data"));
         }

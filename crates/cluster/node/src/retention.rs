@@ -150,6 +150,9 @@ impl Node {
         } else if scope_chains.is_some() {
             self.log.require_version(Version::V6, "an archive with a secret for its receipts").await?;
         }
+        if origin.vague_through.is_some() {
+            self.log.require_version(Version::V7, "an archive that goes back to release 0.6.0").await?;
+        }
         self.keep_collection(&spec.name).await?;
         let mut cluster_state = self.log.read_index().await?;
         let existing = cluster_state.collection(&spec.name).ok().cloned();

@@ -45,6 +45,7 @@ impl Searcher {
             let mut shared = Coordinator::begin(self, &trace, collection, snapshot).await?;
             let is_unchecked = |it: &BatchedSearch| it.options.left_out.is_none();
             shared.check_snapshot(grant.as_ref().filter(|_| searches.iter().any(is_unchecked))).await?;
+            shared.require_known_snapshot().await?;
             shared.is_confined = grant.is_some();
             shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             while shared.known_chain.is_none() {

@@ -304,6 +304,7 @@ impl Searcher {
             coordinator.access_filter = access_filter;
             coordinator.is_rerun = is_rerun;
             coordinator.is_confined = grant.is_some();
+            coordinator.require_known_snapshot().await?;
             Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
@@ -336,6 +337,7 @@ impl Searcher {
         salvage: Option<&Salvage>,
     ) -> Result<ReportResult> {
         let (grant, left_out) = (options.grant.take(), options.left_out.take());
+        let is_rerun = options.is_rerun;
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let (asked, began) = (report.snapshot, self.log.cluster_state().position());
         let work = async {
@@ -345,6 +347,8 @@ impl Searcher {
                 Box::pin(Coordinator::begin(self, &trace, collection, report.snapshot)).await?;
             Box::pin(coordinator.confine(grant.as_ref(), left_out)).await?;
             coordinator.salvage = salvage;
+            coordinator.is_rerun = is_rerun;
+            coordinator.require_known_snapshot().await?;
             loop {
                 match Box::pin(coordinator.report(report.clone())).await {
                     Ok(result) => return Ok(result),
@@ -364,7 +368,11 @@ impl Searcher {
         snapshot: Option<Snapshot>,
     ) -> Result<(Snapshot, Option<Document>)> {
         let trace = Trace::default();
-        let work = async { Coordinator::begin(self, &trace, collection, snapshot).await?.document(id).await };
+        let work = async {
+            let mut coordinator = Coordinator::begin(self, &trace, collection, snapshot).await?;
+            coordinator.require_known_snapshot().await?;
+            coordinator.document(id).await
+        };
         let began = self.log.cluster_state().position();
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, snapshot, began)));
         self.supervise(&trace, Options::default(), Box::pin(work)).await

@@ -53,9 +53,37 @@ impl Coordinator<'_> {
         if self.snapshot >= self.collection.last_write {
             return Ok(self.collection.chain);
         }
+        Ok(self.last_link().await?.unwrap_or_default().1)
+    }
+
+    /// The last write up to the snapshot, and the chain after it.
+    async fn last_link(&self) -> Result<Option<(Snapshot, Digest)>> {
         let links =
             Box::pin(self.gather::<Option<(Snapshot, Digest)>>(&Task::Chain, self.every_shard())).await?;
-        Ok(links.into_values().flatten().max().unwrap_or_default().1)
+        Ok(links.into_values().flatten().max())
+    }
+
+    /// Refuses a number that a restore may have lost without a record. A rerun is checked by its receipt's chain instead.
+    pub async fn require_known_snapshot(&mut self) -> Result<()> {
+        let (asked, collection) = (self.snapshot, self.collection.clone());
+        let is_vague = !self.is_rerun && Some(asked) <= collection.vague_through();
+        let Some(origin) = collection.origin.as_ref().filter(|it| is_vague && asked > it.created) else {
+            return Ok(());
+        };
+        let mut write = Some(origin.last_write).filter(|&last| last <= asked);
+        while write.is_none() {
+            match self.last_link().await {
+                Ok(link) => write = Some(link.map_or(origin.created, |(number, _)| number)),
+                Err(failure) => self.follow_split(failure).await?,
+            }
+        }
+        let Some(write) = write.filter(|&write| write < asked) else { return Ok(()) };
+        let message = format!(
+            "snapshot {asked} is no write of {}, whose old archive doesn't say if a restore has lost one with that \
+             number: the write before it is {write}",
+            collection.name
+        );
+        Err(Error::new(ErrorCode::SnapshotPurged, message))
     }
 
     pub async fn salvaged(&self, query: ShardQuery, salvage: &Salvage) -> Result<Winners> {

@@ -169,6 +169,9 @@ pub struct Origin {
     /// The snapshots up to `through` that the archived collection had lost already.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<SnapshotRange>,
+    /// [`Collection::vague_through`] of the archived collection, from version 7 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vague_through: Option<Snapshot>,
 }
 
 pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;

@@ -163,6 +163,7 @@ impl ClusterState {
             holds: collection.holds.keys().cloned().collect(),
             hold_scopes: (*collection.hold_scopes).clone(),
             lost: if self.version >= Version::V4 { lost } else { Vec::new() },
+            vague_through: collection.vague_through().filter(|_| self.version >= Version::V7),
         }
     }
 

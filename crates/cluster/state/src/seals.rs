@@ -30,6 +30,14 @@ impl DroppedSeals {
 }
 
 impl Collection {
+    /// Up to this number its history comes from a seal that may be from before version 4, and so may not list the
+    /// snapshots that a restore has lost. Only the numbers of its own writes are surely none of those.
+    pub fn vague_through(&self) -> Option<Snapshot> {
+        let origin = self.origin.as_ref()?;
+        let was_restored_before_version_4 = self.lost.is_none();
+        if was_restored_before_version_4 { Some(origin.through) } else { origin.vague_through }
+    }
+
     /// Up to this write it may have been sealed without a record, by an earlier release or in another cluster.
     pub fn unrecorded_seals_through(&self) -> Snapshot {
         self.origin

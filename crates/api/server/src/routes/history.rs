@@ -35,7 +35,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
     let (key, cluster_state) = app.node.key_in_use().await?;
     let collection = cluster_state.collection(&name)?;
     collection.require_whole()?;
-    let Origin { created, last_write, through, chain, signers, holds, hold_scopes, lost } =
+    let Origin { created, last_write, through, chain, signers, holds, hold_scopes, lost, vague_through } =
         cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
@@ -48,6 +48,7 @@ pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult
         last_write,
         through,
         lost,
+        vague_through,
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
         hold_scopes: hold_scopes.into_iter().map(|(label, scope)| (label, scope.into())).collect(),
@@ -214,6 +215,7 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
             .filter_map(|it| Some((it.clone(), seal.hold_scopes.get(it)?.clone().into())))
             .collect(),
         lost: seal.lost.clone(),
+        vague_through: seal.version.map_or(Some(through), |_| seal.vague_through.min(Some(through))),
     })
 }
 

@@ -39,6 +39,7 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             holds: Default::default(),
             hold_scopes: Default::default(),
             lost: Default::default(),
+            vague_through: None,
         },
         Default::default(),
         None,

@@ -345,6 +345,7 @@ impl Cluster {
             hold_scopes: Default::default(),
             holds,
             lost,
+            vague_through: None,
         };
         let spec = CollectionSpec { name: name.into(), shards: Some(1), ..CollectionSpec::default() };
         let (sealed_by, key_ends) = Default::default();

@@ -171,6 +171,7 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
         hold_scopes: Default::default(),
         holds,
         lost,
+        vague_through: None,
     };
     let spec = wide_collection();
     cluster

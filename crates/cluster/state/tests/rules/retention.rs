@@ -43,6 +43,7 @@ fn origin() -> Origin {
         hold_scopes: Default::default(),
         holds,
         lost: Vec::new(),
+        vague_through: None,
     }
 }
 
@@ -362,10 +363,9 @@ fn an_undone_purge_whose_ids_are_forgotten_never_counts_as_repeated() {
     assert!(story.state.undone_purge(story.cases()).is_some());
 }
 
-/// A known issue: see docs/known-issues.md. The seal is the same as if nothing had been written at that number.
+/// The seal is the same as if nothing had been written at that number, so a search must ask the shards if it is a write's.
 #[test]
-#[should_panic(expected = "a lost snapshot is answered")]
-fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster() {
+fn a_snapshot_that_a_restore_lost_before_version_4_is_vague_in_another_cluster() {
     let mut story = Story::new();
     let origin = story.state.origin_for(story.cases());
     let lost = story.write_on(&[1, 2]).unwrap();
@@ -374,7 +374,7 @@ fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster
     story.state.snapshot_for(story.cases(), Some(lost)).unwrap_err();
     let mut other = Story::with_nodes([(0, 0); 4]);
     other.log(&beginning(&other, story.state.origin_for(story.cases()))).unwrap();
-    assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a lost snapshot is answered");
+    assert!(other.cases().last_write < lost && other.cases().vague_through() >= Some(lost));
 }
 
 #[test]
