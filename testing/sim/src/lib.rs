@@ -98,6 +98,8 @@ pub enum Scenario {
     AbsentWitness,
     /// The same, but an operator forces the voters on before the witness is back.
     LateWitness,
+    /// Every machine goes back whole, and only a client has seen the lost writes.
+    WitnessingClient,
     /// The logs and all marks go back, and a salvage must return every acknowledged write.
     LostLog,
     /// Documents have passages. Searches collapse, filter by `similar` and `_written`, and come in batches.
@@ -135,6 +137,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::FoundDisks => incidents::found_disks(seed),
         Scenario::AbsentWitness => incidents::absent_witness(seed),
         Scenario::LateWitness => incidents::late_witness(seed),
+        Scenario::WitnessingClient => incidents::witnessing_client(seed),
         Scenario::LostLog => incidents::lost_log(seed, None),
         Scenario::SplitsAndLostLog => incidents::lost_log(seed, Some(Splitter::new(rng))),
         Scenario::PowerCut => incidents::power_cut(seed, incidents::nothing),

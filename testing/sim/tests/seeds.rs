@@ -109,6 +109,11 @@ fn voters_that_go_back_whole_serve_nothing_while_the_witness_is_away() {
 }
 
 #[test]
+fn machines_that_all_go_back_serve_no_client_that_has_seen_more() {
+    pass_first_seeds(Scenario::WitnessingClient);
+}
+
+#[test]
 fn a_late_witness_stops_the_cluster_until_it_is_forced() {
     pass_first_seeds(Scenario::LateWitness);
 }

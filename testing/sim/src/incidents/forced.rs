@@ -79,7 +79,7 @@ pub fn late_witness(seed: u64) -> Outcome<Summary> {
 }
 
 /// Waits until every replica has every write, and returns how many writes the clients have recorded.
-fn last_writes_to_keep(run: &mut Run) -> Outcome<usize> {
+pub(super) fn last_writes_to_keep(run: &mut Run) -> Outcome<usize> {
     run.audit()?;
     run.pass(MARKING_MS)?;
     Ok(run.clients.record.writes.len())
@@ -97,7 +97,7 @@ fn require_majority_with_all_writes(run: &Run, voters: &[NodeId]) -> Outcome {
 }
 
 /// The clients would go on using any attributes that were added now, so they add none.
-fn write_in_vain(run: &mut Run) -> Outcome {
+pub(super) fn write_in_vain(run: &mut Run) -> Outcome {
     let before = run.clients.record.writes.len();
     run.clients.may_add_attributes = false;
     run.clients.resume();
@@ -107,7 +107,7 @@ fn write_in_vain(run: &mut Run) -> Outcome {
 }
 
 /// Switches every node off, and has the clients go on as if only the first `kept` writes had been made.
-fn give_up_writes(run: &mut Run, kept: usize) -> Outcome {
+pub(super) fn give_up_writes(run: &mut Run, kept: usize) -> Outcome {
     run.clients.hang_up();
     run.cluster.ids().into_iter().for_each(|id| run.take_away(id));
     let record = &mut run.clients.record;

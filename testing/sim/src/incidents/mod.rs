@@ -10,6 +10,7 @@ mod lost_log;
 mod outages;
 mod run;
 mod voters;
+mod witnessing_client;
 
 pub use disks::{absent_witness, foreign_disks};
 pub use forced::{found_disks, late_witness};
@@ -17,3 +18,4 @@ pub use founding::founding;
 pub use lost_log::lost_log;
 pub use outages::{begin_split, lost_zones, nothing, power_cut};
 pub use voters::{former_voters, shrinking};
+pub use witnessing_client::witnessing_client;
