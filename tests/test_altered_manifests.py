@@ -95,6 +95,7 @@ def test_a_change_to_what_the_cover_of_an_older_archive_signs_is_not_verified(tm
         lambda manifest: manifest["runs"][0].update(bytes=1),
         lambda manifest: manifest["seal"]["settings"].update(shards=7),
         lambda manifest: manifest["seal"]["settings"].update(replicas=2),
+        lambda manifest: manifest["seal"].update(vague_through=1),
         lambda manifest: manifest.pop("key_ends"),
         lambda manifest: manifest.pop("cover"),
         remove_cover,

@@ -56,7 +56,7 @@ const PLANS: [&[Step]; 6] =
 
 #[derive(Clone)]
 enum Request {
-    Begin(CollectionSpec, Origin),
+    Begin(CollectionSpec, Box<Origin>),
     Restore(Vec<(Snapshot, Write)>, Digest),
     /// A write and its index in `writes`, which is also its idempotency key.
     Write(Write, usize),
@@ -128,7 +128,7 @@ impl RetentionClient {
             lost: Vec::new(),
             vague_through: None,
         };
-        this.requests.push_front(Request::Begin(spec, origin));
+        this.requests.push_front(Request::Begin(spec, Box::new(origin)));
         this
     }
 
@@ -344,7 +344,7 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
     let options = Options::default();
     match request {
         Request::Begin(spec, origin) => {
-            node.begin_restore(spec, origin, Default::default(), None).await.map(|_| Reply::Done)
+            node.begin_restore(spec, *origin, Default::default(), None).await.map(|_| Reply::Done)
         }
         Request::Restore(writes, chain) => {
             replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)

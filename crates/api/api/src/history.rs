@@ -365,6 +365,7 @@ impl Seal {
                     || self.ends.is_some()
                     || self.scopes.is_some()
                     || self.files.is_some()
+                    || self.vague_through.is_some()
             }
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
             Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
