@@ -142,7 +142,7 @@ def test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks(lon
     case.ok("DELETE", "")
     for repeated in [[], ["b"], ["a3"], ["a"], ["a2", "c"]]:
         assert lone_node.refuse(*backup).strip().endswith(f"dropped ones: {case.name}")
-        lone_node.run("restore", "--archive", "archive")
+        lone_node.run("restore", case.name, "--archive", "archive")
         case.write("b")
         if repeated:
             case.purge(*repeated)
@@ -157,7 +157,7 @@ def test_a_purge_that_is_repeated_for_each_of_several_archives_ends_their_failur
     case, archives = Case(lone_node), ["archive", "offsite", "vault"]
 
     def repeat(archive, *purges):
-        lone_node.run("restore", "--archive", archive)
+        lone_node.run("restore", case.name, "--archive", archive)
         for ids in purges:
             case.purge(*ids)
         case.backup(archive)

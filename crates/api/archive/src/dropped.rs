@@ -22,7 +22,7 @@ pub async fn require_purges_of_dropped(nodes: &Failover, collection: &str, archi
     };
     match failure.code() {
         Some(ErrorCode::Conflict) => bail!(
-            "{failure}. Restore it, purge those documents again, back it up and drop it. Or move its folder out of the archive, \
+            "{failure}. Restore it by its name, purge those documents again, back it up and drop it. Or move its folder out of the archive, \
              as you must if the cluster doesn't know the purged ids: those from before its upgrade, or of another cluster"
         ),
         // The key may be for other collections, and a node from before version 6 doesn't know the question.

@@ -59,6 +59,6 @@ pub use plan::{Progress, with_retries};
 pub use reader::{Reader, RunSummary, Unchecked};
 pub use refill::restore_lost_shard;
 pub use restore::{RestoreOptions, RestoreSummary, restore};
-pub use store::Archive;
+pub use store::{Archive, is_of_store};
 pub use trust::Trust;
 pub use verify::verify;

@@ -352,6 +352,11 @@ impl Archive {
     }
 }
 
+/// Whether an operation has failed because the archive's store did.
+pub fn is_of_store(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| cause.is::<object_store::Error>())
+}
+
 /// This takes two steps, so that a put which is given up during a slow write leaves no file.
 async fn put_in_folder(file: PathBuf, bytes: PutPayload) -> Result<()> {
     let write = move || folder::draft(&file, bytes.as_ref()).map(|draft| (draft, file));

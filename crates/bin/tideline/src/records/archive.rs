@@ -88,7 +88,7 @@ pub struct CheckArchive {
 pub async fn backup(Backup { mut collections, archive, recipients, mend, connection }: Backup) -> Result<()> {
     let (nodes, recipients) = (connection.patient_failover()?, Recipients::parse(&recipients)?);
     let archive = Archive::create(&archive)?;
-    let mut failed = Vec::new();
+    let (mut failed, mut has_store_failed) = (Vec::new(), false);
     let is_one_of_all = collections.is_empty();
     if is_one_of_all {
         let all = nodes.with_retries(|node| async move { node.collections().await }).await?;
@@ -109,11 +109,13 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
                 if let Some(NotErased(seal)) = error.downcast_ref() {
                     note_seal(seal);
                 }
+                has_store_failed |= tideline_archive::is_of_store(&error) && !error.is::<NotErased>();
                 failed.push(name);
             }
         }
     }
-    let recorded = record_drops(&nodes, &archive).await;
+    // The command fails anyway then, and each drop would wait for the store again.
+    let recorded = if has_store_failed { Ok(()) } else { record_drops(&nodes, &archive).await };
     ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
     recorded?;
     if is_one_of_all {
