@@ -8,7 +8,6 @@ import pytest
 from support import Cluster
 from test_archives import Case
 from test_disclose import assert_verdict
-from test_disclose_keeps_back import searched_and_purged
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -24,10 +23,6 @@ def test_a_scope_beyond_the_limit_on_chains_has_a_root_in_its_receipts(tmp_path)
                 [{"id": it, "attributes": {"matter": it}} for it in names]
             )
         assert "scope_root" in case.ok("POST", "/search", {"scope": "139999"})["receipt"]
-
-
-def test_a_package_has_no_purged_text_that_reads_as_keywords_of_a_shown_document(cluster):
-    cluster.refuse(*searched_and_purged(cluster, "list price", "list price", is_deleted=True)[1])
 
 
 def test_a_backup_of_a_restored_collection_verifies_after_its_drop(tmp_path):

@@ -209,6 +209,7 @@ def test_the_receipts_name_no_withheld_document_needlessly(visit, cluster):  # n
     cases.write([{"id": "new", "text": "lunch"}])
     page.click("#export")
     withhold(page)
+    page.get_by_label("Save such receipts").check()
     assert "advice" not in Path(downloaded(page, "#export-csv", ".receipts.jsonl")).read_text()
 
 
@@ -324,7 +325,6 @@ def test_a_reviewer_exports_the_rerun_of_threads_that_she_has_withheld_from(visi
     assert exported(page) == ["c"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_the_export_of_a_rerun_warns_of_a_withheld_examples_words(visit, cluster):  # noqa: F811
     cases = beside_a_memo(cluster, MEMOS["short"])
     Path("receipt.json").write_text(json.dumps(cases.search(text=MEMOS["short"], filter=UNMARKED).receipt))

@@ -351,13 +351,15 @@ def test_the_chains_survive_a_purge_a_split_a_rotation_and_a_restore(own_cluster
     firm.write(delete=["A008", "advice1"])
     receipts += firm.receipts(requests)
     own_cluster.run("signers", "--rotate")
-    assert_verdict(firm.disclose(receipts), 4, "a key that is has signed the same history")
+    assert_verdict(
+        firm.disclose(receipts, "--accept-contents"), 4, "a key that is has signed the same history"
+    )
     own_cluster.run("backup", firm.name, "--archive", "archive")
     cluster.run("restore", firm.name, "--archive", "archive", "--shards", 2)
     restored = Firm(cluster, firm.name)
     restored.harmless = firm.harmless
     restored.write(delete=["A009"], patch=[{"id": "A010", "add": {"tags": ["late"]}}])
-    code, said = verify(restored.disclose(receipts + restored.receipts(requests)))
+    code, said = verify(restored.disclose(receipts + restored.receipts(requests), "--accept-contents"))
     assert (code, said.count("with 1 withheld"), said.count("VERIFIED: this search")) == (4, 2, 2), said
 
 

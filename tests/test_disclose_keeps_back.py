@@ -69,7 +69,9 @@ def test_what_one_alternative_excludes_and_another_finds_is_disclosed(small):
 def test_the_relatives_of_a_marked_document_are_withheld_unless_they_were_produced(small):
     mark(small, "c")
     assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
-    assert words_in(small.disclose(export(small, "hits.csv", "--match=annexword"))) == [
+    assert words_in(
+        small.disclose(export(small, "hits.csv", "--match=annexword", "--withhold=privileged=true"))
+    ) == [
         "list",
         "annex",
         "lunch",
@@ -256,17 +258,17 @@ def test_a_package_has_no_text_of_a_purged_document_unasked(cluster, text, words
     "words",
     ["unlawful", "scheme pricing", "who has agreed with whom that the pricing of gas must rise in May"],
 )
-def test_words_that_were_no_purged_documents_text_do_not_stop_a_package(cluster, words):
-    cluster.run(*searched_and_purged(cluster, ADVICE, words)[1])
+def test_after_a_purge_any_words_that_no_remaining_document_has_stop_a_package(cluster, words):
+    assert "may be text of a purged" in cluster.refuse(*searched_and_purged(cluster, ADVICE, words)[1])
 
 
-@pytest.mark.parametrize("text", ["Shred the list", "price: 99", "hunter2"])
+@pytest.mark.parametrize("text", ["Shred the list", "price: 99", "hunter2", "list price"])
 def test_a_package_has_no_three_words_that_were_a_deleted_and_purged_document(cluster, text):
     command = searched_and_purged(cluster, text, text, is_deleted=True)[1]
     assert "may be text of a purged document" in cluster.refuse(*command)
 
 
-@pytest.mark.parametrize("words", ["price", "Price!", "Price List", "list price"])
+@pytest.mark.parametrize("words", ["price", "price list"])
 def test_words_that_a_package_shows_anyway_pass_beside_a_deleted_and_purged_document(cluster, words):
     cluster.run(*searched_and_purged(cluster, ADVICE, words, is_deleted=True)[1])
 
@@ -368,7 +370,6 @@ def test_a_family_that_was_purged_whole_stops_no_package(small):
     small.cluster.run(*small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_an_exports_receipts_have_no_vector_of_a_withheld_example_unasked(cluster):
     records = {"vector": [1, 0], "privileged": True}, {"vector": [0, 1]}
     cases = collection_of(cluster, {"privileged": "boolean"}, *records, dimensions=2)

@@ -20,7 +20,8 @@ def firm(cluster):
 
 def export(firm, name, *flags):
     """Returns its receipts."""
-    firm.cluster.run("export", firm.name, "--scope", "acme", "-o", name, *firm.harmless, *flags)
+    flags = [*firm.harmless, *flags, f"--receipts={name}.receipts.jsonl"]
+    firm.cluster.run("export", firm.name, "--scope", "acme", "-o", name, *flags)
     return [json.loads(line) for line in Path(f"{name}.receipts.jsonl").read_text().splitlines()]
 
 

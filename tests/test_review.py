@@ -182,7 +182,8 @@ def test_a_misspelt_attribute_is_not_exported_by_mistake(cluster, coded):
 
 def test_dtsearch_and_term_lists_choose_what_is_exported_and_patched(cluster, coded):
     assert exported(cluster, coded, PLAIN_TAGS, "--syntax=dtsearch", "bid and not rigged bid") == "c"
-    assert exported(cluster, coded, PLAIN_TAGS, "--syntax=dtsearch", "--match=bid and rig* or lunch") == "a"
+    flags = [PLAIN_TAGS, "--withhold=privileged=true", "--syntax=dtsearch"]
+    assert exported(cluster, coded, *flags, "--match=bid and rig* or lunch") == "a"
     Path("terms.txt").write_text("# agreed\nrigged bid\nlunch or dinner\n")
     flags = ["--syntax=dtsearch", "--term-list=terms.txt", "--families=family"]
     cluster.run("patch", coded.name, *flags, "--add=tags=hit")

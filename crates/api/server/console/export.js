@@ -3,10 +3,11 @@
 
 import { call, collectionPath, fromJson, pageAfter, post, toJson } from "./api.js";
 import { button, byId, download, element, number, plural } from "./dom.js";
+import { relativesOf, withheldBy } from "./filters.js";
 import { caption, display, layoutOf, valueOf } from "./layout.js";
-import { countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
+import { canMarkPrivilege, countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
-import { fetchAll, hiddenSince, idsThatPass, isFiltered } from "./reread.js";
+import { fetchAll, hiddenSince, idsThatPass, isFiltered, LARGEST_PAGE } from "./reread.js";
 import { changesEnded, requireAllSaved } from "./saving.js";
 
 const PAGE = 1000;
@@ -72,7 +73,8 @@ async function warnOfPrivilege(result, onWithhold) {
     const fields = await privilegeFieldsNow(result);
     const negations = result.withholdings.filter(({ mayWaive }) => mayWaive);
     if (fields.length + negations.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS));
-    for (const [key, marks] of marksIn([...hits, ...(await statesOf(result, hits, fields))], fields)) {
+    const states = [...hits, ...(await statesOf(result, hits, fields)), ...(await relativesStates(result, hits, fields))];
+    for (const [key, marks] of marksIn(states, fields)) {
       const consent = element("input", { type: "checkbox" });
       const withhold = (label, how, values) => (result.isRerun ? [] : [remedy(label, () => onWithhold(how, keyOfMarks(marks.field, values)))]);
       box.append((marks.verdict === "privileged" ? warningOfMarks : warningOfUnknown)(marks, consent, withhold, result.layout));
@@ -87,6 +89,12 @@ async function warnOfPrivilege(result, onWithhold) {
   } catch (error) {
     box.append(warning(`Documents marked as privileged could not be looked for: ${error.message}`, []));
   }
+  if (tellsOfOthers(result) && !result.like) {
+    const consent = element("input", { type: "checkbox" });
+    const text = "The receipts tell of documents that are kept back: they hold the search's words or vector, and statistics of all documents. They are not saved unless you choose:";
+    box.append(warning(text, [element("label", { className: "inline" }, consent, "Save such receipts, for your own side")]));
+    warned.set("receipts", { consent });
+  }
   if (result.like && box.isConnected) {
     const consent = element("input", { type: "checkbox" });
     box.append(warningOfExample(result, hits, consent));
@@ -96,15 +104,16 @@ async function warnOfPrivilege(result, onWithhold) {
   return warned;
 }
 
-function warningOfMarks({ field, ids, values }, consent, withhold, { family }) {
-  const all = [...values];
+function warningOfMarks({ field, ids, relatives, values }, consent, withhold, { family }) {
+  const [all, own] = [[...values], ids.size - relatives.size];
   const choices = [
-    ...withhold("Withhold them", "withhold", all),
+    ...(own > 0 ? withhold(relatives.size > 0 ? "Withhold only the marked ones" : "Withhold them", "withhold", all) : []),
     ...(family ? withhold("Withhold their whole families", "withhold_families", all) : []),
     element("label", { className: "inline" }, consent, "Export them too"),
   ];
   const { label } = readMarks(keyOfMarks(field, all));
-  return warning(`This search finds ${plural(ids.size, "document")} marked ${label}. An export stops at any of them, unless you choose:`, choices);
+  const found = [own > 0 && `${plural(own, "document")} marked ${label}`, relatives.size > 0 && `relatives of ${plural(relatives.size, own > 0 ? "other" : "document")} marked ${label}, such as ${[...relatives][0]}`];
+  return warning(`This search finds ${found.filter(Boolean).join(", and ")}. An export stops at any of them, unless you choose:`, choices);
 }
 
 function warningOfUnknown({ field, ids, values }, consent, withhold) {
@@ -125,6 +134,9 @@ function warningOfNegation({ filter }, ids, consent) {
   const text = `This search leaves out ${toJson(filter.not).slice(0, 200)}, which now holds for ${plural(ids.size, "document")} that it found.`;
   return warning(`${text} An export stops unless you choose:`, [element("label", { className: "inline" }, consent, "That condition is not meant to withhold")]);
 }
+
+// A ranking's receipts hold what may be a withheld document's words or vector, and statistics that count it.
+const tellsOfOthers = ({ request: { text, vector, filter } }) => (text !== undefined || vector !== undefined) && withheldBy(filter).length > 0;
 
 // A search for documents like an example has that one's words or vector, and so do its receipts.
 const exportsExample = ({ like }, hits, hasText) => hasText && hits.some(({ id }) => id === like);
@@ -159,13 +171,32 @@ async function statesOf({ collection, request: { scope } }, hits, fields, snapsh
   return states;
 }
 
+// The other members of the hits' families, at the result's snapshot and now, unless the user has withheld them. A mark of privilege
+// on one of these stops an export as one on a hit does. `marked_relatives.rs` has the same rule for the command line.
+async function relativesStates({ collection, layout, withholdings, request: { scope, snapshot } }, hits, fields, signal) {
+  const [states, own, attributes] = [[], new Set(hits.map(({ id }) => id)), namesOf(fields.filter(canMarkPrivilege))];
+  for (let at = 0; layout.family && attributes.length > 0 && at < hits.length; at += PAGE_OF_MARKS) {
+    const named = { in: { _id: hits.slice(at, at + PAGE_OF_MARKS).map(({ id }) => id) } };
+    const filter = { and: [relativesOf(named, layout), { not: named }, { or: attributes.map((exists) => ({ exists })) }, ...withholdings.map((it) => it.filter)] };
+    for (const when of [snapshot, undefined]) {
+      const page = await post(collection, "search", { filter, scope, snapshot: when, k: LARGEST_PAGE, attributes }, signal);
+      if (page.hits.length === LARGEST_PAGE) throw new Error("These families are too large for a browser. Use “tideline export”.");
+      for (const hit of page.hits) if (!own.has(hit.id)) states.push({ ...hit, isRelative: true });
+    }
+  }
+  return states;
+}
+
+const stoppingMarks = (state, field, verdict) => (state.isRelative && verdict !== "privileged" ? [] : marksOn(state, field, verdict));
+
 // For each field and each verdict that stops an export, the ids and the values that have it.
 function marksIn(states, fields) {
-  const groups = ["privileged", "unknown"].flatMap((verdict) => fields.map((field) => ({ field, verdict, ids: new Set(), values: new Set() })));
-  for (const { field, verdict, ids, values } of groups) {
+  const groups = ["privileged", "unknown"].flatMap((verdict) => fields.map((field) => ({ field, verdict, ids: new Set(), relatives: new Set(), values: new Set() })));
+  for (const { field, verdict, ids, relatives, values } of groups) {
     for (const state of states) {
-      for (const value of marksOn(state, field, verdict)) {
+      for (const value of stoppingMarks(state, field, verdict)) {
         ids.add(state.id);
+        if (state.isRelative) relatives.add(state.id);
         values.add(value);
       }
     }
@@ -180,15 +211,15 @@ async function refuseMarked(result, hits, warned, signal) {
   const then = await statesOf(result, hits, fields, result.request.snapshot, signal);
   const now = await statesOf(result, hits, fields, undefined, signal);
   if (fields.length > 0) await refuseDeleted(result, hits, signal);
-  const states = [...now, ...then];
+  const states = [...now, ...then, ...(await relativesStates(result, hits, fields, signal))];
   for (const [key, { field, verdict }] of marksIn(states, fields)) {
     const { ids, values, consent } = warned.get(key) ?? {};
     for (const state of states) {
-      const marks = marksOn(state, field, verdict);
+      const marks = stoppingMarks(state, field, verdict);
       const isKnown = verdict === "privileged" ? ids?.has(state.id) : marks.every((value) => values?.has(value));
       if (marks.length === 0 || (isKnown && consent.checked)) continue;
       const what = verdict === "privileged" ? field.name : `with a value of ${field.name} that may mean privilege`;
-      throw new Error(`Nothing was exported, because ${state.id} is ${isKnown ? "" : "now "}marked ${what}. Export again to choose what to do with it.`);
+      throw new Error(`Nothing was exported, because ${state.id}${state.isRelative ? ", a relative of a hit," : ""} is ${isKnown ? "" : "now "}marked ${what}. Export again to choose what to do with it.`);
     }
   }
 }
@@ -255,7 +286,7 @@ async function exportAll(result, format, content, warned, signal) {
   await refuseHidden(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy }));
-  download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
+  if (warned.get("receipts")?.consent.checked !== false) download(`${name}.receipts.jsonl`, "application/octet-stream", jsonLines(receipts));
 }
 
 export const saveReceipt = (name, receipt) => download(`${name}.receipt.json`, "application/json", [toJson(receipt, 2)]);

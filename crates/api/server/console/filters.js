@@ -40,12 +40,19 @@ function pickCondition(pick, { kinds }) {
   return { filter: isExcluded ? { not: filter } : filter, label, fields: [["pick", pick]] };
 }
 
+// The documents that pass the filter, and their families.
+export function relativesOf(to, { families }) {
+  if (families.length === 0) throw new Error("No attribute is named like a family.");
+  const each = families.map((by) => ({ related: { by, to } }));
+  return each.length > 1 ? { or: each } : each[0];
+}
+
 // These conditions apply after families have been added, so they keep relatives out too.
-export function withholdingsOf(query, { family }) {
+export function withholdingsOf(query, layout) {
   const marks = (field) => query.getAll(field).map((key) => ({ ...readMarks(key), fields: [[field, key]] }));
   const documents = marks("withhold").map(({ filter, label, fields }) => ({ filter: { not: filter }, label: `Withheld: documents marked ${label}`, fields, marked: label }));
   const families = marks("withhold_families").map(({ filter, label, fields }) => ({
-    filter: { not: { related: { by: family, to: filter } } },
+    filter: { not: relativesOf(filter, layout) },
     label: `Withheld: families with a document marked ${label}`,
     fields,
     familiesOf: label,

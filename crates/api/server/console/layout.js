@@ -1,7 +1,7 @@
 // Works out what a collection's attributes are for. A schema gives only their kinds, so the rest is guessed from the names that
 // mail and load files use. A guess only chooses what is shown first: every attribute can be shown and filtered on.
 
-import { hasTrait, privilegeFieldsOf } from "./privilege.js";
+import { canMarkPrivilege, hasTrait, privilegeFieldsOf } from "./privilege.js";
 
 const MAX_OPEN_FACETS = 4;
 const MAX_PLAIN_COLUMNS = 3;
@@ -16,7 +16,8 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
   const title = named(/subject|title/i, "text", "keyword") ?? ofKind("text")[0];
   const sender = named(/^(e?mail_?)?(from|sender|author)$/i, "keyword");
   const custodian = named(/custodian/i, "keyword", "keywords");
-  const family = ofKind("keyword").find((it) => hasTrait(it, "family"));
+  const families = ofKind("keyword").filter((it) => hasTrait(it, "family"));
+  const [family] = families;
   const recipients = ofKind("keywords", "keyword").filter((it) => RECIPIENTS.test(it)).sort().reverse();
   const codable = (kind) => ofKind(kind).filter((it) => it !== scope && it !== custodian && !RECIPIENTS.test(it) && !IMPORTED_FLAGS.test(it));
   const tags = codable("keywords");
@@ -26,7 +27,7 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
   const columns = [...new Set([...known, ...others])].slice(0, MAX_PLAIN_COLUMNS).concat(tags.slice(0, 1));
   const openFacets = distinct([tags[0], scope, custodian, sender, recipients[0]]).slice(0, MAX_OPEN_FACETS);
   return {
-    name, kinds, scope, model, date, title, family, tags, flags, columns, ofKind,
+    name, kinds, scope, model, date, title, family, families, tags, flags, columns, ofKind,
     privilegeFields: privilegeFieldsOf(kinds, scope),
     heading: distinct([sender, ...recipients, date, custodian]),
     openFacets,
@@ -38,7 +39,7 @@ const distinct = (names) => [...new Set(names.filter(Boolean))];
 
 // The attributes that a row of the table needs, if it has these columns.
 export function neededBy(columns, { kinds, title, family, privilegeFields }) {
-  const flagged = privilegeFields.filter(({ rules }) => rules.some(({ verdict }) => verdict === "privileged"));
+  const flagged = privilegeFields.filter(canMarkPrivilege);
   const names = [...columns, title, family, "file_name", "media_type", "is_attachment", ...flagged.map(({ name }) => name)];
   return distinct(names).filter((name) => Object.hasOwn(kinds, name));
 }

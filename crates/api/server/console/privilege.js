@@ -32,6 +32,8 @@ export function privilegeFieldsOf(kinds, scope) {
   return fields.filter(({ rules }) => rules.some(({ verdict }) => verdict !== "clear"));
 }
 
+export const canMarkPrivilege = ({ rules }) => rules.some(({ verdict }) => verdict === "privileged");
+
 // The hit's values of one of those attributes that get this verdict.
 export function marksOn({ attributes = {} }, { name, rules }, verdict = "privileged") {
   const verdictOn = (value) => rules.find((rule) => hasAll(rule.value, (trait) => hasTrait(String(value), trait))).verdict;

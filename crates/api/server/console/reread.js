@@ -5,7 +5,7 @@ import { fingerprints, fromJson, pageAfter, post, toJson } from "./api.js";
 import { number } from "./dom.js";
 import { PAGE_OF_IDS, windowOf } from "./query.js";
 
-const LARGEST_PAGE = 100_000;
+export const LARGEST_PAGE = 100_000;
 // The hits are kept in the tab's memory.
 const MAX_HITS = 200_000;
 

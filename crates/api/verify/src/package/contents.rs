@@ -9,7 +9,7 @@ use tideline_model::{DocId, Document, Facet, Filter, Subject, TokenRule, Value};
 /// How far the components of two vectors of length 1 may be apart, if one was computed from the other.
 const ROUNDING: f64 = 1e-5;
 /// Words of this length that a document has too were copied from it, and not thought up.
-pub(super) const QUOTATION_BYTES: usize = 60;
+const QUOTATION_BYTES: usize = 60;
 /// More words than these make a sentence, whose order says more than the words do.
 const MOST_KEYWORDS: usize = 3;
 
@@ -20,8 +20,6 @@ pub(super) struct Contents {
     /// Likewise the words that each search ranks by.
     texts: Vec<(usize, String)>,
     rule: TokenRule,
-    /// The distinct words of those searches that have only a few.
-    keywords: Vec<(usize, BTreeSet<String>)>,
     /// The distinct words of each `match` that only lists words in quotes, in their order.
     lists: Vec<(usize, Vec<String>)>,
     /// The places of the receipts in which such a `match` has enough alternatives for a sentence.
@@ -34,15 +32,11 @@ pub(super) struct Contents {
 #[derive(Default)]
 struct Seen {
     purged: Option<DocId>,
-    purged_versions: u64,
-    /// Whether one of those was there at the first snapshot, or later.
+    /// Whether a purged version was there at the first snapshot, or later.
     has_later_purge: bool,
-    has_passages: bool,
     vectors: Owners,
     texts: Owners,
     lists: Owners,
-    /// The places of the receipts whose keywords are all in one shown version.
-    shown_keywords: BTreeSet<usize>,
     /// For each of the `facets`, the values that shown documents have.
     shown_values: BTreeMap<String, BTreeSet<Value>>,
 }
@@ -98,8 +92,6 @@ impl Contents {
             }
         }
         texts.retain(|(_, text)| !text.is_empty());
-        let words = texts.iter().map(|(place, text)| (*place, BTreeSet::from_iter(rule.tokens(text))));
-        let keywords = words.filter(|it| (1..=MOST_KEYWORDS).contains(&it.1.len())).collect();
         let (mut lists, mut long_lists) = (Vec::new(), BTreeSet::new());
         for (place, receipt) in receipts.iter().enumerate() {
             let listed = listed_words(&serde_json::from_str(&receipt.request).unwrap_or_default());
@@ -107,7 +99,7 @@ impl Contents {
             long_lists.extend(listed.iter().any(|it| it.split(' ').count() > MOST_KEYWORDS).then_some(place));
         }
         lists.retain(|(_, words)| !words.is_empty());
-        Self { vectors, texts, rule, keywords, lists, long_lists, facets, seen: Mutex::default() }
+        Self { vectors, texts, rule, lists, long_lists, facets, seen: Mutex::default() }
     }
 
     /// A search for documents like this one has its vector, or one of its passages', or their mean, or else its text.
@@ -121,16 +113,10 @@ impl Contents {
             }
         }
         self.note_lists(version, is_shown);
-        if is_shown {
-            self.note_keywords(version);
-        }
         if self.vectors.is_empty() {
             return;
         }
         let mean = (version.passages.len() > 1).then(|| direction(version.vectors()));
-        if mean.is_some() {
-            self.seen.lock().has_passages = true;
-        }
         for own in version.vectors().map(|vector| direction([vector])).chain(mean) {
             let is_own = |asked: &[f64]| own.iter().zip(asked).all(|(a, b)| (a - b).abs() < ROUNDING);
             for index in (0..self.vectors.len()).filter(|&index| is_own(&self.vectors[index].1)) {
@@ -159,19 +145,8 @@ impl Contents {
         }
     }
 
-    fn note_keywords(&self, shown: &Document) {
-        if self.seen.lock().shown_keywords.len() == self.keywords.len() {
-            return;
-        }
-        let tokens = BTreeSet::from_iter(self.rule.tokens(&shown.text));
-        let found = self.keywords.iter().filter(|it| it.1.is_subset(&tokens));
-        self.seen.lock().shown_keywords.extend(found.map(|it| it.0));
-    }
-
-    pub fn note_purged(&self, id: &DocId, versions: u64) {
-        let mut seen = self.seen.lock();
-        seen.purged = Some(id.clone());
-        seen.purged_versions += versions;
+    pub fn note_purged(&self, id: &DocId) {
+        self.seen.lock().purged = Some(id.clone());
     }
 
     pub fn note_later_purge(&self) {
@@ -199,14 +174,6 @@ impl Contents {
         self.seen.lock().purged.clone()
     }
 
-    pub fn purged_versions(&self) -> u64 {
-        self.seen.lock().purged_versions
-    }
-
-    pub fn has_passages(&self) -> bool {
-        self.seen.lock().has_passages
-    }
-
     /// Whether the receipt has a vector that no remaining document has.
     pub fn has_ownerless_vector(&self, place: usize) -> bool {
         self.seen.lock().vectors.ownerless(&self.vectors, place).is_some()
@@ -222,11 +189,6 @@ impl Contents {
         let seen = self.seen.lock();
         let is_possible = seen.has_later_purge && self.long_lists.contains(&place);
         seen.lists.ownerless(&self.lists, place).filter(|_| is_possible).map(|words| words.join(" "))
-    }
-
-    /// Whether it has only a few search words, and one shown document has them all.
-    pub fn has_shown_keywords(&self, place: usize) -> bool {
-        self.seen.lock().shown_keywords.contains(&place)
     }
 
     /// The documents that are not shown, and whose text it has.

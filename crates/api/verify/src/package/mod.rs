@@ -11,7 +11,6 @@ mod ledger;
 mod manifest;
 mod pack;
 mod policy;
-mod purged;
 mod record;
 mod revelations;
 mod unpack;

@@ -21,7 +21,6 @@ use super::history::{Histories, History, changes_by_version, versions_of};
 use super::ledger::{Chains, Ledger};
 use super::manifest::{Entry, ListedAttribute, ListedChain, Manifest, Settings, VERSION};
 use super::policy::{Policy, Screen, States};
-use super::purged::{PurgedParts, purged_parts};
 use super::record::{Content, Field, Record, RecordedEvent};
 use crate::hidden::HidingRule;
 use crate::rerun::Task;
@@ -132,9 +131,8 @@ impl Packer {
         for ((_, change), &is_shown) in history.iter().zip(&shown) {
             change.document().into_iter().for_each(|version| self.contents.note_version(version, is_shown));
         }
-        let erased = history.iter().filter(|it| matches!(it.1, Change::Erased { .. })).count() as u64;
-        if erased > 0 {
-            self.contents.note_purged(id, erased);
+        if history.iter().any(|it| matches!(it.1, Change::Erased { .. })) {
+            self.contents.note_purged(id);
         }
         if self.screen.states.is_purged(history) {
             self.contents.note_later_purge();
@@ -374,10 +372,6 @@ impl Packed {
 
     pub(super) fn contents(&self) -> &Contents {
         &self.packer.contents
-    }
-
-    pub(super) fn purged_parts(&self, histories: &dyn Histories) -> Result<Vec<PurgedParts>> {
-        purged_parts(histories, &self.packer.schema, self.contents(), &self.manifest.receipts)
     }
 
     /// Completes the [`WithheldPart`](super::WithheldPart)s of the searches that fuse by rank.

@@ -2,14 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use tideline_api::Receipt;
 use tideline_model::DocId;
 
-use super::history::Histories;
 use super::manifest::{Entry, StatedFindings, WithheldPart};
 use super::pack::Packed;
-use super::purged::PurgedParts;
 use crate::rerun::Task;
 
 /// What the package's maker must accept. Each line begins with the receipts that it is about.
@@ -21,7 +18,7 @@ pub struct Revelations {
 }
 
 impl Revelations {
-    pub fn of(packed: &Packed, histories: &dyn Histories) -> Result<Self> {
+    pub fn of(packed: &Packed) -> Self {
         let mut usual = lines(packed, |_, entry| of_entry(packed, entry));
         if let Some(Entry { receipt, .. }) = &packed.manifest.seal {
             let name = receipt.asked_by.as_ref().map(|name| format!(", and the name of your key, {name:?}"));
@@ -32,11 +29,7 @@ impl Revelations {
             ));
         }
         let mut contents = lines(packed, |place, entry| contents_of(packed, place, entry));
-        let parts = packed.purged_parts(histories)?;
-        contents.extend(lines(packed, |place, _| of_purged(packed, &parts[place])));
-        let listed =
-            |place| PurgedParts { has_vector: false, words: packed.contents().ownerless_list(place) };
-        contents.extend(lines(packed, |place, _| of_purged(packed, &listed(place))));
+        contents.extend(lines(packed, |place, _| of_purged(packed, place)));
         let purged = packed.purged_of_unknown_family();
         contents.extend(purged.first().map(|id| {
             format!(
@@ -46,7 +39,7 @@ impl Revelations {
                 id.as_str()
             )
         }));
-        Ok(Self { usual, contents })
+        Self { usual, contents }
     }
 }
 
@@ -134,10 +127,13 @@ fn contents_of(packed: &Packed, place: usize, Entry { receipt, withheld: part, .
     all
 }
 
-fn of_purged(packed: &Packed, PurgedParts { has_vector, words }: &PurgedParts) -> Vec<String> {
-    let Some(id) = packed.contents().some_purged_id() else { return Vec::new() };
-    let vector = has_vector.then(|| "a vector that may be that".to_owned());
-    let words = words.as_ref().map(|words| format!("the search words {words:?}, which may be text"));
+/// Nothing is left of a purged document to compare with. So any vector or words may be its, unless a remaining one has them.
+fn of_purged(packed: &Packed, place: usize) -> Vec<String> {
+    let contents = packed.contents();
+    let Some(id) = contents.some_purged_id() else { return Vec::new() };
+    let vector = contents.has_ownerless_vector(place).then(|| "a vector that may be that".to_owned());
+    let words = contents.ownerless_words(place).into_iter().chain(contents.ownerless_list(place));
+    let words = words.map(|words| format!("the search words {words:?}, which may be text"));
     let line = |what| format!("{what} of a purged document, such as {:?}", id.as_str());
     vector.into_iter().chain(words).map(line).collect()
 }

@@ -4,11 +4,14 @@
 //! needs, but it is also an easy way to hand over a privileged attachment. So withholding is a step
 //! of its own, after the families have been added.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use tideline_api::{FilterBody, RelatedBody, SearchRequest};
 use tideline_model::Schema;
 
 use super::condition::{Condition, all_of};
+use super::export::marked_relatives::family_attributes;
 use super::values::Values;
 
 #[derive(clap::Args)]
@@ -20,8 +23,8 @@ pub struct Families {
     /// Leave out the documents that meet this condition, relatives too. Such as privileged=true
     #[arg(long, value_name = "CONDITION")]
     withhold: Vec<String>,
-    /// With --families: leave out each whole family in which any document meets this condition
-    #[arg(long, value_name = "CONDITION", requires = "by")]
+    /// Leave out each whole family in which any document meets this condition, whether or not that one is found
+    #[arg(long, value_name = "CONDITION")]
     withhold_families: Vec<String>,
 }
 
@@ -35,11 +38,18 @@ impl Families {
 
     /// Each flag that withholds, as it was written, and the filter for the documents that it leaves out.
     pub fn withheld(&self, schema: &Schema) -> Result<Vec<(String, FilterBody)>> {
-        let with_filter = |(flag, condition, takes_family): (String, Condition, bool)| {
+        let families = BTreeSet::from_iter(family_attributes(schema).chain(self.by.clone()));
+        let mut all = Vec::new();
+        for (flag, condition, takes_family) in self.conditions(schema)? {
             let filter = condition.filter()?;
-            Ok((flag, if takes_family { self.with_relatives(filter) } else { filter }))
-        };
-        self.conditions(schema)?.into_iter().map(with_filter).collect()
+            if !takes_family {
+                all.push((flag, filter));
+                continue;
+            }
+            ensure!(!families.is_empty(), "{flag}: no attribute is named like a family, so give --families");
+            all.extend(families.iter().map(|by| (flag.clone(), related(by, filter.clone()))));
+        }
+        Ok(all)
     }
 
     /// The conditions of all flags that withhold.
@@ -78,13 +88,17 @@ impl Families {
     }
 
     pub fn is_used(&self) -> bool {
-        self.by.is_some() || !self.withhold.is_empty()
+        self.by.is_some() || !self.withhold.is_empty() || !self.withhold_families.is_empty()
     }
 
     fn with_relatives(&self, filter: FilterBody) -> FilterBody {
-        match self.by.clone() {
-            Some(by) => FilterBody::Related(RelatedBody { by, to: Box::new(filter) }),
+        match &self.by {
+            Some(by) => related(by, filter),
             None => filter,
         }
     }
+}
+
+fn related(by: &str, to: FilterBody) -> FilterBody {
+    FilterBody::Related(RelatedBody { by: by.to_owned(), to: Box::new(to) })
 }

@@ -72,7 +72,7 @@ pub struct QueryArguments {
     vector: Option<PathBuf>,
     /// Rank by similarity to this document's vector, or to the mean of its passages'
     #[arg(long, value_name = "ID", conflicts_with = "vector")]
-    like: Option<String>,
+    pub(super) like: Option<String>,
     /// Rank by similarity in meaning to this sentence, using the collection's embedding model
     #[arg(long, value_name = "SENTENCE", conflicts_with_all = ["vector", "like"])]
     meaning: Option<String>,

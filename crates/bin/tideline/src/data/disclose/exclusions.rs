@@ -46,6 +46,11 @@ impl Exclusions {
     }
 }
 
+/// Whether a search with this filter keeps anything back.
+pub fn excludes_any(filter: Option<FilterBody>, schema: &Schema) -> Result<bool> {
+    filter.map_or(Ok(false), |body| Ok(!excluded_by(&filter_of(body, schema)?).is_empty()))
+}
+
 fn excluded_by(filter: &Filter) -> Vec<Filter> {
     match filter {
         Filter::Not(excluded) => vec![(**excluded).clone()],

@@ -2,10 +2,11 @@
 //! its name only once the package has been verified.
 
 mod answers;
-mod exclusions;
+pub(super) mod exclusions;
 mod histories;
 mod policy;
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, Weak};
@@ -15,7 +16,7 @@ use tempfile::TempDir;
 use tideline_api::{FilterBody, Receipt, SearchRequest};
 use tideline_archive::{Identities, Recipients};
 use tideline_model::scope_chain::sha256;
-use tideline_model::{Schema, Scope};
+use tideline_model::{DocId, Schema, Scope};
 use tideline_verify::Undecided;
 use tideline_verify::package::{self, Histories, MANIFEST, Manifest, Packed, Packer, Revelations};
 use tokio::task::block_in_place;
@@ -80,10 +81,11 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
     let settings = ((*chains.keys).clone(), schema.clone(), scope.clone());
     let packer =
         block_in_place(|| Packer::new(settings, policy, receipts.clone(), confirmation, &histories))?;
-    let packed = pack(packer, &receipts, &histories, &draft).await?;
+    let (packed, spared) = pack(packer, &receipts, &histories, &draft).await?;
+    arguments.policy.refuse_marked_relatives(remote, &receipts, &scope, &spared).await?;
     privilege::refuse(&doubts.lock().expect("a panic ends the process"), "nothing was written", false)?;
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
-    let revealed = block_in_place(|| Revelations::of(&packed, &histories))?;
+    let revealed = Revelations::of(&packed);
     let purged = packed.purged_of_withheld_family().first().cloned();
     let manifest = block_in_place(|| draft.finish(packed))?;
     let accepted = arguments.accept(revealed)?;
@@ -168,19 +170,22 @@ async fn confirm_if_retired(remote: &Remote, receipts: &[Receipt], scope: &Scope
     Ok(Some(remote.search(&SearchRequest { scope, filter, ..SearchRequest::default() }).await?.receipt))
 }
 
+/// Also returns the documents that are shown even if their families are withheld.
 async fn pack(
     mut packer: Packer,
     receipts: &[Receipt],
     histories: &SealedScope<'_>,
     draft: &Draft,
-) -> Result<Packed> {
+) -> Result<(Packed, BTreeSet<DocId>)> {
     let (remote, which) = (histories.remote, |place: usize| format!("receipt {}", place + 1));
+    let mut spared = BTreeSet::new();
     // The reruns also show that no answer has lacked a family for the sake of a member that has since been purged.
     if packer.withholds_relatives() {
         for (place, receipt) in receipts.iter().enumerate() {
-            packer.spare(answers::returned(remote, receipt).await.with_context(|| which(place))?);
+            spared.extend(answers::returned(remote, receipt).await.with_context(|| which(place))?);
         }
     }
+    packer.spare(spared.iter().cloned());
     let mut packed = block_in_place(|| {
         histories.read(&|some| packer.add(some)?.into_iter().try_for_each(|file| draft.add(file)))?;
         packer.into_packed()
@@ -192,7 +197,7 @@ async fn pack(
         }
     }
     block_in_place(|| packed.add_withheld_ranks(histories))?;
-    Ok(packed)
+    Ok((packed, spared))
 }
 
 fn print_summary(manifest: &Manifest, schema: &Schema, output: &Path, withheld: u64) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::{Attribute, Receipt};
+use tideline_api::{Attribute, FilterBody, Receipt};
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
 use tideline_model::{DocId, Document, Filter, Schema, Scope, Value};
 use tideline_verify::package::Policy;
@@ -12,9 +12,10 @@ use tideline_verify::package::Policy;
 use super::exclusions::{Exclusions, filter_of};
 use crate::data::Remote;
 use crate::data::condition::{Condition, unknown_attribute};
+use crate::data::export::marked_relatives::{Leaving, family_attributes};
 use crate::data::export::privilege::{Mark, Marks, PrivilegeArguments};
 use crate::data::values::{Absent, Values};
-use crate::data::vocabulary::{Verdict, is_family, is_metadata};
+use crate::data::vocabulary::{Verdict, is_metadata};
 
 /// The documents that a package would show, although they have values that may be marks of privilege.
 pub type Doubts = Arc<Mutex<BTreeMap<DocId, Vec<Mark>>>>;
@@ -72,8 +73,7 @@ impl PolicyArguments {
         }
         let mut marks = self.privilege.marks(schema)?;
         marks.explain_withheld(&conditions);
-        let families = schema.attributes.keys().filter(|name| is_family(name, schema));
-        let families = families.chain(&exclusions.families).cloned().collect();
+        let families = family_attributes(schema).chain(exclusions.families.iter().cloned()).collect();
         let (marks, doubts) = (Arc::new(marks), Doubts::default());
         let on_shown = Box::new(doubt_collector(marks.clone(), doubts.clone()));
         let is_mark = Box::new(move |name: &str, value: &Value| {
@@ -81,6 +81,31 @@ impl PolicyArguments {
         });
         let (filter, suspects_earlier_purges) = (Filter::Or(filters), !self.privilege.include_privileged);
         Ok((Policy { attributes, filter, is_mark, families, suspects_earlier_purges, on_shown }, doubts))
+    }
+
+    /// A package shows what its searches `returned`, whatever their families, so those must be fit for an export.
+    pub async fn refuse_marked_relatives(
+        &self,
+        remote: &Remote,
+        receipts: &[Receipt],
+        scope: &Scope,
+        returned: &BTreeSet<DocId>,
+    ) -> Result<()> {
+        let schema = &remote.schema;
+        let excluded = Exclusions::of(receipts, schema)?.filters;
+        let mut withheld = Vec::from_iter(excluded.values().map(FilterBody::from));
+        for condition in Condition::parse_each("--withhold", &self.withhold, schema)? {
+            withheld.push(condition.filter()?);
+        }
+        let leaving = Leaving {
+            documents: returned,
+            scope: &Some(scope.value.clone().into()),
+            families: family_attributes(schema).collect(),
+            withheld,
+        };
+        leaving
+            .refuse_marked_relatives(remote, &self.privilege.marks(schema)?, None, "nothing was written")
+            .await
     }
 
     fn attributes(&self, schema: &Schema, scope: &Scope, chains: &ScopeChains) -> Result<BTreeSet<String>> {

@@ -14,7 +14,7 @@ use super::privilege::{Mark, Marks};
 use crate::data::Remote;
 use crate::data::vocabulary::Verdict;
 
-const PAGE_SIZE: u32 = 10_000;
+pub(super) const PAGE_SIZE: u32 = 10_000;
 const CANT_TELL: &str = "nothing was exported, because it can't be told whether documents were marked before they were \
     deleted or replaced. Export the newest snapshot, or add --ignore-later-marks to export this one as it was";
 
@@ -55,7 +55,9 @@ pub async fn check(
     marks: &Marks,
 ) -> Result<()> {
     let withheld = withheld.into_iter().map(|(flag, filter)| (Test::Flag(flag), filter));
-    let tests = Vec::from_iter(withheld.chain(marks.candidates().map(|it| (Test::Marks(marks), it))));
+    let tests = Vec::from_iter(withheld.chain(
+        marks.candidates_for(&[Verdict::Privileged, Verdict::Unknown]).map(|it| (Test::Marks(marks), it)),
+    ));
     if tests.is_empty() {
         return Ok(());
     }
@@ -198,27 +200,31 @@ async fn among(
 ) -> Result<Caught> {
     let mut found = BTreeSet::new();
     for ids in Vec::from_iter(&sighting.ids).chunks(PAGE_SIZE as usize) {
-        let named = serde_json::from_value(json!({"in": {"_id": ids}}))?;
-        let both = FilterBody::And([named].into_iter().chain(filter.cloned()).collect());
-        found.extend(meeting(remote, &both, marks, &sighting.scope, sighting.snapshot).await?);
+        let both = FilterBody::And([named(ids)?].into_iter().chain(filter.cloned()).collect());
+        found.extend(meeting(remote, &both, marks, &sighting.scope, sighting.snapshot, PAGE_SIZE).await?);
     }
     Ok(found)
 }
 
+pub(super) fn named(ids: &[&DocId]) -> Result<FilterBody> {
+    Ok(serde_json::from_value(json!({"in": {"_id": ids}}))?)
+}
+
 /// The documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out, because a
 /// document that has been marked may have been recoded too.
-async fn meeting(
+pub(super) async fn meeting(
     remote: &Remote,
     filter: &FilterBody,
     marks: Option<&Marks>,
     scope: &Option<Attribute>,
     snapshot: Option<Snapshot>,
+    page_size: u32,
 ) -> Result<Caught> {
     let mut request = SearchRequest {
         filter: Some(filter.clone()),
         scope: scope.clone(),
         snapshot,
-        k: Some(PAGE_SIZE),
+        k: Some(page_size),
         include: Vec::from_iter(marks.map(|_| Included::Attributes)),
         ..Default::default()
     };

@@ -3,6 +3,7 @@
 
 mod content;
 mod later_marks;
+pub(super) mod marked_relatives;
 pub(super) mod privilege;
 mod relatives;
 mod signed_list;
@@ -20,8 +21,10 @@ use tideline_model::{DocId, ErrorCode, Schema, Search, Snapshot};
 
 use self::content::{Chosen, Content};
 use self::later_marks::Exported;
-use self::privilege::PrivilegeArguments;
+use self::marked_relatives::{Leaving, family_attributes};
+use self::privilege::{Mark, Marks, PrivilegeArguments};
 use super::Remote;
+use super::disclose::exclusions::excludes_any;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
@@ -69,6 +72,10 @@ struct Options {
     /// With --snapshot: leave out the documents that have been hidden from this key since, instead of refusing
     #[arg(long)]
     skip_hidden: bool,
+    /// Write the receipts to this file, and not beside the export. A ranked export that keeps documents back needs this,
+    /// since its receipts tell of them
+    #[arg(long, value_name = "FILE")]
+    receipts: Option<PathBuf>,
     /// Export only the best N hits
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
@@ -80,12 +87,18 @@ struct Options {
     json: bool,
 }
 
+const NOTHING: &str = "nothing was exported";
 const SORT_IN_RECEIPTS: &str = "nothing was exported, because the receipt of each later page would hold a value of the \
     omitted attribute. Sort by another, or give a --page-size that takes all matches at once";
+const RECEIPTS_TELL: &str = "nothing was exported, because the receipts would tell of documents that are kept back: they hold \
+    the search's words or vector, and statistics of all documents. Give --receipts FILE in a place that you won't hand over. \
+    `tideline disclose` makes a proof for the other side";
 
 pub async fn run(
     Arguments { collection, query, output, content, options, connection }: Arguments,
 ) -> Result<()> {
+    let receipts = options.receipts.clone().unwrap_or_else(|| output.with_added_extension("receipts.jsonl"));
+    ensure!(receipts != output, "--receipts: it must be another file than the export");
     let remote = Remote::open(&connection, &collection).await?;
     let Chosen { attributes, unnamed } = content.choose(&remote.schema)?;
     let conditions = query.scope.conditions(&remote.schema)?;
@@ -101,7 +114,7 @@ pub async fn run(
     };
     let marks = marks_in(&remote.schema)?;
     let withheld = query.families.withheld(&remote.schema)?;
-    let has_families = query.families.by.is_some();
+    let (has_families, example) = (family.is_some(), query.like.clone().map(DocId::from));
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
     let excluding = if options.all_relatives { &[][..] } else { &conditions };
@@ -113,48 +126,74 @@ pub async fn run(
     cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
 
     let is_ranked = request.text.is_some() || request.vector.is_some();
+    let tells_of_others = is_ranked && excludes_any(request.filter.clone(), &remote.schema)?;
+    ensure!(options.receipts.is_some() || !tells_of_others, RECEIPTS_TELL);
     let columns = content.columns(attributes, is_ranked);
     request.include = content.included();
     request.vector_encoding = content.with_vectors.then_some(VectorEncoding::Base64);
-    let scope = request.scope.clone();
     // Under rank fusion `k` may not exceed the window, and widening the window would change the ranking.
-    let mut page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
-    let (draft, mut marked, totals) = loop {
-        let (mut draft, mut marked) = (Draft::new(&output, columns.clone(), &request)?, BTreeMap::new());
+    let page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
+    let pages = Pages { page_size, remote: &remote, request: request.clone(), may_skip };
+    let begin = || Draft::new(&output, &receipts, columns.clone(), &request);
+    let (draft, mut marked, totals) = draft_all(pages, begin, &marks, options.limit, has_families).await?;
+
+    let documents = draft.ids.iter().cloned().collect();
+    let exported = Exported { documents, scope: request.scope, snapshot: totals.snapshot };
+    if let Some(found) = before_families.filter(|_| options.all_relatives) {
+        let hits = exported.passing(&remote, marked.keys().cloned().collect(), &found).await?;
+        marked.retain(|id, _| hits.contains(id));
+    }
+    privilege::refuse(&marked, NOTHING, has_families || family_attributes(&remote.schema).count() > 0)?;
+    let waived = family.as_ref().filter(|_| options.all_relatives);
+    let leaving = |schema: &Schema| Leaving {
+        documents: &exported.documents,
+        scope: &exported.scope,
+        families: family_attributes(schema).filter(|name| Some(name) != waived).collect(),
+        withheld: withheld.iter().map(|(_, filter)| filter.clone()).collect(),
+    };
+    if !options.ignore_later_marks {
+        let check = async {
+            let remote = Remote::open(&connection, &collection).await?;
+            let marks = marks_in(&remote.schema)?;
+            later_marks::check(&remote, &exported, withheld.clone(), &marks).await?;
+            leaving(&remote.schema).refuse_marked_relatives(&remote, &marks, None, NOTHING).await
+        };
+        unless_stopped(check).await?;
+    }
+    let then = Some(exported.snapshot);
+    unless_stopped(leaving(&remote.schema).refuse_marked_relatives(&remote, &marks, then, NOTHING)).await?;
+    let lacks_example = example.is_some_and(|id| !exported.documents.contains(&id));
+    ensure!(options.receipts.is_some() || !lacks_example, RECEIPTS_TELL);
+    unless_stopped(exported.require_still_shown(&remote)).await?;
+    let signed_list =
+        unless_stopped(draft.persist(&remote, &receipts, exported.scope, exported.snapshot)).await?;
+    Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
+}
+
+/// Reads all pages into a draft, and notes the marks of their hits.
+async fn draft_all<'a>(
+    mut pages: Pages<'_>,
+    begin: impl Fn() -> Result<Draft<'a>>,
+    marks: &Marks,
+    limit: Option<u64>,
+    has_families: bool,
+) -> Result<(Draft<'a>, BTreeMap<DocId, Vec<Mark>>, Totals)> {
+    loop {
+        let (mut draft, mut marked) = (begin()?, BTreeMap::new());
         let keep = |page: &mut SearchResponse| {
             marked.extend(
                 page.hits.iter().map(|hit| (hit.id.clone(), marks.on(hit))).filter(|it| !it.1.is_empty()),
             );
             draft.append(page)
         };
-        let pages = Pages { page_size, remote: &remote, request: request.clone(), may_skip };
-        match unless_stopped(pages.read(options.limit.unwrap_or(u64::MAX), keep)).await {
+        match unless_stopped(pages.clone().read(limit.unwrap_or(u64::MAX), keep)).await {
             // A colleague's mark can change the families between two pages, so they are read again as a single page.
-            Err(error) if has_families && is_due_to_a_mark(&error) && page_size < Search::MAX_K => {
-                page_size = Search::MAX_K
+            Err(error) if has_families && is_due_to_a_mark(&error) && pages.page_size < Search::MAX_K => {
+                pages.page_size = Search::MAX_K
             }
-            outcome => break (draft, marked, outcome?),
+            outcome => return Ok((draft, marked, outcome?)),
         }
-    };
-
-    let exported =
-        Exported { documents: draft.ids.iter().cloned().collect(), scope, snapshot: totals.snapshot };
-    if let Some(found) = before_families.filter(|_| options.all_relatives) {
-        let hits = exported.passing(&remote, marked.keys().cloned().collect(), &found).await?;
-        marked.retain(|id, _| hits.contains(id));
     }
-    privilege::refuse(&marked, "nothing was exported", has_families)?;
-    if !options.ignore_later_marks {
-        let check = async {
-            let remote = Remote::open(&connection, &collection).await?;
-            later_marks::check(&remote, &exported, withheld, &marks_in(&remote.schema)?).await
-        };
-        unless_stopped(check).await?;
-    }
-    unless_stopped(exported.require_still_shown(&remote)).await?;
-    let (receipts, signed_list) =
-        unless_stopped(draft.persist(&remote, exported.scope, exported.snapshot)).await?;
-    Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
 }
 
 fn is_due_to_a_mark(error: &anyhow::Error) -> bool {
@@ -176,10 +215,10 @@ struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    fn new(output: &'a Path, columns: Columns, request: &SearchRequest) -> Result<Self> {
+    fn new(output: &'a Path, receipts: &Path, columns: Columns, request: &SearchRequest) -> Result<Self> {
         let sorted_by = request.sort.as_ref().and_then(|sort| sort.by.as_ref());
         let hides_sort = sorted_by.is_some_and(|by| columns.attributes.iter().all(|(name, _)| name != by));
-        let (file, receipts) = (draft_of(output)?, draft_of(output)?);
+        let (file, receipts) = (draft_of(output)?, draft_of(receipts)?);
         let has_text = columns.text;
         let writer = Writer::new(file.reopen()?, output, columns)?;
         Ok(Self { output, file, writer, receipts, hides_sort, has_page: false, has_text, ids: Vec::new() })
@@ -197,14 +236,14 @@ impl<'a> Draft<'a> {
         Ok(writeln!(self.receipts, "{}", serde_json::to_string(&page.receipt)?)?)
     }
 
-    /// Has the list of its documents signed, and gives all files their names. Returns those of the receipts and the list.
+    /// Has the list of its documents signed, and gives all files their names. Returns that of the list.
     async fn persist(
         self,
         remote: &Remote,
+        receipts_path: &Path,
         scope: Option<Attribute>,
         snapshot: Snapshot,
-    ) -> Result<(PathBuf, Option<PathBuf>)> {
-        let receipts_path = self.output.with_added_extension("receipts.jsonl");
+    ) -> Result<Option<PathBuf>> {
         let list_path = self.output.with_added_extension(SIGNED_LIST);
         let (written, list) = (self.writer.close()?, draft_of(self.output)?);
         let file = Some(sha256_of_file(self.file.path())?.to_string());
@@ -224,10 +263,11 @@ impl<'a> Draft<'a> {
             list.persist(&list_path)?.sync_all()?;
         }
         self.receipts.as_file().sync_all()?;
-        self.receipts.persist(&receipts_path)?;
+        self.receipts.persist(receipts_path)?;
+        tideline_launcher::sync_name(receipts_path)?;
         self.file.persist(self.output)?;
         tideline_launcher::sync_name(self.output)?;
-        Ok((receipts_path, is_signed.then_some(list_path)))
+        Ok(is_signed.then_some(list_path))
     }
 }
 
@@ -315,6 +355,7 @@ fn check_window(cut: &Cut, request: &SearchRequest, limit: Option<u64>) -> Resul
     Ok(())
 }
 
+#[derive(Clone)]
 struct Pages<'a> {
     remote: &'a Remote,
     request: SearchRequest,

@@ -161,9 +161,11 @@ impl Marks {
         values.iter().filter(|value| !field.harmless.contains(*value)).filter_map(mark).collect()
     }
 
-    /// A filter that passes every marked document, or `None` if no attribute can hold a mark.
-    pub fn candidates(&self) -> Option<FilterBody> {
-        (!self.0.is_empty()).then(|| FilterBody::Or(self.0.keys().cloned().map(FilterBody::Exists).collect()))
+    /// A filter that passes every document with a mark of these verdicts, or `None` if no attribute can hold one.
+    pub fn candidates_for(&self, verdicts: &[Verdict]) -> Option<FilterBody> {
+        let fields = self.0.iter().filter(|(_, field)| verdicts.iter().any(|&it| field.judge.can_give(it)));
+        let filters = Vec::from_iter(fields.map(|(name, _)| FilterBody::Exists(name.clone())));
+        (!filters.is_empty()).then_some(FilterBody::Or(filters))
     }
 }
 
@@ -198,7 +200,7 @@ pub fn refuse(marked: &BTreeMap<DocId, Vec<Mark>>, outcome: &str, has_families: 
 }
 
 fn for_privileged(marks: &BTreeSet<&Mark>, has_families: bool) -> Vec<String> {
-    let flags = |flag: &str| listed(marks.iter().map(|mark| flag_with(flag, mark)), " ");
+    let flags = |flag| flags_for(flag, marks);
     let mut choices =
         vec!["Choose one:".to_owned(), format!("{} leaves out such documents", flags("--withhold"))];
     choices.extend(
@@ -207,6 +209,10 @@ fn for_privileged(marks: &BTreeSet<&Mark>, has_families: bool) -> Vec<String> {
     choices.push("--include-privileged exports them".to_owned());
     choices.push("--not-privileged NAME=VALUE says that something is no mark of privilege".to_owned());
     choices
+}
+
+pub fn flags_for(flag: &str, marks: &BTreeSet<&Mark>) -> String {
+    listed(marks.iter().map(|mark| flag_with(flag, mark)), " ")
 }
 
 fn for_unknown(marks: &BTreeSet<&Mark>) -> Vec<String> {
