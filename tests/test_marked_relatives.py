@@ -17,7 +17,7 @@ FIND = ["--scope=acme", "--match=drive"]
 
 @pytest.fixture
 def mail(cluster):
-    """Only the attachments b and d have the word. Of their messages, a is marked and c has a tag of unknown meaning."""
+    """Only the attachments b and d have the word. Their message a is marked, and c has another tag."""
     kinds = {"matter": "keyword", "family": "keyword", "tags": "keywords", "privileged": "boolean"}
     records = [
         {"family": "a", "tags": ["privileged"]},

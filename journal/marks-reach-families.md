@@ -1,0 +1,33 @@
+# A mark of privilege reaches the family
+
+An export or a package stops at a document whose relative is marked, whether or not the search finds that relative. Withholding the relative, alone or with its family, or waiving the mark, lets it go on.
+The receipts of a ranking that keeps documents back are not written beside the export.
+
+## The problem
+
+The console and `export` judged only the hits. A search found an attachment and not its message, the message was tagged `privileged`, and the attachment left without a word, even after
+"Withhold their whole families" for another mark. `disclose` knew of families, but spared whatever a search had returned.
+
+## The rule
+
+| option | what is wrong with it |
+|---|---|
+| Leave such documents out unasked | A production would lack responsive documents, and nobody would have decided that. |
+| Stop at a relative's values of unknown meaning too | Nearly every family has a member with `responsive=false`. |
+| Count `--where 'privileged!=true'` as a decision | It says nothing of families, and is the very search that hands an attachment over. |
+| A route that judges marks on the node | It would be the one place for all three. It needs a receipt-free answer, a grant's view and the console's badges to move too, and was not built. |
+| **One search for the marked relatives of what is about to leave** | Chosen. `export` and `disclose` share its code. The console sends the same filter, and all three read the marks and the families' names from one vocabulary. |
+
+A key whose filter hides the marked relative can't be stopped by it.
+
+An export of 49,155 documents without texts took 7.3 and 6.7 s, against 5.9 and 5.4 s with no check of marks at all. One of 88 took 0.13 and 0.12 s against 0.07 and 0.08 s. These were unoptimised builds on a busy machine.
+
+## Receipts
+
+A ranking's receipt has its words or vector, and counts of all documents. Telling which receipts are harmless had bred special cases, so the test is now the one by which `disclose` finds exclusions: any negation.
+Likewise `disclose` no longer argues from ranks and statistics that a search's words were not a purged document's. That took 100 lines, and had a hole. After a purge most packages therefore need `--accept-contents`.
+
+## What failed
+
+A document that was deleted with a mark and written again keeps its family withheld. Freeing the family when the id returns to it was built, and failed the test of slip sheets:
+a page that says "withheld" under the old id is the same history, and freed the privileged attachments. It was taken out, since withholding too much is the lesser harm.
