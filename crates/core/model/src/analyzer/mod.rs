@@ -8,6 +8,7 @@
 
 mod accents;
 mod foldings;
+mod glyphs;
 mod respelling;
 mod unicode;
 
@@ -157,7 +158,7 @@ pub(crate) fn respelled(text: &str) -> Option<String> {
     let marked: String = respelling::characters(text, 0..text.len()).map(|(_, c)| c).collect();
     let separates = |c: char| c.is_ascii() && !c.is_ascii_alphanumeric() && !matches!(c, '*' | '?' | '=');
     let mut respelled = String::new();
-    for part in marked.split(respelling::BREAK).filter(|part| !part.is_empty()) {
+    for part in marked.split(glyphs::BREAK).filter(|part| !part.is_empty()) {
         if respelled.ends_with(|c| !separates(c)) && !part.starts_with(separates) {
             respelled.push('-');
         }

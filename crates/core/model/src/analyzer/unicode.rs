@@ -17,7 +17,7 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 
-use super::{accents, foldings, respelling};
+use super::{accents, foldings, glyphs};
 
 type Visit<'a> = dyn FnMut(&str, Range<usize>) + 'a;
 
@@ -82,7 +82,10 @@ impl CharacterInfo {
             folded: folded.next().filter(|_| folded.next().is_none()),
             by_second_rule: Folding { may_fold: accents::may_fold(c), letter: accents::fold_letter(c) },
             by_third_rule: Folding { may_fold: foldings::may_fold(c), letter: foldings::fold_letter(c) },
-            respelling: respelling::of(c).map(|text| &*text.leak()),
+            respelling: match classify(c) {
+                Class::Invisible => Some(""),
+                _ => glyphs::read_as(c).map(|text| &*text.leak()),
+            },
         }
     }
 }
@@ -195,11 +198,7 @@ pub fn continues_marks(c: char) -> bool {
     is_attached || respelling.is_some_and(are_marks) || c == accents::TATWEEL
 }
 
-pub fn is_invisible(c: char) -> bool {
-    classify(c) == Class::Invisible
-}
-
-/// [`respelling::of`], from the cache.
+/// What the third rule reads `c` as, unless that is `c` itself.
 pub fn respelling_of(c: char) -> Option<&'static str> {
     CharacterInfo::of(c).respelling
 }
