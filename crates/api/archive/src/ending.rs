@@ -10,11 +10,10 @@ use tideline_client::Failover;
 use tideline_model::{Digest, ErrorCode};
 
 use crate::manifest::MANIFEST;
+use crate::names::ENDING;
 use crate::plan::{ask, repeat};
 use crate::reader::Reader;
 use crate::store::Archive;
-
-pub const ENDING: &str = "ending";
 
 fn file_name(seal: &Seal) -> String {
     format!("{ENDING}-{:.16}", Digest::of(seal.signature.as_bytes()).to_string())

@@ -9,10 +9,10 @@ use tideline_model::Snapshot;
 
 use crate::draft::DRAFT;
 use crate::earlier::RUN_SUFFIX;
-use crate::ending::ENDING;
 use crate::folder::drafted;
 use crate::manifest::{BODIES, HEADS, KEYS, MANIFEST, SCOPE_CHAINS};
 
+pub const ENDING: &str = "ending";
 const NOTE_SUFFIX: &str = ".upload";
 
 #[derive(Clone, Copy, Debug, PartialEq)]

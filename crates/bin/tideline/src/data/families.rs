@@ -11,8 +11,8 @@ use tideline_api::{FilterBody, RelatedBody, SearchRequest};
 use tideline_model::Schema;
 
 use super::condition::{Condition, all_of};
-use super::export::marked_relatives::family_attributes;
 use super::values::Values;
+use super::vocabulary::is_family;
 
 #[derive(clap::Args)]
 pub struct Families {
@@ -97,6 +97,11 @@ impl Families {
             None => filter,
         }
     }
+}
+
+/// The attributes whose values make a family.
+pub fn family_attributes(schema: &Schema) -> impl Iterator<Item = String> {
+    schema.attributes.keys().filter(|name| is_family(name, schema)).cloned()
 }
 
 fn related(by: &str, to: FilterBody) -> FilterBody {

@@ -2,7 +2,6 @@
 //! its name only once the package has been verified.
 
 mod answers;
-pub(super) mod exclusions;
 mod histories;
 mod policy;
 

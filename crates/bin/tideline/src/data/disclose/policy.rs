@@ -9,11 +9,12 @@ use tideline_model::scope_chain::{ScopeChains, ScopeId};
 use tideline_model::{DocId, Document, Filter, Schema, Scope, Value};
 use tideline_verify::package::Policy;
 
-use super::exclusions::{Exclusions, filter_of};
 use crate::data::Remote;
 use crate::data::condition::{Condition, unknown_attribute};
-use crate::data::export::marked_relatives::{Leaving, family_attributes};
+use crate::data::export::exclusions::{Exclusions, filter_of};
+use crate::data::export::marked_relatives::Leaving;
 use crate::data::export::privilege::{Mark, Marks, PrivilegeArguments};
+use crate::data::families::family_attributes;
 use crate::data::values::{Absent, Values};
 use crate::data::vocabulary::{Verdict, is_metadata};
 

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use tideline_api::{Attribute, FilterBody, RelatedBody};
-use tideline_model::{DocId, Schema, Search, Snapshot};
+use tideline_model::{DocId, Search, Snapshot};
 
 use super::later_marks::{PAGE_SIZE, meeting, named};
 use super::privilege::{Marks, flags_for};
 use crate::data::Remote;
-use crate::data::vocabulary::{Verdict, is_family};
+use crate::data::vocabulary::Verdict;
 
 /// Documents that are about to be handed over, and what the user has decided.
 pub struct Leaving<'a> {
@@ -22,10 +22,6 @@ pub struct Leaving<'a> {
     pub families: Vec<String>,
     /// Filters for the documents that the user has withheld.
     pub withheld: Vec<FilterBody>,
-}
-
-pub fn family_attributes(schema: &Schema) -> impl Iterator<Item = String> {
-    schema.attributes.keys().filter(|name| is_family(name, schema)).cloned()
 }
 
 impl Leaving<'_> {

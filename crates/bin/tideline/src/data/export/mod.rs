@@ -2,6 +2,7 @@
 //! file gets its final name only once it holds as many hits as the search counted.
 
 mod content;
+pub(super) mod exclusions;
 mod later_marks;
 pub(super) mod marked_relatives;
 pub(super) mod privilege;
@@ -20,11 +21,12 @@ use tideline_files::{Columns, Writer};
 use tideline_model::{DocId, ErrorCode, Schema, Search, Snapshot};
 
 use self::content::{Chosen, Content};
+use self::exclusions::excludes_any;
 use self::later_marks::Exported;
-use self::marked_relatives::{Leaving, family_attributes};
+use self::marked_relatives::Leaving;
 use self::privilege::{Mark, Marks, PrivilegeArguments};
 use super::Remote;
-use super::disclose::exclusions::excludes_any;
+use super::families::family_attributes;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
