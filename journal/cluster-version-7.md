@@ -29,6 +29,7 @@ and its past, because no structure was ordered by document. A node shared its sh
 | Which history a number belongs to | In the number: each force or restore skips to a random one. `Tideline-Position` also names the log and its leader epoch. | Skipping to numbers that a clock gave |
 | That a cluster was founded, and whether it may grow | The founding entry | Permits, setup ids, and listening for a former cluster |
 | The first answer of a load | Beside its idempotency key, or derived from what is | Judging a resend's records anew |
+| That a hold or a grant has had an earlier life | `Collection::earlier_holds`, `GroupRecord::is_renewed` | Estimating the age of an undated request |
 | The root and monitor keys' hashes | The cluster state, changed by a command | Asking other nodes about configured keys |
 | A collection's state: `open`, `closing`, `closed`, `opening` or `following` | `Collection`. Absent means `open`. A closed one keeps its settings, holds, chains and its archive's seal. | Closing a matter, and a second site |
 | Whether a collection splits by itself | `Collection`. Absent means that its shards were given. | Matters without sizing |

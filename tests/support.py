@@ -116,6 +116,16 @@ def demo(*flags):
             child.communicate(timeout=TIMEOUT_S)
 
 
+class DatingIfAsked(httpx.Auth):
+    """Sends an undated request again with a date if the node asks for one. `auth=None` turns that off."""
+
+    def auth_flow(self, request):
+        response = yield request
+        if "Tideline-Late" in response.headers and "Tideline-Position" not in request.headers:
+            request.headers["Tideline-Position"] = response.headers["Tideline-Position"]
+            yield request
+
+
 class Cluster:
     """`tideline cluster up`, with keys and HTTPS."""
 
@@ -131,7 +141,11 @@ class Cluster:
         self.trust = ssl.create_default_context(cafile=self.ca)
         headers = {"Authorization": f"Bearer {self.key}"}
         self.http = httpx.Client(
-            headers=headers, transport=Http1Transport(self.trust), trust_env=False, timeout=TIMEOUT_S
+            headers=headers,
+            auth=DatingIfAsked(),
+            transport=Http1Transport(self.trust),
+            trust_env=False,
+            timeout=TIMEOUT_S,
         )
 
     def __enter__(self):
@@ -221,7 +235,7 @@ class Proxy(ThreadingHTTPServer):
 class Relay(BaseHTTPRequestHandler):
     def relay(self):
         cluster, body = self.server.cluster, self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        response = cluster.http.request(self.command, cluster.urls[0] + self.path, content=body)
+        response = cluster.http.request(self.command, cluster.urls[0] + self.path, content=body, auth=None)
         is_json = "json" in response.headers["content-type"]
         status, answer = response.status_code, response.json() if is_json else response.content
         answer = self.server.meddle(self.path, json.loads(body or "{}"), answer)

@@ -1,9 +1,11 @@
 """Requests that reach their node only after their client has taken them back through another."""
 
 import os
+import re
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import takewhile
 from urllib.parse import urlsplit
@@ -25,6 +27,8 @@ REQUESTS = {
     "split": lambda client: client.collection("split").split(2),
     "grant": lambda client: client.set_grant("contractors", role="write"),
 }
+#: A split destroys nothing, so it needs no date.
+HARMFUL = [request for kind, request in REQUESTS.items() if kind != "split"]
 
 
 class Detour:
@@ -60,11 +64,10 @@ def given_up(cluster, requests, *, is_dated):
     client.collection("held").place_hold("trial")
     client.set_grant("contractors", role="read")
     impatient = cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
-    impatient._inner._transport._nodes.position = (
-        client._inner._transport._nodes.position if is_dated else None
-    )
+    impatient._inner._transport._nodes.position = client._inner._transport._nodes.position
     with detour.listener:
-        return [detour.bytes_of(request, impatient) for request in requests]
+        sent = [detour.bytes_of(request, impatient) for request in requests]
+    return sent if is_dated else [re.sub(rb"(?i)tideline-position: .*\n", b"", it) for it in sent]
 
 
 def take_back(cluster):
@@ -103,7 +106,7 @@ def assert_no_effect(cluster, connections):
 
 
 def test_requests_that_waited_in_a_paused_node_undo_nothing(own_cluster):
-    requests = given_up(own_cluster, REQUESTS.values(), is_dated=False)
+    requests = given_up(own_cluster, HARMFUL, is_dated=False)
     purge = own_cluster.http.build_request("POST", own_cluster.urls[0], json={"ids": ["a"]})
     head = [b"POST /v1/collections/purged/purge HTTP/1.1", *map(b": ".join, purge.headers.raw)]
     requests.append(b"\r\n".join([*head, b"", purge.content]))
@@ -112,16 +115,15 @@ def test_requests_that_waited_in_a_paused_node_undo_nothing(own_cluster):
     try:
         for connection, request in zip(connections, requests, strict=True):
             deliver(connection, request)
-        time.sleep(1.1)
         take_back(own_cluster)
     finally:
         os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
     assert_no_effect(own_cluster, connections)
 
 
-@pytest.mark.parametrize("is_dated", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_dated", [True, False])
 def test_requests_that_waited_in_the_network_undo_nothing(own_cluster, is_dated):
-    requests = given_up(own_cluster, REQUESTS.values(), is_dated=is_dated)
+    requests = given_up(own_cluster, REQUESTS.values() if is_dated else HARMFUL, is_dated=is_dated)
     take_back(own_cluster)
     assert_no_effect(own_cluster, (deliver(connect(own_cluster), request) for request in requests))
 
@@ -222,7 +224,6 @@ def test_requests_that_waited_inside_a_running_node_undo_nothing(own_cluster):
         connection = deliver(connect(own_cluster), b"\r\n".join([*head, b"", b""]))
         assert b" 100 " in connection.recv(100)
         waiting.append((connection, request.content))
-    time.sleep(1.1)
     take_back(own_cluster)
     with deliver(*waiting.pop()) as harmless:
         assert harmless.recv(12)[-3:] == b"200"
@@ -252,12 +253,6 @@ def test_a_first_write_fails_over_although_its_name_was_once_dropped(own_cluster
     others.create_collection("cases")
     others.drop_collection("cases")
     cases = others.create_collection("cases", attributes={"hot": "boolean"})
-    url, oldest = f"{own_cluster.urls[1]}/v1/collections/cases/write", {"Tideline-Position": "0"}
-
-    def age_ms():
-        return own_cluster.http.post(url, json={"delete": ["a"]}, headers=oldest).json()["error"]["age_ms"]
-
-    eventually("the drop to be old", lambda: age_ms() > 3000)
     with Proxy(own_cluster, lambda path, _, it: None if path.endswith(("/write", "/patch")) else it) as proxy:
         urls = f"{proxy.url},{own_cluster.urls[1]}"
         client = own_cluster.client(urls)
@@ -277,15 +272,12 @@ def test_a_later_purge_of_another_document_lets_no_late_write_in(own_cluster):
     os.kill(own_cluster.nodes[0]["pid"], signal.SIGSTOP)
     try:
         deliver(connection, request[:-1])
-        time.sleep(1.1)
         others.collection("written").write([{"id": "once there is a leader"}])
         own_cluster.http.post(url, json={"ids": ["a"]}).raise_for_status()
         others.collection("written").write([{"id": "a", "text": "redacted"}])
     finally:
         os.kill(own_cluster.nodes[0]["pid"], signal.SIGCONT)
     own_cluster.http.get(f"{own_cluster.urls[0]}/v1/collections")
-    # By then the node has usually found out where its stall ended.
-    time.sleep(0.5)
     own_cluster.http.post(url, json={"ids": ["other"]}).raise_for_status()
     with deliver(connection, request[-1:]):
         connection.recv(12)
@@ -347,12 +339,11 @@ def head_and_body(cluster, path, body, position=None):
     return b"\r\n".join([*head, b"", b""]), request.content
 
 
-def held_up(cluster, path, body):
+def held_up(cluster, path, body, position=None):
     """Lets a request wait in the first node. Returns a function that ends it and gives its status."""
-    head, rest = head_and_body(cluster, path, body)
+    head, rest = head_and_body(cluster, path, body, position)
     connection = deliver(connect(cluster), head)
     assert b" 100 " in connection.recv(100)
-    time.sleep(1.1)
 
     def go_on():
         with deliver(connection, rest):
@@ -362,22 +353,12 @@ def held_up(cluster, path, body):
 
 
 @pytest.mark.parametrize("is_dated", [True, False])
-def test_a_write_that_waited_through_a_stall_undoes_no_purge_just_after_it(own_cluster, is_dated):
-    put_a_follower_first(own_cluster)
-    cases = own_cluster.client(own_cluster.urls[1:]).create_collection("cases", shards=1)
-    position, late = cases.write([{"id": "a"}]), {"upsert": [{"id": "a", "text": "late"}]}
-    head, body = head_and_body(own_cluster, "cases/write", late, position if is_dated else None)
-    with connect(own_cluster) as connection:
-        with stall(own_cluster):
-            deliver(connection, head)
-        resumed = time.monotonic()
-        assert b" 100 " in connection.recv(100)
-        # By then the node has usually found out where its stall ended.
-        time.sleep(max(0, resumed + 0.5 - time.monotonic()))
-        post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
-        cases.write([{"id": "a", "text": "redacted"}])
-        deliver(connection, body).recv(12)
-    assert cases.document("a").text == "redacted"
+def test_a_write_that_waits_for_its_body_undoes_no_purge(cluster, empty, is_dated):
+    position, late = empty.write([{"id": "a"}]), {"upsert": [{"id": "a", "text": "late"}]}
+    go_on = held_up(cluster, f"{empty.name}/write", late, position if is_dated else None)
+    post(cluster, 1, f"{empty.name}/purge", {"ids": ["a"]})
+    empty.write([{"id": "a", "text": "redacted"}])
+    assert (go_on(), empty.document("a").text) == (429, "redacted")
 
 
 def test_a_late_patch_by_filter_undoes_no_purge(own_cluster):
@@ -387,7 +368,7 @@ def test_a_late_patch_by_filter_undoes_no_purge(own_cluster):
     waiting = [held_up(own_cluster, "cases/patch", patch) for patch in patches]
     post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
     cases.write([{"id": "a", "text": "redacted"}])
-    assert [go_on() for go_on in waiting] == [503, 200]
+    assert [go_on() for go_on in waiting] == [429, 200]
     assert [cases.document(id).attributes for id in "ab"] == [{}, {"note": "secret"}]
 
 
@@ -408,42 +389,154 @@ def test_a_late_write_brings_no_purged_text_back_to_the_disks(own_cluster, is_co
     assert not any(map(has_text, own_cluster.folder.rglob("parts/*")))
 
 
-@pytest.mark.timed
-@pytest.mark.parametrize("purged", ["cases", "others"])
-def test_a_purge_of_another_document_during_a_stall_stops_no_write(own_cluster, purged):
-    put_a_follower_first(own_cluster)
-    for name in "cases", "others", "probe":
-        own_cluster.client(own_cluster.urls[0]).create_collection(name, shards=1).write(
-            [{"id": "a"}, {"id": "b"}]
-        )
-    # A stall begins at the node's last beat, which must come after these writes.
-    time.sleep(1)
-    with stall(own_cluster):
-        post(own_cluster, 1, f"{purged}/purge", {"ids": ["b"]})
+class Curl:
+    """Sends no `Tideline-Position` unless it is given one."""
 
-    def is_a_new_hold_after_the_stall():
-        url = f"{own_cluster.urls[0]}/v1/collections/probe/holds/trial"
-        return own_cluster.http.put(url).is_success and own_cluster.http.delete(url).is_success
+    def __init__(self, cluster, path):
+        self.http, self.url = cluster.http, f"{cluster.urls[0]}/v1/{path}"
 
-    eventually("the node to know where its stall ended", is_a_new_hold_after_the_stall)
-    post(own_cluster, 1, "cases/purge", {"ids": ["a"]})
-    own_cluster.client(own_cluster.urls[0]).collections()
-    assert post(own_cluster, 0, "cases/write", {"upsert": [{"id": "a", "text": "redacted"}]}).json()[
-        "snapshot"
-    ]
+    def send(self, method, path="", body=None, position=None):
+        headers = {} if position is None else {"Tideline-Position": str(position)}
+        return self.http.request(method, self.url + path, json=body, headers=headers, auth=None)
+
+    def works(self, *request):
+        return self.send(*request).status_code == 200
+
+    def needs_date(self, method, path="", body=None):
+        """It is refused, and works once it is sent as the refusal says."""
+        refusal = self.send(method, path, body)
+        assert refusal.status_code == 429 and "Tideline-Late" in refusal.headers
+        advice = re.search(r"`Tideline-Position: (.*?)`", refusal.json()["error"]["message"])
+        return self.works(method, path, body, advice[1])
 
 
-@pytest.mark.timed
-def test_a_slow_write_may_follow_a_purge_through_another_node_at_once(own_cluster):
-    put_a_follower_first(own_cluster)
-    own_cluster.client().create_collection("cases", shards=1)
-    for id in "abcdefghij":
-        head, body = head_and_body(own_cluster, "cases/write", {"upsert": [{"id": id}]})
-        with connect(own_cluster) as connection:
-            post(own_cluster, 1, "cases/purge", {"ids": [id]})
-            assert b" 100 " in deliver(connection, head).recv(100)
-            time.sleep(1.1)
-            assert deliver(connection, body).recv(12)[-3:] == b"200"
+def upsert(id, **attributes):
+    return {"upsert": [{"id": id, "attributes": attributes}]}
+
+
+def test_curl_needs_no_date_in_the_first_life_of_a_name(cluster):
+    curl = Curl(cluster, "collections/first-life")
+    for _ in range(2):
+        assert curl.works("PUT", "", {"shards": 1, "attributes": {"privileged": "boolean"}})
+        assert curl.works("POST", "/write", upsert("a", privileged=True))
+        assert curl.works("POST", "/write", {"patch": [{"id": "a", "unset": ["privileged"]}]})
+        assert curl.works("POST", "/write", {"delete": ["a"]})
+        assert curl.works("DELETE", "/split")
+    for label in "trial", "appeal":
+        assert curl.works("PUT", f"/holds/{label}") and curl.works("DELETE", f"/holds/{label}")
+    assert curl.works("PUT", "/shards", {"shards": 2}) and curl.works("DELETE")
+
+
+def test_curl_needs_a_date_only_to_destroy_something_under_a_reused_name(cluster):
+    curl, schema = (
+        Curl(cluster, "collections/reused"),
+        {"attributes": {"privileged": "boolean", "hot": "boolean"}},
+    )
+    assert curl.works("PUT") and curl.works("DELETE") and curl.works("PUT", "", schema)
+    first = upsert("a", privileged=True) | {"idempotency_key": "1"}
+    assert curl.send("POST", "/write", first).json() == curl.send("POST", "/write", first).json()
+    assert curl.works("POST", "/load", {"documents": [{"id": "a"}, {"id": "b"}]})
+    for is_hot in True, False:
+        assert curl.works("POST", "/write", {"patch": [{"id": "a", "set": {"hot": is_hot}}]})
+    assert curl.works("POST", "/write", {"delete": ["absent"]})
+    assert curl.needs_date("POST", "/write", {"patch": [{"id": "a", "set": {"privileged": False}}]})
+    snapshot = curl.send("GET").json()["snapshot"]
+    assert curl.works("POST", "/write", upsert("a") | {"if_unchanged_since": snapshot})
+    assert curl.needs_date("POST", "/write", upsert("a"))
+    assert curl.needs_date("POST", "/write", {"delete": ["a"]})
+    assert curl.needs_date("POST", "/purge", {"ids": ["a"]})
+    assert curl.works("PUT", "/holds/trial") and curl.needs_date("DELETE", "/holds/trial")
+    assert curl.needs_date("DELETE")
+
+
+def test_curl_needs_a_date_only_to_undo_a_purge(cluster, empty):
+    curl = Curl(cluster, f"collections/{empty.name}")
+    empty.write([{"id": "a"}, {"id": "b"}])
+    for _ in range(2):
+        assert curl.works("POST", "/purge", {"ids": ["a", "never written"]})
+        assert curl.works("POST", "/write", {"delete": ["a"]})
+    assert curl.works("POST", "/write", upsert("b")) and curl.works("POST", "/write", upsert("never written"))
+    assert curl.needs_date("POST", "/write", upsert("a"))
+    assert curl.needs_date("POST", "/purge", {"ids": ["a"]})
+
+
+def test_curl_needs_a_date_only_to_lift_a_hold_or_a_grant_that_has_been_renewed(cluster, empty):
+    hold, grant = Curl(cluster, f"collections/{empty.name}/holds/trial"), Curl(cluster, "grants/renewed")
+    assert hold.works("PUT") and hold.works("DELETE") and hold.works("DELETE")
+    assert hold.works("PUT") and hold.needs_date("DELETE")
+    for role in "read", "write", "write", "read":
+        assert grant.works("PUT", "", {"role": role, "collections": [empty.name]})
+    assert grant.needs_date("PUT", "", {"role": "read"})
+    assert grant.works("DELETE") and grant.needs_date("PUT", "", {"role": "read"}) and grant.works("DELETE")
+
+
+def test_a_gateway_that_drops_headers_keeps_no_client_from_a_change_that_needs_a_date(own_cluster):
+    cases = own_cluster.client().create_collection("cases")
+    for label in ["trial", "appeal"] * 2:
+        cases.place_hold(label)
+    with Proxy(own_cluster, lambda _, __, answer: answer) as proxy:
+        own_cluster.client(proxy.url, retry_for_s=0).collection("cases").release_hold("trial")
+        own_cluster.run("hold", "--release", "cases", "appeal", "--url", proxy.url)
+    assert cases.describe()["holds"] == []
+
+
+MARKS = {
+    "privileged": ({"set": {"privileged": True}}, {"set": {"privileged": False}}),
+    "a tag": ({"add": {"labels": ["Work Product"]}}, {"set": {"labels": ["hot"]}}),
+    "a filter's attribute": ({"set": {"sealed": True}}, {"unset": ["sealed"]}),
+    "a filter's keyword": ({"remove": {"labels": ["for expert"]}}, {"add": {"labels": ["for expert"]}}),
+}
+
+
+@pytest.fixture
+def tagged(cluster, empty):
+    empty.add_attributes({"labels": "keywords", "sealed": "boolean", "status": "keyword"})
+    shown = {"and": [{"not": {"eq": {"sealed": True}}}, {"eq": {"labels": "for expert"}}]}
+    assert cluster.new_key(empty.name, role="read", collections=[empty.name], filter=shown)
+    return empty
+
+
+@pytest.mark.parametrize("kind", MARKS)
+def test_a_dated_request_undoes_no_later_protection(cluster, tagged, kind):
+    (mark, lift), curl = MARKS[kind], Curl(cluster, f"collections/{tagged.name}")
+    position = tagged.write([{"id": "a", "attributes": {"labels": ["for expert"]}}])
+    # The second mark changes nothing. It takes back a request that may have lifted the first.
+    for _ in range(2):
+        marked_at = curl.send("POST", "/write", {"patch": [{"id": "a"} | mark]}).json()["snapshot"]
+        requests = [
+            ("/write", {"patch": [{"id": "a"} | lift]}),
+            ("/patch", {"filter": {"eq": {"_id": "a"}}} | lift),
+            ("/write", upsert("a", labels=["for expert"])),
+        ]
+        assert [curl.send("POST", *request, position).status_code for request in requests] == [429] * 3
+        assert tagged.describe()["snapshot"] == marked_at
+        position = marked_at
+    assert curl.works("POST", *requests[0], position)
+
+
+def test_a_dated_patch_undoes_no_mark_of_a_later_upsert_however_old_it_is(cluster, tagged):
+    curl, clear = (
+        Curl(cluster, f"collections/{tagged.name}"),
+        {"patch": [{"id": "a", "unset": ["privileged"]}]},
+    )
+    position = tagged.write([{"id": "a"}])
+    tagged.write([{"id": "a", "privileged": True}])
+    assert [curl.send("POST", "/write", clear, it).status_code for it in (0, position)] == [429, 429]
+    tagged.write(patch=clear["patch"])
+    assert tagged.document("a").attributes == {}
+
+
+def test_reviewers_who_have_not_seen_each_others_tags_are_never_refused(cluster, tagged):
+    curl, position = Curl(cluster, f"collections/{tagged.name}"), tagged.write([{"id": "a"}])
+    tagged.write(patch=[{"id": "a", "set": {"privileged": True}, "add": {"labels": ["priv", "for expert"]}}])
+
+    def review(name):
+        edits = [{"add": {"labels": [name]}}, {"set": {"status": name}}, {"remove": {"labels": [name]}}]
+        return all(curl.works("POST", "/write", {"patch": [{"id": "a"} | it]}, position) for it in edits * 5)
+
+    with ThreadPoolExecutor(12) as pool:
+        assert all(pool.map(review, "abcdefghijkl"))
+    assert tagged.document("a").attributes["labels"] == ["priv", "for expert"]
 
 
 def test_dated_requests_that_waited_in_the_network_undo_no_purge(own_cluster):
@@ -459,7 +552,7 @@ def test_dated_requests_that_waited_in_the_network_undo_no_purge(own_cluster):
     ]
     for _ in range(2):
         own_cluster.run("purge", "cases", "a", "--yes", "--no-wait")
-    post(own_cluster, 1, "cases/write", {"upsert": [{"id": "a", "text": "redacted"}]})
+    own_cluster.client().collection("cases").write([{"id": "a", "text": "redacted"}])
     for stated in 0, position:
         url, headers = f"{own_cluster.urls[0]}/v1/collections/cases/", {"Tideline-Position": str(stated)}
         replies = [own_cluster.http.post(url + route, json=body, headers=headers) for route, body in requests]
@@ -486,13 +579,11 @@ def test_an_old_position_tells_a_reviewer_of_no_purge(cluster, empty):
     assert reply.status_code == 404
 
 
-@KNOWN_ISSUE
 def test_a_first_write_outlasts_a_restart_behind_a_gateway_that_drops_headers(own_cluster):
     others = own_cluster.client()
     others.create_collection("cases")
     others.drop_collection("cases")
     others.create_collection("cases")
-    time.sleep(1)
 
     def restart_and_hang_up(*_):
         own_cluster.stop(1)
@@ -507,7 +598,6 @@ def test_a_first_write_outlasts_a_restart_behind_a_gateway_that_drops_headers(ow
     assert number is not None
 
 
-@KNOWN_ISSUE
 def test_an_old_position_tells_a_confined_writer_of_no_purge(cluster, empty):
     key = cluster.new_key(empty.name, role="write", filter={"eq": {"privileged": False}})
     empty.write({"id": id, "attributes": {"privileged": True}} for id in ("deleted", "purged"))
@@ -515,8 +605,19 @@ def test_an_old_position_tells_a_confined_writer_of_no_purge(cluster, empty):
     post(cluster, 0, f"{empty.name}/purge", {"ids": ["purged"]})
     url = f"{cluster.urls[0]}/v1/collections/{empty.name}/write"
     headers = {"Authorization": f"Bearer {key}", "Tideline-Position": "0"}
-    replies = [cluster.http.post(url, json={"delete": [id]}, headers=headers) for id in ("deleted", "purged")]
-    assert replies[0].status_code == replies[1].status_code
+
+    def outcome(write):
+        reply = cluster.http.post(url, json=write, headers=headers, auth=None)
+        return reply.status_code, re.sub(
+            "deleted|purged", "", reply.json().get("error", {}).get("message", "")
+        )
+
+    for _ in "dated", "undated":
+        assert outcome({"delete": ["deleted"]}) == outcome({"delete": ["purged"]})
+        upserts = [{"id": id, "attributes": {"privileged": False}} for id in ("deleted", "purged")]
+        outcomes = [outcome({"upsert": [upsert]}) for upsert in upserts]
+        assert outcomes[0] == outcomes[1] and outcomes[0][0] == 403
+        headers.pop("Tideline-Position", None)
 
 
 def status_of_a_patch_behind_a_million_changes(own_cluster, purged):
@@ -537,10 +638,9 @@ def test_a_slow_patch_outlasts_a_million_changes_and_a_purge_of_other_documents(
 
 
 def test_a_late_patch_undoes_no_purge_behind_a_million_changes(own_cluster):
-    assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="a") in (429, 503)
+    assert status_of_a_patch_behind_a_million_changes(own_cluster, purged="a") == 429
 
 
-@KNOWN_ISSUE
 def test_a_dated_write_undoes_no_purge_behind_a_million_changes(own_cluster):
     cases = own_cluster.client().create_collection("cases", shards=1)
     others = own_cluster.client().create_collection("others", replicas=1)
@@ -549,6 +649,4 @@ def test_a_dated_write_undoes_no_purge_behind_a_million_changes(own_cluster):
     for _ in range(11):
         others.write(delete=[str(number) for number in range(100_000)])
     url = f"{own_cluster.urls[0]}/v1/collections/cases/write"
-    # A stall of the node within the last five seconds would get the write refused.
-    time.sleep(6)
     assert own_cluster.http.post(url, json={"upsert": [{"id": "a"}]}, headers=headers).status_code == 429

@@ -66,7 +66,6 @@ class Dating:
     """The position with which a request was last sent. A write keeps it once a try may have taken effect."""
 
     position: str = "0"
-    sent_at: float = 0
     is_in_doubt: bool = False
 
 
@@ -187,13 +186,14 @@ class Transport:
         self, method: str, url: str, content: bytes | None, timeout_s: float, dating: Dating
     ) -> tuple[int, bytes, str | None]:
         """Says which position this client has seen, so that a node can tell if the request is late."""
+        dated_url = url
         for _ in range(1 + RESENDS_IF_LATE):
             if not dating.is_in_doubt:
-                dating.position, dating.sent_at = self._nodes.position, time.monotonic()
+                dating.position = self._nodes.position
             dated = self._headers | given(**{POSITION_HEADER: dating.position})
-            status, headers, reply = await self.io.request(method, url, dated, content, timeout_s)
+            status, headers, reply = await self.io.request(method, dated_url, dated, content, timeout_s)
             self._nodes.has_answered = True
-            newer, age_s = _lateness(reply) if status == 429 else (None, 0)
+            newer, is_dropped = _lateness(reply) if status == 429 else (None, False)
             place = headers.get(POSITION_HEADER, "")
             # A gateway may have dropped the header.
             place = place if PLACE.fullmatch(place) else newer or dating.position
@@ -201,9 +201,11 @@ class Transport:
             if newer is None:
                 break
             # A new collection of the same name doesn't know the first try's idempotency key.
-            if dating.is_in_doubt and age_s <= time.monotonic() - dating.sent_at:
+            if dating.is_in_doubt and is_dropped:
                 raise Conflict("the collection may have been dropped since the first try")
             dating.position = place
+            # A gateway may drop the request's header too.
+            dated_url = f"{url}{'&' if '?' in url else '?'}position={newer}"
         return status, reply, headers.get("tideline-fingerprint")
 
     async def _send(
@@ -235,13 +237,13 @@ def _log_of(place: str) -> list[str]:
     return place.split(".")[1:2]
 
 
-def _lateness(refusal: bytes) -> tuple[str | None, float]:
-    """For a refusal as late, the new position, and how many seconds ago the drop was at least."""
+def _lateness(refusal: bytes) -> tuple[str | None, bool]:
+    """For a refusal as late, the new position, and whether the collection may have been dropped since."""
     try:
         error = json.loads(refusal)["error"]
-        return str(int(error["position"])), error.get("age_ms", float("inf")) / 1000
+        return str(int(error["position"])), error.get("dropped") is True
     except (ValueError, LookupError, TypeError):
-        return None, 0
+        return None, False
 
 
 def _headers(key: str | None, user: str | None) -> dict[str, str]:

@@ -345,18 +345,8 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
             node.searcher.report(COLLECTION, report, Options { timeout, ..Options::default() }).await?,
         ),
         Request::Patch { key, patch, .. } => {
-            let writer = WriteTarget {
-                reserve_full_pages: None,
-                collection: COLLECTION,
-                filter_made_for: None,
-                may_hide: false,
-                group_grant: None,
-                key_owner: None,
-                left_out: None,
-                author: None,
-                idempotency_key: Some(&key.to_string()),
-                access_filter: None,
-            };
+            let writer =
+                WriteTarget { idempotency_key: Some(&key.to_string()), ..WriteTarget::new(COLLECTION) };
             let (number, count) = node.patch_by_filter(writer, patch).await?;
             let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
             Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }

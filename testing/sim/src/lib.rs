@@ -10,6 +10,7 @@ mod drains;
 mod faults;
 mod holds;
 mod incidents;
+mod late_requests;
 mod links;
 mod load;
 mod lost_disks;
@@ -32,6 +33,7 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::holds::RefusedDrops;
+use crate::late_requests::LateRequests;
 pub use crate::links::run_with_broken_links;
 pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
 use crate::lost_disks::LostDisks;
@@ -82,6 +84,8 @@ pub enum Scenario {
     MoreReplicas,
     /// Drops are refused under legal holds, which are then released.
     RefusedDrops,
+    /// Requests are held up, with and without a date, while their clients take them back.
+    LateRequests,
     /// Machines are replaced or go back whole, disks are mixed up, and two voters lose entries at once.
     LostDisks,
     /// Seeds lose power and folders while they found the cluster, and one later returns from before its first start.
@@ -169,6 +173,7 @@ fn simulate_random_faults(
         (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));
     let mut drops =
         (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(SeededRng::new(&[seed, 16])));
+    let mut late = (scenario == Scenario::LateRequests).then(|| LateRequests::new(seed));
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
     let mut lost_disks =
         (scenario == Scenario::LostDisks).then(|| LostDisks::new(SeededRng::new(&[seed, 6])));
@@ -189,6 +194,7 @@ fn simulate_random_faults(
         lost_disks.iter_mut().for_each(|lost_disks| lost_disks.step(&mut cluster));
         growth.iter_mut().for_each(|growth| growth.step(&cluster));
         drops.iter_mut().for_each(|drops| drops.step(&mut cluster));
+        late.iter_mut().for_each(|late| late.step(&cluster));
         splitter.iter_mut().for_each(|splitter| splitter.step(&cluster));
         clients.step(&cluster)?;
         retention
@@ -226,6 +232,7 @@ fn simulate_random_faults(
         }
     }
     drops.iter().try_for_each(|drops| drops.check(&cluster))?;
+    late.iter().try_for_each(LateRequests::check)?;
     let record = clients.into_record();
     record.check()?;
     scope_chains::check(&record, &cluster)?;

@@ -35,10 +35,10 @@ impl Splitter {
         let shards = collection.shard_count() * *self.rng.pick(&[2, 2, 3, 4]);
         if self.rng.percent(CANCEL_PERCENT) {
             tracing::warn!(ms = cluster.now_ms, name = &*collection.name, "cancelling a split");
-            process.runtime.spawn(async move { node.cancel_split(&collection.name).await });
+            process.runtime.spawn(async move { node.cancel_split(&*collection.name).await });
         } else if shards <= MOST_SHARDS {
             tracing::warn!(ms = cluster.now_ms, name = &*collection.name, shards, "splitting");
-            process.runtime.spawn(async move { node.split(&collection.name, shards).await });
+            process.runtime.spawn(async move { node.split(&*collection.name, shards).await });
         }
     }
 

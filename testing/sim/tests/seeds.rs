@@ -36,6 +36,13 @@ fn late_copies_of_refused_drops_take_no_effect() {
 }
 
 #[test]
+fn late_requests_undo_nothing() {
+    let failures: Vec<String> =
+        (0..20).into_par_iter().filter_map(|seed| run(seed, Scenario::LateRequests).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn replaced_machines_and_several_old_logs_break_no_promise() {
     let failures: Vec<String> =
         (0..100).into_par_iter().filter_map(|seed| run(seed, Scenario::LostDisks).err()).collect();

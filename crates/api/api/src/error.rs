@@ -1,7 +1,7 @@
 //! The JSON of errors.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{DocId, Error, ErrorCode, ShardId};
+use tideline_model::{DocId, Error, ErrorCode, Late, ShardId};
 use utoipa::ToSchema;
 
 /// The body of every response whose status is not 200.
@@ -29,13 +29,14 @@ pub struct ErrorDetail {
     /// For a request that was refused as late, the `Tideline-Position` with which to send it again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<u64>,
-    /// For the same, what it acts on was dropped or set anew at least this long ago. Absent if that never was.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub age_ms: Option<u64>,
+    /// For the same, whether its collection may have been dropped since. If so, the idempotency key of an earlier try
+    /// may be forgotten.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dropped: bool,
 }
 
 impl From<Error> for ErrorBody {
-    fn from(Error { code, message, shards, ids, outgrows_node: _ }: Error) -> Self {
+    fn from(Error { code, message, shards, ids, late, outgrows_node: _ }: Error) -> Self {
         let shards = shards.into_iter().map(|shard| ShardId(shard.index())).collect();
         Self {
             error: ErrorDetail {
@@ -45,7 +46,7 @@ impl From<Error> for ErrorBody {
                 shards,
                 ids,
                 position: None,
-                age_ms: None,
+                dropped: late == Some(Late::Dropped),
             },
         }
     }

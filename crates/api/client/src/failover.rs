@@ -209,14 +209,14 @@ impl Failover {
         &self,
         send: impl Fn(Client) -> F,
         may_go_on: impl Fn(&Failure) -> bool,
-        in_doubt_since: &OnceLock<(Place, Instant)>,
+        in_doubt_since: &OnceLock<Place>,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let (first, mut reason) = (self.current.load(Relaxed), None);
         for place in (first..self.nodes.len()).chain(0..first) {
-            let sent = (self.nodes[place].witness.place(), Instant::now());
+            let sent = self.nodes[place].witness.place();
             let dated = |node| send(Client { in_doubt_since: in_doubt_since.get().copied(), ..node });
             let outcome = self.ask_at(place, dated).await;
             if outcome.as_ref().is_err_and(Failure::leaves_doubt) {

@@ -95,7 +95,7 @@ pub struct Client {
     group: Option<String>,
     timeout: Duration,
     witness: Arc<Witness>,
-    in_doubt_since: Option<(Place, std::time::Instant)>,
+    in_doubt_since: Option<Place>,
 }
 
 impl Client {

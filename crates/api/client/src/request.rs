@@ -1,7 +1,7 @@
 //! A request that says which position of the log its client has seen, so that a node can tell if it is late.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use reqwest::header::LOCATION;
 use reqwest::{Body, RequestBuilder, Response, StatusCode};
@@ -20,8 +20,8 @@ pub(crate) struct Request {
     /// Why it must not be sent, if it must not.
     pub refusal: Option<Error>,
     pub witness: Arc<Witness>,
-    /// The position and the time of an earlier try that may have taken effect.
-    pub in_doubt_since: Option<(Place, Instant)>,
+    /// The position of an earlier try that may have taken effect.
+    pub in_doubt_since: Option<Place>,
 }
 
 impl Request {
@@ -49,11 +49,15 @@ impl Request {
     pub async fn send(self) -> Result<Response> {
         let Self { mut builder, refusal, witness, mut in_doubt_since } = self;
         refusal.map_or(Ok(()), |it| Err(Failure::Refused(it)))?;
-        let mut resends = 0..RESENDS_IF_LATE;
+        let (mut resends, mut in_url) = (0..RESENDS_IF_LATE, None);
         loop {
             let copy = resends.next().and_then(|_| builder.try_clone());
-            let seen = in_doubt_since.map_or(witness.place(), |(seen, _)| seen);
-            let response = builder.header(POSITION_HEADER, seen.to_string()).send().await?;
+            let seen = in_doubt_since.unwrap_or(witness.place());
+            let response = builder
+                .query(&[("position", in_url)])
+                .header(POSITION_HEADER, seen.to_string())
+                .send()
+                .await?;
             let given = response.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
             given.inspect(|&given| witness.note_answer(seen, given));
             if response.status() == StatusCode::OK {
@@ -64,18 +68,18 @@ impl Request {
             }
             let refusal: ErrorBody = response.json().await?;
             // A new collection of the same name doesn't know the first try's idempotency key.
-            let age = refusal.error.age_ms.map(Duration::from_millis);
-            if age.zip(in_doubt_since).is_some_and(|(age, (_, sent))| age <= sent.elapsed()) {
+            if refusal.error.dropped && in_doubt_since.is_some() {
                 let message = "the collection may have been dropped since a try that got no answer";
                 return Err(Failure::Refused(Error::new(ErrorCode::Conflict, message)));
             }
             let Some((newer, copy)) = refusal.error.position.zip(copy) else {
                 return Err(Failure::Refused(refusal.into()));
             };
-            // A gateway may have dropped the header.
+            // A gateway may drop the header, in either direction.
+            in_url = Some(newer);
             let newer = given.unwrap_or(Place::bare(Snapshot(newer)));
             witness.note_answer(seen, newer);
-            in_doubt_since = in_doubt_since.map(|(_, sent)| (newer, sent));
+            in_doubt_since = in_doubt_since.map(|_| newer);
             builder = copy;
         }
     }

@@ -21,7 +21,6 @@ mod reply;
 mod responses;
 mod routes;
 mod shedding;
-mod stalls;
 mod weighing;
 
 use std::sync::Arc;
@@ -44,10 +43,6 @@ pub use crate::models::{EmbeddingModels, ModelEndpoint};
 use crate::observe::SlowLog;
 pub use crate::oidc::{IdentityProvider, OidcSettings};
 use crate::responses::ResponseMemory;
-use crate::stalls::Stalls;
-
-/// What the names and values of attributes mean in a review, as JSON. The console and the command line both read it.
-pub const VOCABULARY: &str = include_str!("../console/vocabulary.json");
 
 const DRAIN_WITHIN: Duration = Duration::from_secs(10);
 
@@ -66,7 +61,6 @@ struct App {
     audit: Option<AuditLog>,
     metrics: Metrics,
     slow_log: SlowLog,
-    stalls: Stalls,
     /// Writes have memory of their own, so that a bulk load can't crowd searches out.
     write_bodies: BodyMemory,
     other_bodies: BodyMemory,
@@ -129,7 +123,6 @@ pub async fn serve(
         archiving: Archiving::start(node.clone(), name.clone(), archives),
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
-        stalls: Stalls::new(),
         key_history: KeyHistory::load(&node).await,
         copied_keys: CopiedKeys::load(&node, [root_key_hash, monitor_key_hash]).await,
         node,
@@ -150,7 +143,6 @@ pub async fn serve(
         never = listener.serve(router, &tasks, &stopping, &env.failures, &env.memory, admission) => never,
         never = app.key_history.keep_up(&app.node) => never,
         never = app.copied_keys.confirm_all(&app.node) => never,
-        never = app.stalls.watch(&app.node) => never,
         never = app.follow_identity_provider() => never,
         () = stop => drop(listener),
     }

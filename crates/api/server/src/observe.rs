@@ -64,10 +64,6 @@ pub fn milliseconds_by_phase(context: &RequestContext) -> BTreeMap<String, f32> 
 #[derive(Clone)]
 pub struct RequestId(pub String);
 
-/// When the request's headers had been read, and the node's position in the log then.
-#[derive(Clone, Copy)]
-pub struct ReadAt(pub Instant, pub tideline_model::Snapshot);
-
 /// The middleware that gives each request an id, and records how long it took and how it ended.
 pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Next) -> Response {
     discard_unexpected(&mut request).await;
@@ -80,7 +76,6 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
     let method = known.iter().find(|&method| method == request.method()).map_or("other", Method::as_str);
     let span = tracing::info_span!("request", id, method, route);
     request.extensions_mut().insert(RequestId(id.clone()));
-    request.extensions_mut().insert(ReadAt(began, app.node.log.cluster_state().position()));
 
     let in_flight = app.metrics.begin_request();
     let mut response = next.run(request).instrument(span.clone()).await;

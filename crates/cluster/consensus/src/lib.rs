@@ -27,7 +27,6 @@ pub mod disks;
 mod export;
 mod follow;
 mod frame;
-mod guard;
 mod had_api_keys;
 mod join;
 mod keys;
@@ -67,7 +66,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 pub use config::{Config, Settings};
-pub use guard::{ChangeCondition, ChangeGuard};
 pub use had_api_keys::HAD_API_KEYS_MARK;
 pub use local_replicas::LocalReplicas;
 pub use store::stopped;

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tideline_model::{DocId, Error, ErrorCode, Result, Scope};
+use tideline_model::{Dated, DocId, Error, ErrorCode, Result, Scope};
 use tideline_replication::Checked;
 use tideline_state::{ClusterState, Command};
 
 use crate::Node;
+use crate::late::{addressee, require_first_life};
+use crate::preconditions::require_few_ids;
 
 /// Every node keeps every hold in memory.
 const MAX_SCOPE_BYTES: usize = 1024;
@@ -18,8 +20,13 @@ impl Node {
     }
 
     /// Places a hold on one scope, or without one on the whole collection.
-    pub async fn place_hold_on(&self, collection: &str, scope: Option<Scope>, label: String) -> Result<()> {
-        let found = self.collection(collection).await?;
+    pub async fn place_hold_on(
+        &self,
+        collection: impl Into<Dated<&str>>,
+        scope: Option<Scope>,
+        label: String,
+    ) -> Result<()> {
+        let found = self.addressee(collection.into()).await?;
         let command = match found.schema.validate_scope(scope)? {
             Some(scope) if scope.value.bytes() > MAX_SCOPE_BYTES => {
                 return Err(Error::invalid(format!(
@@ -33,9 +40,13 @@ impl Node {
     }
 
     /// Releases a legal hold. It also succeeds if there is no such hold.
-    pub async fn release_hold(&self, collection: &str, label: String) -> Result<()> {
-        let collection = self.collection(collection).await?;
+    pub async fn release_hold(&self, collection: impl Into<Dated<&str>>, label: String) -> Result<()> {
+        let (name @ Dated(_, sent), cluster_state) = (collection.into(), self.log.read_index().await?);
+        let collection = addressee(&cluster_state, name)?;
         let Some(&placed_at) = collection.holds.get(&label) else { return Ok(()) };
+        require_first_life(&cluster_state, name)?;
+        let has_earlier_life = collection.earlier_holds.contains(&label);
+        sent.require_current(Some(placed_at), has_earlier_life, "the last placing of this hold")?;
         self.commit(Command::ReleaseHold { collection: collection.id, label, placed_at }).await.map(drop)
     }
 
@@ -48,6 +59,10 @@ impl Node {
         ids: &[DocId],
     ) -> Result<Option<Checked>> {
         let held = &cluster_state.collection(name)?.hold_scopes;
+        if held.is_empty() {
+            return Ok(None);
+        }
+        require_few_ids("ids, beside a hold on a scope", ids.len())?;
         for (id, scopes) in ids.iter().zip(self.searcher.scopes_to_erase(&cluster_state, name, ids).await?) {
             if let Some((label, _)) = held.iter().find(|(_, scope)| scopes.contains(scope)) {
                 let message = format!("a version of {:?} is under the legal hold {label:?}", id.as_str());

@@ -5,6 +5,7 @@
 //! methods of [`Node`].
 
 mod holds;
+mod late;
 mod load;
 mod places;
 mod preconditions;
@@ -20,14 +21,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use late::{KnownProtections, addressee, require_first_life, require_no_regrant, require_undropped};
 pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
+pub use tideline_consensus::HAD_API_KEYS_MARK;
 pub use tideline_consensus::disks::ClusterRecord;
-pub use tideline_consensus::{ChangeCondition, ChangeGuard, HAD_API_KEYS_MARK};
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
-    AttributeKind, CollectionId, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot, Version,
+    AttributeKind, CollectionId, Dated, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot,
+    Version,
 };
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
@@ -86,6 +89,7 @@ pub struct Node {
     pub engine: Engine,
     pub signer: Arc<ReceiptSigner>,
     scope_chainer: ScopeChainer,
+    protections: Arc<KnownProtections>,
     /// Holds the few files that must survive the loss of the node's data.
     pub bootstrap_disk: Arc<dyn Disk>,
 }
@@ -131,7 +135,17 @@ impl Node {
         let scope_chainer =
             ScopeChainer { env: env.clone(), log: log.clone(), replication: replication.clone() };
         tokio::spawn(scope_chainer.clone().run(me));
-        Arc::new(Node { env, log, replication, searcher, engine, signer, scope_chainer, bootstrap_disk })
+        Arc::new(Node {
+            env,
+            log,
+            replication,
+            searcher,
+            engine,
+            signer,
+            scope_chainer,
+            protections: Arc::default(),
+            bootstrap_disk,
+        })
     }
 
     /// Whether every replica on this node is serving, and the node votes if it is a voter.
@@ -151,9 +165,11 @@ impl Node {
     }
 
     /// Creates a collection. It also succeeds if the collection exists already with these settings.
-    pub async fn create_collection(&self, spec: CollectionSpec) -> Result<Arc<Collection>> {
+    pub async fn create_collection(&self, spec: impl Into<Dated<CollectionSpec>>) -> Result<Arc<Collection>> {
+        let Dated(spec, sent) = spec.into();
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
+        require_undropped(&cluster_state, Dated(&spec.name, sent))?;
         if cluster_state.collection(&spec.name).is_err() {
             for name in spec.schema.attributes.keys() {
                 Schema::check_new_name(name)?;
@@ -202,9 +218,13 @@ impl Node {
     }
 
     /// Returns once the number is recorded. The leader then adds the replicas in the background.
-    pub async fn raise_replicas(&self, name: &str, replicas: u32) -> Result<Arc<Collection>> {
+    pub async fn raise_replicas(
+        &self,
+        name: impl Into<Dated<&str>>,
+        replicas: u32,
+    ) -> Result<Arc<Collection>> {
         let cluster_state = self.log.read_index().await?;
-        let collection = cluster_state.collection(name)?.id;
+        let collection = addressee(&cluster_state, name.into())?.id;
         // A request that changes nothing needs no entry of the log.
         if cluster_state.would_raise_replicas(collection, replicas)? {
             self.commit(Command::RaiseReplicas { collection, replicas }).await?;
@@ -215,10 +235,10 @@ impl Node {
     /// Adds attributes to a collection's schema. Those that exist already with the same type are ignored.
     pub async fn add_attributes(
         &self,
-        name: &str,
+        name: impl Into<Dated<&str>>,
         attributes: BTreeMap<String, AttributeKind>,
     ) -> Result<Arc<Collection>> {
-        let collection = self.collection(name).await?;
+        let collection = self.addressee(name.into()).await?;
         // The rules would refuse a bad request too, but only after up to 64 MiB of names had been written to the log.
         collection.schema.with_attributes(&attributes)?;
         attributes.keys().try_for_each(|name| collection.schema.check_unreserved(name))?;
@@ -230,15 +250,29 @@ impl Node {
         self.log.read_index().await?.collection(name).cloned()
     }
 
+    async fn addressee(&self, name: Dated<&str>) -> Result<Arc<Collection>> {
+        addressee(&*self.log.read_index().await?, name).cloned()
+    }
+
     pub async fn collections(&self) -> Result<Vec<Arc<Collection>>> {
         Ok(self.log.read_index().await?.collections().cloned().collect())
     }
 
-    pub async fn drop_collection(&self, name: &str) -> Result<()> {
-        let collection = self.collection(name).await?.id;
+    pub async fn drop_collection(&self, name: impl Into<Dated<&str>>) -> Result<()> {
+        let name @ Dated(_, sent) = name.into();
+        let collection = self.addressee(name).await?.id;
         self.commit_planned(|cluster_state| {
             // Checking first keeps a command that would only be refused out of the log.
-            cluster_state.collection_by_id(collection).map_or(Ok(()), |it| it.require_no_hold())?;
+            if let Ok(found) = cluster_state.collection_by_id(collection) {
+                found.require_no_hold()?;
+                require_first_life(cluster_state, name)?;
+                let kept_at = found.kept_at.unwrap_or(Snapshot(collection.0));
+                sent.require_current(
+                    Some(kept_at),
+                    false,
+                    "a request to create, restore or hold the collection",
+                )?;
+            }
             Ok(match cluster_state.version() >= Version::V6 {
                 true => Command::DropUnlessKept { collection, seen: cluster_state.position() },
                 false => Command::DropCollection(collection),
@@ -249,9 +283,10 @@ impl Node {
 
     /// Voids the drops that are on their way, if there is such a collection. A request that would find the collection
     /// and answer as if it had made it does this first. A late drop would otherwise take what its client then writes.
-    pub async fn keep_collection(&self, name: &str) -> Result<()> {
-        let cluster_state = self.log.read_index().await?;
-        if let Ok(found) = cluster_state.collection(name)
+    pub async fn keep_collection(&self, name: impl Into<Dated<&str>>) -> Result<()> {
+        let (name, cluster_state) = (name.into(), self.log.read_index().await?);
+        require_undropped(&cluster_state, name)?;
+        if let Ok(found) = cluster_state.collection(name.0)
             && cluster_state.version() >= Version::V6
         {
             // It is refused only if a drop has come first.
@@ -307,8 +342,10 @@ impl Node {
     }
 
     /// Sets what a group of the identity provider may do, or with `None` takes that away.
-    pub async fn set_grant(&self, group: String, grant: Option<Grant>) -> Result<()> {
-        let seen = self.log.read_index().await?.position();
+    pub async fn set_grant(&self, group: impl Into<Dated<String>>, grant: Option<Grant>) -> Result<()> {
+        let (Dated(group, sent), cluster_state) = (group.into(), self.log.read_index().await?);
+        require_no_regrant(&cluster_state, Dated(&group, sent), grant.as_ref())?;
+        let seen = cluster_state.position();
         self.commit(Command::SetGrant { group: group.clone(), grant: grant.map(Arc::new), seen }).await?;
         self.log.cluster_state().require_known_group(&group)
     }
@@ -344,7 +381,6 @@ impl Node {
 
     async fn propose(&self, command: Command) -> Result<Outcome> {
         self.require_member()?;
-        ChangeGuard::check(&self.log.cluster_state())?;
         self.log.commit(command).await
     }
 }

@@ -56,6 +56,8 @@ pub(crate) struct Preconditions<'a> {
     /// The documents to look up. The first `required` of them must exist.
     ids: Vec<DocId>,
     required: usize,
+    /// Those that it upserts, if there is an access filter.
+    upserted: Vec<DocId>,
     access_filter: Option<ValidatedAccessFilter<'a>>,
     /// The patches that change an attribute which the access filter tests, and so could move a document
     /// outside the filter.
@@ -66,6 +68,11 @@ pub(crate) struct Preconditions<'a> {
 }
 
 impl Demands {
+    /// Whether the client has set `unchanged_since`. That of a load is the node's own.
+    pub fn has_clients_condition(&self) -> bool {
+        self.unchanged_since.is_some() && self.validated_for.is_none()
+    }
+
     pub fn are_none(&self) -> bool {
         !self.has_patches_by_id && self.choice.is_none() && self.unchanged_since.is_none()
     }
@@ -91,6 +98,8 @@ impl<'a> Preconditions<'a> {
             Some(access_filter) => moving_patches(node, write, access_filter, demands.may_hide).await?,
             None => BTreeMap::new(),
         };
+        let upserts = write.changes.iter().filter(|_| access_filter.is_some()).filter_map(Change::document);
+        let upserted = upserts.map(|document| document.id.clone()).collect();
         let is_first_check = AtomicBool::new(true);
         Ok(Self {
             node,
@@ -99,6 +108,7 @@ impl<'a> Preconditions<'a> {
             presumed,
             ids,
             required,
+            upserted,
             access_filter,
             moving,
             person: None,
@@ -161,7 +171,13 @@ impl<'a> Preconditions<'a> {
             Some(since) => Some(self.require_unchanged(cluster_state, collection, since).await?),
             None => None,
         };
-        let allowed = self.require_present_and_allowed(cluster_state, collection).await?;
+        // Only a purged id can be refused as late, so the key could otherwise tell it from one that was hidden and deleted.
+        let upserted = if unchanged.is_some() { &[][..] } else { &self.upserted };
+        let (allowed, shown) = futures::join!(
+            self.require_present_and_allowed(cluster_state, collection),
+            self.changed_since(cluster_state, collection, upserted, collection.last_write)
+        );
+        let allowed = allowed.and_then(|allowed| shown.map(|_| allowed))?;
         // The condition is checked no later than the filter, and depends on more, so it covers both.
         Ok(unchanged.or(allowed))
     }
@@ -197,7 +213,7 @@ impl<'a> Preconditions<'a> {
         if is_first && is_known && self.access_filter.is_none() && self.required == 0 {
             return is_valid().map(|_| Checked { at: since, attributes: None });
         }
-        let ids = self.changed_since(cluster_state, collection, since).await?;
+        let ids = self.changed_since(cluster_state, collection, &self.ids, since).await?;
         is_valid()?;
         let Some(first) = ids.first() else {
             return Ok(Checked { at: collection.last_write, attributes: None });
@@ -211,19 +227,23 @@ impl<'a> Preconditions<'a> {
         Err(Error { ids, ..Error::new(ErrorCode::Conflict, message) })
     }
 
-    /// The documents that have changed. Fails with `forbidden` if the last version of any document is hidden,
+    /// Those of `ids` that have changed. Fails with `forbidden` if the last version of any document is hidden,
     /// whatever `since` is, or the key could find out when that version was written.
     async fn changed_since(
         &self,
         cluster_state: &ClusterState,
         collection: &Collection,
+        ids: &[DocId],
         since: Snapshot,
     ) -> Result<Vec<DocId>> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
         let (searcher, access_filter) = (&self.node.searcher, self.access_filter.as_ref());
         let filter = access_filter.map(ValidatedAccessFilter::filter);
-        let standings = searcher.standings(cluster_state, self.collection, &self.ids, since, filter).await?;
+        let standings = searcher.standings(cluster_state, self.collection, ids, since, filter).await?;
         let (mut changed, pace) = (Vec::new(), &mut pacer(self.node));
-        for (id, standing) in self.ids.iter().zip(standings) {
+        for (id, standing) in ids.iter().zip(standings) {
             let (is_shown, has_changed) = match standing {
                 Standing::Purged { has_changed, scope } => {
                     (shows_purged(access_filter, &collection.schema, id, scope, pace).await?, has_changed)

@@ -8,9 +8,8 @@ use std::time::Duration;
 use futures::{FutureExt, TryFutureExt};
 use tideline_consensus::position_beyond;
 use tideline_model::scope_chain::{MaskKey, ScopeChains};
-use tideline_model::{
-    Author, Change, CollectionId, DocId, Error, ErrorCode, Result, Snapshot, Version, Write,
-};
+use tideline_model::{Author, Change, CollectionId, Dated, DocId, Error, Result, Snapshot, Version, Write};
+use tideline_replication::Conditions;
 use tideline_signature::SecretKey;
 use tideline_state::{
     ChainLink, ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
@@ -19,7 +18,7 @@ use tideline_state::{
 use tokio::time::timeout;
 
 use crate::Node;
-use crate::preconditions::require_few_ids;
+use crate::late::require_undropped;
 use crate::writes::as_write_error;
 
 const NOTE_SEAL_WITHIN: Duration = Duration::from_secs(3);
@@ -37,34 +36,23 @@ impl Node {
     pub async fn purge_by(
         &self,
         author: Option<Author>,
-        collection: &str,
+        collection: impl Into<Dated<&str>>,
         ids: BTreeSet<DocId>,
     ) -> Result<Snapshot> {
         if ids.is_empty() {
             return Err(Error::invalid("ids: name at least one"));
         }
+        let name @ Dated(collection, _) = collection.into();
         // The log would refuse it too, but only after its parts had been stored.
-        let found = self.collection(collection).await?;
+        let found = self.addressee(name).await?;
         found.require_no_whole_hold()?;
-        let write = |ids: Vec<DocId>| Write {
-            changes: ids.into_iter().map(Change::Purge).collect(),
-            author: author.clone(),
-        };
         let ids = Vec::from_iter(ids);
-        if found.hold_scopes.is_empty() {
-            let is_held =
-                || self.log.cluster_state().collection(collection).is_ok_and(|it| !it.hold_scopes.is_empty());
-            match self.replication.write(collection, write(ids.clone()), None).await {
-                // A hold on a scope has come first, and the log takes no purge that was not checked against it.
-                Err(error) if error.code == ErrorCode::Overloaded && is_held() => {}
-                outcome => return outcome,
-            }
-        }
-        require_few_ids("ids, beside a hold on a scope", ids.len())?;
         let check = |cluster_state| {
             self.require_unheld(cluster_state, collection, &ids).map_err(as_write_error).boxed()
         };
-        self.replication.write_if(collection, write(ids.clone()), None, Some(&check)).await
+        let write = Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author };
+        let conditions = &Conditions { check: Some(&check), guard: Some(self.guard(name, false)) };
+        self.replication.write_if(collection, write, None, conditions).await
     }
 
     /// Returns [`ClusterState::key_salts`], and the next page of the collection's idempotency keys.
@@ -82,12 +70,11 @@ impl Node {
     /// Gives a collection that is being restored those of the keys whose writes are in its archive.
     pub async fn restore_idempotency_keys(
         &self,
-        collection: &str,
+        collection: impl Into<Dated<&str>>,
         salts: Vec<CollectionId>,
         mut keys: Vec<KeptKey>,
     ) -> Result<()> {
-        let cluster_state = self.log.read_index().await?;
-        let collection = cluster_state.collection(collection)?;
+        let collection = self.addressee(collection.into()).await?;
         let is_archived =
             |key: &KeptKey| collection.origin.as_ref().is_some_and(|it| key.number <= it.last_write);
         keys.retain(|key| key.ticks_left > 0 && is_archived(key));
@@ -138,11 +125,12 @@ impl Node {
     /// interrupted, this returns its collection, even if the archive has had a backup since.
     pub async fn begin_restore(
         &self,
-        spec: CollectionSpec,
+        spec: impl Into<Dated<CollectionSpec>>,
         origin: Origin,
         key_ends: Arc<KeyEnds>,
         scope_chains: Option<ScopeChains>,
     ) -> Result<Arc<Collection>> {
+        let Dated(spec, sent) = spec.into();
         spec.schema.check()?;
         let has_scopes = spec.schema.scoped_by().is_some();
         if scope_chains.is_some() && has_scopes {
@@ -153,7 +141,7 @@ impl Node {
         if origin.vague_through.is_some() {
             self.log.require_version(Version::V7, "an archive that goes back to release 0.6.0").await?;
         }
-        self.keep_collection(&spec.name).await?;
+        self.keep_collection(Dated(&*spec.name, sent)).await?;
         let mut cluster_state = self.log.read_index().await?;
         let existing = cluster_state.collection(&spec.name).ok().cloned();
         let extended = existing.as_ref().filter(|it| it.can_go_on_to(&origin));
@@ -163,6 +151,7 @@ impl Node {
             self.rotate_signers().await?;
             cluster_state = self.log.read_index().await?;
         }
+        require_undropped(&cluster_state, Dated(&spec.name, sent))?;
         // The restore then counts every number that its source may have given out since the backup as lost.
         let is_apart = cluster_state.has_drawn() && cluster_state.position() > origin.through;
         // A draw beyond the room could pass the limit on restored numbers.

@@ -2,18 +2,25 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Result, Snapshot, Version};
+use tideline_model::{CollectionId, Dated, Result, Snapshot, Version};
 use tideline_state::{Collection, Command, Refusal, SplitStep};
 
 use crate::Node;
+use crate::late::addressee;
+
+const SPLIT_CHANGE: &str = "the last request for a split, or its cancellation";
 
 impl Node {
     /// Begins to split the collection into so many shards, unless it has them or is getting them. The rest happens in
     /// the background.
-    pub async fn split(&self, name: &str, shards: u32) -> Result<Arc<Collection>> {
-        let cluster_state = self.log.read_index().await?;
-        let collection = cluster_state.collection(name)?;
-        if collection.would_split_into(shards)? {
+    pub async fn split(&self, name: impl Into<Dated<&str>>, shards: u32) -> Result<Arc<Collection>> {
+        let (name @ Dated(_, sent), cluster_state) = (name.into(), self.log.read_index().await?);
+        let collection = addressee(&cluster_state, name)?;
+        let is_new = collection.would_split_into(shards)?;
+        if is_new || collection.splitting_into().is_some() {
+            sent.require_current(Some(collection.splits.changed_at), false, SPLIT_CHANGE)?;
+        }
+        if is_new {
             self.log.require_version(Version::V5, "a split").await?;
             let room = self.replication.spare_room_everywhere().await;
             self.commit(Command::Split(cluster_state.plan_split(collection, shards, room)?)).await?;
@@ -27,15 +34,25 @@ impl Node {
     }
 
     /// Gives up the split that is under way, if there is one, and voids the requests for one that are on their way.
-    pub async fn cancel_split(&self, name: &str) -> Result<Arc<Collection>> {
-        let cluster_state = self.log.read_index().await?;
-        let collection = cluster_state.collection(name)?;
+    pub async fn cancel_split(&self, name: impl Into<Dated<&str>>) -> Result<Arc<Collection>> {
+        let (name @ Dated(_, sent), cluster_state) = (name.into(), self.log.read_index().await?);
+        let collection = addressee(&cluster_state, name)?;
+        let require_current = |collection: &Collection| {
+            sent.require_current(
+                collection.splitting_into().map(|_| collection.splits.changed_at),
+                false,
+                SPLIT_CHANGE,
+            )
+        };
+        require_current(collection)?;
         let is_needed = collection.splitting_into().is_some() || cluster_state.version() >= Version::V6;
         if is_needed && !self.cancel_as_of(collection.id, cluster_state.position()).await? {
             // What came first has voided the earlier requests too, but may have been one of them. If this is overtaken
             // again, that split has ended, and any other was asked for later.
             let cluster_state = self.log.read_index().await?;
-            if cluster_state.collection_by_id(collection.id)?.splitting_into().is_some() {
+            let collection = cluster_state.collection_by_id(collection.id)?;
+            require_current(collection)?;
+            if collection.splitting_into().is_some() {
                 self.cancel_as_of(collection.id, cluster_state.position()).await?;
             }
         }

@@ -5,10 +5,10 @@
 
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
-    AccessFilter, Author, Change, CollectionId, Digest, DocId, Error, ErrorCode, Grant, GroupGrant, LeftOut,
-    Patch, PatchByFilter, Result, Search, Snapshot, Version, Write,
+    AccessFilter, Author, Change, CollectionId, Dated, Digest, DocId, Error, ErrorCode, Grant, GroupGrant,
+    LeftOut, Patch, PatchByFilter, Result, Search, Sent, Snapshot, Version, Write,
 };
-use tideline_replication::IdempotencyKey;
+use tideline_replication::{Conditions, IdempotencyKey};
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::Lane;
 use tideline_search::Options;
@@ -36,6 +36,7 @@ const QUICK_CHANGES: usize = 16;
 #[derive(Clone, Copy)]
 pub struct WriteTarget<'a> {
     pub collection: &'a str,
+    pub sent: Sent,
     pub idempotency_key: Option<&'a str>,
     /// The person to whom that key belongs, if the caller has signed in.
     pub key_owner: Option<&'a str>,
@@ -58,10 +59,11 @@ pub struct WriteTarget<'a> {
 impl<'a> WriteTarget<'a> {
     pub const FEW_DOCUMENTS: u32 = 1000;
 
-    /// The target of a write that has no key, filter or author.
+    /// The target of a write that has no key, filter or author, and can't be late.
     pub const fn new(collection: &'a str) -> Self {
         Self {
             collection,
+            sent: Sent::Now,
             idempotency_key: None,
             key_owner: None,
             access_filter: None,
@@ -106,6 +108,13 @@ impl Node {
         let name = target.key();
         let has_patches_by_id = write.patches().next().is_some();
         let demands = Demands { has_patches_by_id, unchanged_since: since, ..Demands::default() };
+        // The sender has seen the snapshot that its condition names.
+        let sent = match (target.sent, since) {
+            (Sent::After(position), Some(since)) => Sent::After(position.max(since)),
+            (_, Some(_)) => Sent::Now,
+            (sent, None) => sent,
+        };
+        let target = WriteTarget { sent, ..target };
         if since.is_some() {
             require_few_ids("if_unchanged_since", write.changes.len())?;
             self.log.require_version(Version::V5, "if_unchanged_since").await?;
@@ -186,8 +195,7 @@ impl Node {
             self.searcher.check_snapshot(collection, snapshot, &grant).await?;
         }
         let before = self.collection(collection).await?;
-        let waits_since = crate::ChangeGuard::waits_since(&self.log.cluster_state());
-        let after = waits_since.map_or(before.last_write, |since| since.min(before.last_write));
+        let after = before.last_write;
         let edit = before.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
@@ -268,7 +276,7 @@ impl Node {
         self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))
     }
 
-    /// Commits the write, provided that its demands are met and that the access filter allows it.
+    /// Commits the write, provided that it isn't late, its demands are met and the access filter allows it.
     pub(crate) async fn commit_write(
         &self,
         target: WriteTarget<'_>,
@@ -276,11 +284,15 @@ impl Node {
         key: Option<IdempotencyKey<'_>>,
         demands: Demands,
     ) -> Result<Snapshot> {
-        let WriteTarget { collection, access_filter, may_hide, .. } = target;
+        let WriteTarget { collection, sent, access_filter, may_hide, .. } = target;
+        let guard = Some(self.guard(Dated(collection, sent), demands.has_clients_condition()));
         let (write, demands) =
             (Write { author: target.author.cloned(), ..write }, Demands { may_hide, ..demands });
         if access_filter.is_none() && demands.are_none() {
-            return self.replication.write_if(collection, write, key, None).await;
+            return self
+                .replication
+                .write_if(collection, write, key, &Conditions { check: None, guard })
+                .await;
         }
         let mut presumed = Vec::from_iter(target.filter_made_for);
         let found;
@@ -296,9 +308,10 @@ impl Node {
             .await?
             .for_person(target.author.and_then(|author| author.by.as_ref()), target.group_grant);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
+        let conditions = &Conditions { check: Some(&check), guard };
         match demands.validated_for {
-            Some(_) => self.replication.write_validated_if(collection, write, key, &check).await,
-            None => self.replication.write_if(collection, write, key, Some(&check)).await,
+            Some(_) => self.replication.write_validated_if(collection, write, key, conditions).await,
+            None => self.replication.write_if(collection, write, key, conditions).await,
         }
     }
 }

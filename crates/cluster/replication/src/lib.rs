@@ -99,7 +99,7 @@ pub use usage::NodeUsage;
 use work_limits::WorkLimits;
 pub use write::IdempotencyKey;
 use write::Writer;
-pub use write::conditions::{Check, Checked};
+pub use write::conditions::{Check, Checked, Conditions, Guard};
 pub use write::restore::StoredBatch;
 
 /// One node's replicas and stored parts, and the coordinator of the writes that reach the node.

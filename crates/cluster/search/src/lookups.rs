@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use futures::TryFutureExt;
 use serde::de::DeserializeOwned;
 use tideline_model::{
-    DocId, Error, ErrorCode, Filter, Presence, Result, SelfAdmissionQuery, ShardId, Snapshot, Standing,
+    DocId, Error, ErrorCode, Filter, Lives, LivesQuery, Presence, Result, SelfAdmissionQuery, ShardId,
+    Snapshot, Standing,
 };
 use tideline_protocol::Task;
 use tideline_state::ClusterState;
@@ -58,6 +59,22 @@ impl Searcher {
         let work = async {
             let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
             coordinator.ask_about(&Task::Standings(since, filter.cloned()), ids).await
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// The lives of each id, up to the newest snapshot in `cluster_state`.
+    pub async fn lives(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &str,
+        ids: &[DocId],
+        query: LivesQuery,
+    ) -> Result<Vec<Lives>> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
+            coordinator.ask_about(&Task::Lives(Box::new(query)), ids).await
         };
         self.supervise(&trace, Options::default(), work).await
     }

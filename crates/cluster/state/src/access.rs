@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tideline_model::{Digest, Error, ErrorCode, Grant, GroupGrant, Snapshot, Version};
 
 use crate::credentials::GroupRecord;
-use crate::{ApiKey, ClusterState, Outcome, Refusal};
+use crate::{ApiKey, ClusterState, KeysAndGrants, Outcome, Refusal};
 
 /// The number of keys is limited because every node holds them all. Revoked keys count too, although only
 /// their names are kept.
@@ -46,6 +46,15 @@ impl ClusterState {
         self.api_keys.groups.get(group).map(|it| it.changed_at).or(self.api_keys.unknown_group_revoked_at)
     }
 
+    /// Whether a grant of the group has been revoked or replaced.
+    pub fn has_earlier_grant(&self, group: &str) -> bool {
+        self.api_keys.groups.get(group).is_some_and(|it| it.is_renewed || it.grant.is_none())
+    }
+
+    pub fn keys_and_grants(&self) -> KeysAndGrants {
+        KeysAndGrants(self.api_keys.clone())
+    }
+
     /// Fails with `not_found` if the group has never had a grant.
     pub fn require_known_group(&self, group: &str) -> Result<(), Error> {
         let unknown = || Error::new(ErrorCode::NotFound, format!("no group named {group:?} has a grant"));
@@ -79,7 +88,8 @@ impl ClusterState {
             }
             _ => {}
         }
-        let record = GroupRecord { grant: grant.clone(), changed_at: at };
+        let is_renewed = self.version >= Version::V7 && self.api_keys.groups.contains_key(group);
+        let record = GroupRecord { grant: grant.clone(), changed_at: at, is_renewed };
         Arc::make_mut(&mut self.api_keys).groups.insert(group.into(), record);
         Ok(at)
     }

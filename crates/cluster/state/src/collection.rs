@@ -56,6 +56,9 @@ pub struct Collection {
     /// The scope of each hold that covers only one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hold_scopes: Arc<BTreeMap<String, Value>>,
+    /// The labels of the holds that have been released or placed again, from version 7 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub earlier_holds: Arc<BTreeSet<String>>,
     /// The archive that it was restored from, if any.
     pub origin: Option<Arc<Origin>>,
     /// Whether some of that archive's writes have yet to arrive. Until then the collection can be neither

@@ -132,6 +132,14 @@ impl AttributeBits {
     }
 }
 
+impl std::ops::BitOr for AttributeBits {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self([self.0[0] | other.0[0], self.0[1] | other.0[1]])
+    }
+}
+
 /// An idempotency key, hashed with its collection to a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IdempotencyHash(#[serde(with = "serde_bytes")] pub [u8; 16]);

@@ -33,11 +33,31 @@ pub(crate) struct ApiKeys {
     pub unknown_group_revoked_at: Option<Snapshot>,
 }
 
+/// The keys and the groups' grants of one cluster state.
+#[derive(Clone, Default)]
+pub struct KeysAndGrants(pub(crate) Arc<ApiKeys>);
+
+impl KeysAndGrants {
+    /// Equal ones may count as different, but never the reverse.
+    pub fn are_same_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// What each key and each group may do.
+    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
+        let of_groups = self.0.groups.values().filter_map(|record| record.grant.as_deref());
+        self.0.valid.values().map(|key| &key.grant).chain(of_groups)
+    }
+}
+
 /// A group's grant, and the position that set or removed it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct GroupRecord {
     pub grant: Option<Arc<Grant>>,
     pub changed_at: Snapshot,
+    /// Whether this record has replaced another. It is set from version 7 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_renewed: bool,
 }
 
 /// Which node owns a signing key, and the position at which it registered the key.

@@ -71,7 +71,14 @@ impl ClusterState {
             return Ok(self.position);
         }
         Arc::make_mut(&mut self.collection_mut(id).holds).insert(label.to_owned(), at);
+        self.remember_hold(id, label);
         self.keep_collection(at, id)
+    }
+
+    fn remember_hold(&mut self, id: CollectionId, label: &str) {
+        if self.version >= Version::V7 {
+            Arc::make_mut(&mut self.collection_mut(id).earlier_holds).insert(label.to_owned());
+        }
     }
 
     pub(crate) fn release_hold(
@@ -84,6 +91,7 @@ impl ClusterState {
         if self.collection_by_id(id)?.holds.get(label) != Some(&placed_at) {
             return Ok(self.position);
         }
+        self.remember_hold(id, label);
         let collection = self.collection_mut(id);
         Arc::make_mut(&mut collection.holds).remove(label);
         Arc::make_mut(&mut collection.hold_scopes).remove(label);

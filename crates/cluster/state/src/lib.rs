@@ -55,7 +55,7 @@ pub use command::{
 pub use commit::{
     AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
 };
-pub use credentials::{ApiKey, COPIED_KEYS_MARK, Safeguard, SignerRecord};
+pub use credentials::{ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};

@@ -70,22 +70,6 @@ impl ClusterState {
                 .is_some_and(|window| !window.may_name(collection.id, Some(ids), (concern, &|_| true), since))
     }
 
-    /// Whether it is certain that none of `ids` was purged after `since` and up to `through`.
-    pub fn has_purged_none(
-        &self,
-        collection: &Collection,
-        ids: &IdHashes,
-        since: Snapshot,
-        through: Snapshot,
-    ) -> bool {
-        let names = |window: &Arc<RecentIds>| {
-            window.may_name(collection.id, Some(ids), (Concern::Purges, &|number| number <= through), since)
-        };
-        through <= self.position
-            && self.knows_writes_after(collection, since)
-            && !self.recent_ids.as_ref().is_none_or(names)
-    }
-
     /// Whether the window has a purge after `since` that may have named one of `ids`. `None` stands for all ids.
     pub fn recalls_purge(&self, collection: &Collection, ids: Option<&IdHashes>, since: Snapshot) -> bool {
         let names = |window: &Arc<RecentIds>| {

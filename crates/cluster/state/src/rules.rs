@@ -265,6 +265,7 @@ impl ClusterState {
                 .collect(),
             holds: Arc::default(),
             hold_scopes: Arc::default(),
+            earlier_holds: Arc::default(),
             origin: None,
             is_restoring: false,
             lost: None,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, ShardId};
+use crate::{DocId, Late, ShardId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -67,11 +67,21 @@ pub struct Error {
     /// The node that refused could never hold the search, although one with more memory might.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub outgrows_node: bool,
+    /// Why the request was refused as late, if it was. Only the node that took it finds that out.
+    #[serde(skip)]
+    pub late: Option<Late>,
 }
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), shards: Vec::new(), ids: Vec::new(), outgrows_node: false }
+        Self {
+            code,
+            message: message.into(),
+            shards: Vec::new(),
+            ids: Vec::new(),
+            outgrows_node: false,
+            late: None,
+        }
     }
 
     /// This error as a replica or a relay gives it to the coordinator, which must try others if only that node is too small.

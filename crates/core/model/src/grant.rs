@@ -94,6 +94,20 @@ impl Grant {
         self.collections.as_ref().is_none_or(|names| names.contains(collection))
     }
 
+    /// Whether it allows nothing that `other` doesn't. Two filters count only if they are the same.
+    pub fn is_surely_within(&self, other: &Self) -> bool {
+        fn is_within<T>(ours: &Option<T>, theirs: &Option<T>, test: fn(&T, &T) -> bool) -> bool {
+            theirs.as_ref().is_none_or(|theirs| ours.as_ref().is_some_and(|ours| test(ours, theirs)))
+        }
+        self.role <= other.role
+            && (other.role != AccessRole::Review || self.may_patch.is_subset(&other.may_patch))
+            && (other.role == AccessRole::Review || !self.may_hide() || !other.is_confined())
+            && is_within(&self.collections, &other.collections, BTreeSet::is_subset)
+            && is_within(&self.scopes, &other.scopes, BTreeSet::is_subset)
+            && is_within(&self.access_filter, &other.access_filter, AccessFilter::eq)
+            && is_within(&self.expires_at, &other.expires_at, Date::le)
+    }
+
     /// Whether the key can see every document of every collection.
     pub fn sees_everything(&self) -> bool {
         self.collections.is_none() && !self.is_confined()

@@ -24,12 +24,14 @@ mod hiding;
 mod highlight;
 mod ids;
 mod last_version;
+mod late;
 mod like;
 mod nesting;
 mod passage;
 mod past;
 mod patch;
 mod place;
+mod protection;
 mod query;
 mod rank;
 mod report;
@@ -48,6 +50,7 @@ mod validate;
 mod value;
 mod vector_score;
 mod version;
+pub mod vocabulary;
 mod wildcards;
 
 pub use analyzer::TokenRule;
@@ -69,11 +72,13 @@ pub use hiding::{Hiding, LeftOut};
 pub use highlight::{highlights, highlights_in_steps};
 pub use ids::{CollectionId, CollectionUid, DocId, Lineage, NodeId, ShardId, Snapshot};
 pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Past, Patches, Standing};
+pub use late::{Dated, Late, Lives, LivesQuery, Sent};
 pub use like::Like;
 pub use passage::{BestPassage, Passage};
 pub use past::PastQuery;
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use place::{HistoryTag, Place};
+pub use protection::{Decision, Protections, Reach};
 pub use query::{
     Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking,
     RankingKind, Rrf, Search, TextQuery, Weights,

@@ -1,4 +1,4 @@
-//! Finds the last version of an id and what has become of it, for conditional writes and loads.
+//! Finds the last version of an id and what has become of it, for conditional writes, loads and late writes.
 //!
 //! Every replica gives the same answer. The one exception is a purge beyond the view's snapshot, which counts as
 //! soon as it is applied.
@@ -6,17 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    DocId, Document, EarlierVersion, ErasedScope, Filter, Held, KeptVersion, LastVersion, Past, PastQuery,
-    Patches, Result, Snapshot, Standing,
+    Decision, DocId, Document, EarlierVersion, ErasedScope, Filter, Held, KeptVersion, LastVersion, Lives,
+    LivesQuery, Past, PastQuery, Patches, Protections, Result, Snapshot, Standing, Value,
 };
 use tideline_postings::{DocSet, Pacer};
 
 use crate::hidden::LOOK_UP_EFFORT;
+use crate::purge::ChangeRef;
 use crate::segment::Kind;
 use crate::{View, purge};
 
 /// An earlier version is held as it was read and in a growing message, and each of its strings is rounded up.
 const COPIES_OF_A_VERSION: usize = 3;
+/// The effort of looking for a mark of privilege in one byte, in the units of [`Pacer::spend`].
+const JUDGING_EFFORT: usize = 500;
 
 /// The versions of an id between its last purge and its last upsert.
 struct Predecessors {
@@ -83,6 +86,65 @@ impl View {
         let (earlier, past) = Default::default();
         let is_deleted = fate.deleted.is_some();
         Ok(LastVersion::Kept(Box::new(KeptVersion { upserted, patched, earlier, past, is_deleted })))
+    }
+
+    /// What a write of `id` must know to tell whether it is late.
+    pub async fn lives(&self, id: &DocId, query: &LivesQuery, pace: &mut Pacer) -> Result<Lives> {
+        let segments = self.all_segments();
+        pace.spend(LOOK_UP_EFFORT * segments.len()).await;
+        let changes = purge::supersessions(segments, id.as_str())?;
+        let kind = |&(_, place, ordinal): &ChangeRef| segments[place as usize].rows.kind(ordinal);
+        let first_version = changes.iter().filter(|it| matches!(kind(it), Kind::Upsert | Kind::Erased)).min();
+        let first_version = first_version.map(|version| version.0);
+        let last_purge = changes.iter().filter(|it| kind(it) == Kind::Purge).map(|purge| purge.0).max();
+        let has_earlier = first_version.is_some() && first_version < last_purge;
+        let lives = Lives { last_purge, has_earlier, ..Lives::default() };
+        let Some(fate) = self.fate_by(&changes).filter(|fate| !self.is_erased(fate)) else {
+            return Ok(lives);
+        };
+        let decisions = match &query.protections {
+            Some(protections) if self.last_change(&fate)? > query.since => {
+                let is_insert = first_version == Some(fate.upserted);
+                self.decisions(id, (&fate, is_insert), query.since, protections, pace).await?
+            }
+            _ => Vec::new(),
+        };
+        Ok(Lives { has_version: true, has_document: fate.deleted.is_none(), decisions, ..lives })
+    }
+
+    /// The protections of the last version that a write after `since` has named, even if it changed nothing. An
+    /// upsert names them all, but an id's first says nothing about those that it lacks.
+    async fn decisions(
+        &self,
+        id: &DocId,
+        (fate, is_insert): (&Fate, bool),
+        since: Snapshot,
+        protections: &Protections,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Decision>> {
+        let segments = self.all_segments();
+        let mut attributes = segments[fate.place as usize].read_attributes(fate.ordinal)?.attributes;
+        self.patch_log(fate.place, self.snapshot())?.apply(fate.ordinal, self.snapshot(), &mut attributes);
+        let mut all = Vec::new();
+        for name in protections.attributes() {
+            pace.spend(JUDGING_EFFORT * attributes.get(name).map_or(0, Value::bytes)).await;
+            all.extend(protections.decisions(name, attributes.get(name)));
+        }
+        let is_upserted = |it: &Decision| fate.upserted > since && (!is_insert || it.has_value());
+        let (mut named, mut unnamed): (Vec<_>, Vec<_>) = all.into_iter().partition(is_upserted);
+        let patches = purge::changes_to(segments, id.as_str(), &[Kind::Patch], since.max(fate.upserted))?;
+        for (_, place, ordinal) in patches.into_iter().filter(|patch| patch.0 <= self.snapshot()) {
+            if unnamed.is_empty() {
+                break;
+            }
+            let (edit, _) = segments[place as usize].row_reader().patch(ordinal)?;
+            pace.spend(LOOK_UP_EFFORT + edit.bytes()).await;
+            for (name, operation) in edit.operations() {
+                named
+                    .extend(unnamed.extract_if(.., |it| it.attribute() == name && it.is_named_by(operation)));
+            }
+        }
+        Ok(named)
     }
 
     /// A version as it was upserted, and what its patches have done.
@@ -158,15 +220,14 @@ impl View {
 
     /// It is `None` if the id has had no version up to the snapshot.
     fn fate(&self, id: &DocId) -> Result<Option<Fate>> {
-        let segments = self.all_segments();
-        let rows = |place: u32| &segments[place as usize].rows;
-        let changes = purge::supersessions(segments, id.as_str())?;
+        Ok(self.fate_by(&purge::supersessions(self.all_segments(), id.as_str())?))
+    }
+
+    fn fate_by(&self, changes: &[ChangeRef]) -> Option<Fate> {
+        let rows = |place: u32| &self.all_segments()[place as usize].rows;
         let changes = || changes.iter().copied();
         let versions = changes().filter(|&(_, place, ordinal)| rows(place).is_version(ordinal));
-        let Some((upserted, place, ordinal)) = versions.filter(|version| version.0 <= self.snapshot()).max()
-        else {
-            return Ok(None);
-        };
+        let (upserted, place, ordinal) = versions.filter(|version| version.0 <= self.snapshot()).max()?;
         let mut fate = Fate { place, ordinal, upserted, deleted: None, purged: None };
         for (number, place, ordinal) in changes().filter(|change| change.0 > upserted) {
             if rows(place).kind(ordinal) == Kind::Purge {
@@ -175,7 +236,7 @@ impl View {
                 fate.deleted = Some(fate.deleted.map_or(number, |other| other.min(number)));
             }
         }
-        Ok(Some(fate))
+        Some(fate)
     }
 
     fn last_change(&self, fate: &Fate) -> Result<Snapshot> {

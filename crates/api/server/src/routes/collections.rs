@@ -9,7 +9,7 @@ use tideline_api::{
     AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, RaiseReplicas, Secret, TextRole,
     parse,
 };
-use tideline_model::{Error, ErrorCode, Result, Schema};
+use tideline_model::{Dated, Error, ErrorCode, Result, Schema, Sent};
 use tideline_state::{ClusterState, Collection, CollectionSpec};
 
 use super::Shared;
@@ -44,6 +44,7 @@ pub async fn list(State(app): Shared, Extension(caller): Extension<Caller>) -> H
     request_body = CollectionSettings, responses((status = 200, body = CollectionBody)))]
 pub async fn create(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
@@ -60,17 +61,17 @@ pub async fn create(
         let trial = app.models.embed(&schema, &["dimensions".to_owned()], TextRole::Document).await?;
         schema.dimensions = Some(trial[0].len() as u32);
     }
-    app.node.keep_collection(&name).await?;
+    app.node.keep_collection(Dated(&*name, sent)).await?;
     let spec = CollectionSpec { name, schema, shards, replicas };
     let collection = match names_rule {
-        true => app.node.create_collection(spec).await?,
-        false => create_with_any_rule(&app, spec).await?,
+        true => app.node.create_collection(Dated(spec, sent)).await?,
+        false => create_with_any_rule(&app, spec, sent).await?,
     };
     Ok(json(&described(&app, &collection)))
 }
 
 /// Creates the collection with the cluster's default token rule, or finds it with either rule.
-async fn create_with_any_rule(app: &App, spec: CollectionSpec) -> Result<Arc<Collection>> {
+async fn create_with_any_rule(app: &App, spec: CollectionSpec, sent: Sent) -> Result<Arc<Collection>> {
     let with_rule =
         |token_rule| CollectionSpec { schema: Schema { token_rule, ..spec.schema.clone() }, ..spec.clone() };
     let existing = |cluster_state: &ClusterState| {
@@ -82,7 +83,7 @@ async fn create_with_any_rule(app: &App, spec: CollectionSpec) -> Result<Arc<Col
     if let Some(found) = existing(&cluster_state) {
         return Ok(found);
     }
-    match app.node.create_collection(with_rule(cluster_state.default_token_rule())).await {
+    match app.node.create_collection(Dated(with_rule(cluster_state.default_token_rule()), sent)).await {
         // Another request may have created it meanwhile, with the other rule.
         Err(error) if error.code == ErrorCode::Conflict => {
             existing(&app.node.log.cluster_state()).ok_or(error)
@@ -100,13 +101,14 @@ async fn create_with_any_rule(app: &App, spec: CollectionSpec) -> Result<Arc<Col
     request_body = AddAttributes, responses((status = 200, body = CollectionBody)))]
 pub async fn add_attributes(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
     let (AddAttributes { attributes }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    Ok(json(&described(&app, &*app.node.add_attributes(&name, attributes.0).await?)))
+    Ok(json(&described(&app, &*app.node.add_attributes(Dated(&*name, sent), attributes.0).await?)))
 }
 
 /// Give a collection more replicas
@@ -117,13 +119,14 @@ pub async fn add_attributes(
     request_body = RaiseReplicas, responses((status = 200, body = CollectionBody)))]
 pub async fn raise_replicas(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
     let (RaiseReplicas { replicas }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    Ok(json(&described(&app, &*app.node.raise_replicas(&name, replicas).await?)))
+    Ok(json(&described(&app, &*app.node.raise_replicas(Dated(&*name, sent), replicas).await?)))
 }
 
 /// Describe a collection
@@ -140,8 +143,12 @@ pub async fn describe(
 /// Drop a collection with all its snapshots
 #[utoipa::path(delete, path = "/v1/collections/{name}", params(("name" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn remove(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
-    app.node.drop_collection(&name).await?;
+pub async fn remove(
+    State(app): Shared,
+    Extension(sent): Extension<Sent>,
+    Path(name): Path<String>,
+) -> HandlerResult {
+    app.node.drop_collection(Dated(&*name, sent)).await?;
     Ok(json(&Done {}))
 }
 

@@ -52,7 +52,7 @@ const FILES: &[(&str, &str, &str)] = &[
     (
         "/console/vocabulary.js",
         SCRIPT,
-        concat!("export default ", include_str!("../../console/vocabulary.json")),
+        concat!("export default ", include_str!("../../../../core/model/src/vocabulary.json")),
     ),
     ("/console/withholding.js", SCRIPT, include_str!("../../console/withholding.js")),
 ];

@@ -10,10 +10,9 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tideline_api::{DocumentBody, PatchRequest, PatchResponse, Vector, WriteRequest, WriteResponse, parse};
 use tideline_model::{
-    AccessFilter, Author, CollectionId, DocId, Error, ErrorCode, GroupGrant, LeftOut, Pacer, PatchByFilter,
-    Ranking, Result, Schema, Scope, Search, Snapshot, Value,
+    AccessFilter, Author, CollectionId, Dated, DocId, Error, ErrorCode, GroupGrant, LeftOut, Pacer,
+    PatchByFilter, Ranking, Result, Schema, Scope, Search, Sent, Snapshot, Value,
 };
-use tideline_node::ChangeGuard;
 use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
 use tideline_scheduler::{Phase, inherit, timed};
@@ -34,6 +33,7 @@ use crate::responses::document_bytes;
 /// Owns what a [`WriteTarget`] borrows, since a write runs as a task that outlives its request.
 pub(super) struct Destination {
     collection: String,
+    sent: Sent,
     idempotency_key: Option<String>,
     /// It is there if the caller is a person.
     group_grant: Option<GroupGrant>,
@@ -49,7 +49,7 @@ impl Destination {
         app: &App,
         caller: &Caller,
         user: &User,
-        name: &str,
+        Dated(name, sent): Dated<&str>,
         idempotency_key: Option<String>,
     ) -> Result<Self> {
         caller.confirm(app).await?;
@@ -57,6 +57,7 @@ impl Destination {
             caller.access_filter_in(name, &app.node.log.cluster_state())?.unzip();
         Ok(Self {
             collection: name.to_owned(),
+            sent,
             idempotency_key,
             group_grant: caller.group_grant().cloned(),
             access_filter,
@@ -69,6 +70,7 @@ impl Destination {
     pub fn target(&self) -> WriteTarget<'_> {
         WriteTarget {
             collection: &self.collection,
+            sent: self.sent,
             idempotency_key: self.idempotency_key.as_deref(),
             key_owner: self.author.by.as_deref().filter(|_| self.group_grant.is_some()),
             group_grant: self.group_grant.as_ref(),
@@ -90,6 +92,7 @@ impl Destination {
     request_body = WriteRequest, responses((status = 200, body = WriteResponse)))]
 pub async fn write(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Extension(user): Extension<User>,
     Path(name): Path<String>,
@@ -102,12 +105,12 @@ pub async fn write(
     let (((unchanged_since, (write, key)), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     let caller = caller.for_write(&app, &name, &write).await?;
-    let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
+    let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
     let node = app.node.clone();
-    let task = ChangeGuard::current().scope(async move {
+    let task = async move {
         let _held = (share, permit);
         node.write_if_unchanged(destination.target(), write, unchanged_since).await
-    });
+    };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
 }
@@ -120,6 +123,7 @@ pub async fn write(
     request_body = PatchRequest, responses((status = 200, body = PatchResponse)))]
 pub async fn patch(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Extension(user): Extension<User>,
     Path(name): Path<String>,
@@ -170,9 +174,9 @@ pub async fn patch(
     let shared = app.clone();
     let reserve_page = move |k| shared.responses.reserve(&Search::top(k, Ranking::Listing));
     let candidates = (app.responses.admit_patch()?, reserve_page(WriteTarget::FEW_DOCUMENTS)?);
-    let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
+    let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
     let node = app.node.clone();
-    let task = ChangeGuard::current().scope(async move {
+    let task = async move {
         let _held = (share, for_filter, permit, candidates);
         let full_pages = OnceLock::new();
         let reserve = || reserve_page(Search::MAX_K).map(|room| _ = full_pages.set(room));
@@ -183,7 +187,7 @@ pub async fn patch(
             }
             Err(error) => node.first_patch_or(error, target, as_sent).await,
         }
-    });
+    };
     let (snapshot, count) =
         joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&PatchResponse { snapshot, count })))

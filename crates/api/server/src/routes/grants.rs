@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Done, GrantList, KeyBody, KeySettings, SignIn, check_label};
-use tideline_model::{Error, ErrorCode};
+use tideline_model::{Dated, Error, ErrorCode, Sent};
 
 use super::Shared;
 use super::collections::check_no_secret;
@@ -41,6 +41,7 @@ pub async fn list(State(app): Shared) -> HandlerResult {
     request_body = KeySettings, responses((status = 200, body = Done)))]
 pub async fn set(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(group): Path<String>,
     body: Body,
@@ -53,15 +54,19 @@ pub async fn set(
         let message = "a first grant would lock everyone else out; start the nodes with a root key";
         return Err(Error::new(ErrorCode::Conflict, message).into());
     }
-    app.node.set_grant(group, Some(grant)).await?;
+    app.node.set_grant(Dated(group, sent), Some(grant)).await?;
     Ok(json(&Done {}))
 }
 
 /// Take a group's grant away
 #[utoipa::path(delete, path = "/v1/grants/{group}", operation_id = "revoke_grant", params(("group" = String, Path)),
     responses((status = 200, body = Done)))]
-pub async fn revoke(State(app): Shared, Path(group): Path<String>) -> HandlerResult {
+pub async fn revoke(
+    State(app): Shared,
+    Extension(sent): Extension<Sent>,
+    Path(group): Path<String>,
+) -> HandlerResult {
     check_label("group", Some(&group))?;
-    app.node.set_grant(group, None).await?;
+    app.node.set_grant(Dated(group, sent), None).await?;
     Ok(json(&Done {}))
 }

@@ -13,7 +13,7 @@ use tideline_api::{
     ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, KeyEndBody,
     MAX_RESTORE_BYTES, RestoreRequest, Seal, SealFiles, parse,
 };
-use tideline_model::{Digest, Error, ErrorCode, HistoryPage, Result, Snapshot};
+use tideline_model::{Dated, Digest, Error, ErrorCode, HistoryPage, Result, Sent, Snapshot};
 use tideline_scheduler::Demand;
 use tideline_state::{CollectionSpec, KeyEnd, KeyEnds, Origin};
 use utoipa::IntoParams;
@@ -146,6 +146,7 @@ pub async fn read(
     request_body = BeginRestore, responses((status = 200, body = CollectionBody)))]
 pub async fn begin_restore(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
@@ -164,7 +165,10 @@ pub async fn begin_restore(
     let (origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
     let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
-    Ok(json(&described(&app, &*app.node.begin_restore(spec, origin, key_ends, scope_chains).await?)))
+    Ok(json(&described(
+        &app,
+        &*app.node.begin_restore(Dated(spec, sent), origin, key_ends, scope_chains).await?,
+    )))
 }
 
 /// Restore writes

@@ -10,7 +10,7 @@ use axum::extract::State;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::Deserialize;
 use tideline_api::{ArchivedKey, Done, IdempotencyKeys, parse};
-use tideline_model::{CollectionId, Error, Result};
+use tideline_model::{CollectionId, Dated, Error, Result, Sent};
 use tideline_state::{IdempotencyHash, KeptAnswer, KeptKey, TICK_INTERVAL};
 use utoipa::IntoParams;
 
@@ -56,6 +56,7 @@ pub async fn read(
     params(("name" = String, Path)), request_body = IdempotencyKeys, responses((status = 200, body = Done)))]
 pub async fn restore(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
@@ -76,7 +77,9 @@ pub async fn restore(
     if keys.iter().flat_map(|key| &key.answer).map(|answer| answer.0.len()).sum::<usize>() > most {
         return Err(Error::invalid(format!("the answers in a page take at most {most} bytes")).into());
     }
-    app.node.restore_idempotency_keys(&name, salts.into_iter().map(CollectionId).collect(), keys).await?;
+    app.node
+        .restore_idempotency_keys(Dated(&*name, sent), salts.into_iter().map(CollectionId).collect(), keys)
+        .await?;
     Ok(json(&Done {}))
 }
 

@@ -6,8 +6,7 @@ use axum::extract::State;
 use tideline_api::{
     Difference, DocumentBody, LoadRequest, LoadResponse, Removal, Unembedded, check_label, parse,
 };
-use tideline_model::Result;
-use tideline_node::ChangeGuard;
+use tideline_model::{Dated, Result, Sent};
 use tideline_node::{Load, Loaded, Loader, Record, Verdict, WriteTarget};
 use tideline_runtime::joined;
 use tideline_scheduler::{Permit, Phase, inherit, timed};
@@ -30,6 +29,7 @@ use crate::reply::{HandlerResult, json, with_audited_snapshot};
     request_body = LoadRequest, responses((status = 200, body = LoadResponse)))]
 pub async fn load(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Extension(user): Extension<User>,
     Path(name): Path<String>,
@@ -40,12 +40,12 @@ pub async fn load(
     app.responses.check_overdraft()?;
     let touched = || load.records.iter().map(|it| (it.document().id.clone(), it.document())).unzip();
     let caller = caller.for_documents(&app, &name, touched).await?;
-    let destination = Destination::confirm(&app, &caller, &user, &name, key).await?;
+    let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
     let writes = app.writes.clone();
-    let task = ChangeGuard::current().scope(async move {
+    let task = async move {
         let _held = share;
         carry_out(&app, &caller, destination.target(), load, is_dry_run, permit).await
-    });
+    };
     let loaded = joined(writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, loaded.snapshot, json(&response(loaded))))
 }

@@ -7,8 +7,7 @@ use axum::extract::State;
 use tideline_api::{
     Done, HoldSettings, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse,
 };
-use tideline_model::Scope;
-use tideline_node::ChangeGuard;
+use tideline_model::{Dated, Scope, Sent};
 use tideline_runtime::joined;
 use tideline_scheduler::{Demand, Phase, inherit, timed};
 use tideline_search::Lifetimes;
@@ -29,6 +28,7 @@ use crate::reply::{HandlerResult, json, with_audited_snapshot};
     request_body = PurgeRequest, responses((status = 200, body = WriteResponse)))]
 pub async fn purge(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Extension(user): Extension<User>,
     Path(name): Path<String>,
@@ -41,10 +41,10 @@ pub async fn purge(
     let node = app.node.clone();
     let (collection, author) = (name.clone(), caller.author(&user));
     // Like any write, it has a task of its own, so that it goes on if its client hangs up.
-    let task = ChangeGuard::current().scope(async move {
+    let task = async move {
         let _held = (share, permit);
-        node.purge_by(Some(author), &collection, request.ids.into_iter().collect()).await
-    });
+        node.purge_by(Some(author), Dated(&*collection, sent), request.ids.into_iter().collect()).await
+    };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
 }
@@ -77,6 +77,7 @@ pub async fn preview_purge(
     params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
 pub async fn place_hold(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path((name, label)): Path<(String, String)>,
     body: Body,
@@ -87,14 +88,18 @@ pub async fn place_hold(
     check_label("label", Some(&label))?;
     check_no_secret("label", &label)?;
     let scope = settings.and_then(|it| it.scope).map(|value| Scope::new(value.into()));
-    app.node.place_hold_on(&name, scope, label).await?;
+    app.node.place_hold_on(Dated(&*name, sent), scope, label).await?;
     Ok(json(&Done {}))
 }
 
 /// Release a legal hold
 #[utoipa::path(delete, path = "/v1/collections/{name}/holds/{label}",
     params(("name" = String, Path), ("label" = String, Path)), responses((status = 200, body = Done)))]
-pub async fn release_hold(State(app): Shared, Path((name, label)): Path<(String, String)>) -> HandlerResult {
-    app.node.release_hold(&name, label).await?;
+pub async fn release_hold(
+    State(app): Shared,
+    Extension(sent): Extension<Sent>,
+    Path((name, label)): Path<(String, String)>,
+) -> HandlerResult {
+    app.node.release_hold(Dated(&*name, sent), label).await?;
     Ok(json(&Done {}))
 }

@@ -4,6 +4,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{CollectionBody, SplitShards, parse};
+use tideline_model::{Dated, Sent};
 
 use super::Shared;
 use super::collections::described;
@@ -20,13 +21,14 @@ use crate::reply::{HandlerResult, json};
     request_body = SplitShards, responses((status = 200, body = CollectionBody)))]
 pub async fn split(
     State(app): Shared,
+    Extension(sent): Extension<Sent>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
     let (SplitShards { shards }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    Ok(json(&described(&app, &*app.node.split(&name, shards).await?)))
+    Ok(json(&described(&app, &*app.node.split(Dated(&*name, sent), shards).await?)))
 }
 
 /// Cancel a split
@@ -34,6 +36,10 @@ pub async fn split(
 /// The collection keeps its old shards. If no split is under way, this changes nothing.
 #[utoipa::path(delete, path = "/v1/collections/{name}/split", params(("name" = String, Path)),
     responses((status = 200, body = CollectionBody)))]
-pub async fn cancel_split(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
-    Ok(json(&described(&app, &*app.node.cancel_split(&name).await?)))
+pub async fn cancel_split(
+    State(app): Shared,
+    Extension(sent): Extension<Sent>,
+    Path(name): Path<String>,
+) -> HandlerResult {
+    Ok(json(&described(&app, &*app.node.cancel_split(Dated(&*name, sent)).await?)))
 }

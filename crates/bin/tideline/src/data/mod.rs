@@ -14,7 +14,6 @@ mod search;
 mod term_list;
 mod terms;
 mod values;
-mod vocabulary;
 mod window;
 
 use anyhow::{Context, Result};
@@ -23,7 +22,7 @@ use tideline_api::{
     VersionsRequest, VersionsResponse,
 };
 use tideline_client::{CollectionBody, Failover};
-use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot};
+use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot, vocabulary};
 
 use crate::connection::ConnectionArguments;
 

@@ -75,9 +75,9 @@ async fn a_late_split_does_not_follow_its_cancellation() {
 #[tokio::test(start_paused = true)]
 async fn a_late_first_grant_does_not_follow_its_revocation() {
     let cluster = Cluster::with_shards(1, 3, 1, 3).await;
-    let grant = async |node: &Node| node.set_grant("staff".into(), Some(Grant::EVERYTHING)).await;
+    let grant = async |node: &Node| node.set_grant("staff".to_owned(), Some(Grant::EVERYTHING)).await;
     let revoke = async |node: &Node| {
-        assert_eq!(node.set_grant("staff".into(), None).await.unwrap_err().code, ErrorCode::NotFound);
+        assert_eq!(node.set_grant("staff".to_owned(), None).await.unwrap_err().code, ErrorCode::NotFound);
     };
     let node = cluster.overtake(grant, revoke).await;
     assert_eq!(node.log.read_index().await.unwrap().group_grant("staff"), None);

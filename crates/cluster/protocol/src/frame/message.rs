@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, PastQuery, RankKey, RevisionQuery, Scope,
-    Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics, TallyQuery, TextQuery,
+    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, LivesQuery, PastQuery, RankKey,
+    RevisionQuery, Scope, Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics,
+    TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -145,6 +146,8 @@ pub enum Task {
     LastVersions,
     /// Like `LastVersions`, with a summary of the earlier versions if one is asked for. It needs version 6.
     LastVersionsWith(Option<Box<PastQuery>>),
+    /// Answered with the `Lives` of each requested id. It needs version 7.
+    Lives(Box<LivesQuery>),
     /// Answered with an `Option<String>` for each of the requested ids: its value of this keyword attribute. A shard
     /// may answer for only the first few, but for at least one. It needs version 5.
     Groups(String),
@@ -177,6 +180,7 @@ impl Task {
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersionsWith(_)
+            | Task::Lives(_)
             | Task::LastVersions => [None, None],
         };
         let after = match self {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use tideline_consensus::ChangeGuard;
-use tideline_model::{Result, Snapshot};
-use tideline_state::{ClusterState, Collection, Command, Commit, IdHashes, Outcome, Refusal};
+use async_trait::async_trait;
+use futures::future::{BoxFuture, OptionFuture};
+use tideline_model::{Result, Snapshot, Write};
+use tideline_state::{AttributeBits, ClusterState, Collection, Command, Commit, IdHashes, Outcome, Refusal};
 
 use super::group::Group;
 use crate::Replication;
@@ -34,9 +34,53 @@ pub struct Checked {
     pub attributes: Option<BTreeSet<String>>,
 }
 
-/// A write's check, and what it found when it last passed.
+/// Refuses a write that may be older than something which it would undo.
+#[async_trait]
+pub trait Guard: Send + Sync {
+    /// Is shown the validated write, before any check. Returns what a write of patches adds to [`Commit::patched`].
+    fn study(&self, state: &ClusterState, collection: &Collection, write: &Write) -> AttributeBits;
+
+    /// A [`Check`] that also runs before the parts are stored. `ids` are the write's, unless they are too many.
+    async fn check(&self, state: Arc<ClusterState>, ids: Option<&IdHashes>) -> Result<Option<Checked>>;
+}
+
+/// What a write's commit depends on.
+#[derive(Clone, Default)]
+pub struct Conditions<'a> {
+    pub check: Option<&'a Check<'a>>,
+    pub guard: Option<Arc<dyn Guard>>,
+}
+
+impl Checked {
+    /// What must stay true for both checks to stand.
+    fn and(self, other: Self) -> Self {
+        let attributes = self.attributes.zip(other.attributes).map(|(ours, theirs)| &ours | &theirs);
+        Self { at: self.at.min(other.at), attributes }
+    }
+}
+
+impl Conditions<'_> {
+    /// A late write's parts could bring purged text back to disks that have been reported clear of it.
+    pub(super) async fn allow_storing(&self, state: &Arc<ClusterState>, split: &Split) -> Result<()> {
+        let Err(late) = self.run_guard(state, split.ids.as_ref()).await else { return Ok(()) };
+        // A key that may not touch a document must not learn what has become of it.
+        self.run_check(state).await.and(Err(late))
+    }
+
+    async fn run_check(&self, state: &Arc<ClusterState>) -> Result<Option<Checked>> {
+        OptionFuture::from(self.check.map(|check| check(state.clone()))).await.unwrap_or(Ok(None))
+    }
+
+    async fn run_guard(&self, state: &Arc<ClusterState>, ids: Option<&IdHashes>) -> Result<Option<Checked>> {
+        OptionFuture::from(self.guard.as_ref().map(|it| it.check(state.clone(), ids)))
+            .await
+            .unwrap_or(Ok(None))
+    }
+}
+
+/// A write's conditions, and what they found when they last passed.
 pub(crate) struct Checker<'a, 'b> {
-    check: &'a Check<'b>,
+    conditions: &'a Conditions<'b>,
     passed: Option<Passed>,
 }
 
@@ -48,13 +92,17 @@ struct Passed {
 }
 
 impl<'a, 'b> Checker<'a, 'b> {
-    pub fn new(check: &'a Check<'b>) -> Self {
-        Self { check, passed: None }
+    /// It is `None` if there is nothing to check.
+    pub fn new(conditions: &'a Conditions<'b>) -> Option<Self> {
+        (conditions.check.is_some() || conditions.guard.is_some())
+            .then_some(Self { conditions, passed: None })
     }
 
     async fn run(&mut self, cluster_state: Arc<ClusterState>, commit: &Commit) -> Result<Passed> {
         let unpurged_at = cluster_state.collection_by_id(commit.collection)?.last_write;
-        let checked = (self.check)(cluster_state).await?;
+        let checked = self.conditions.run_check(&cluster_state).await?;
+        let guarded = self.conditions.run_guard(&cluster_state, commit.ids.as_ref()).await?;
+        let checked = checked.into_iter().chain(guarded).reduce(Checked::and);
         Ok(self.passed.insert(Passed { checked, unpurged_at }).clone())
     }
 }
@@ -63,8 +111,7 @@ impl Passed {
     fn attach_to(self, commit: Commit) -> Commit {
         let (checked_at, checked_attributes) =
             self.checked.map_or((None, None), |it| (Some(it.at), it.attributes));
-        let unpurged_at = commit.unpurged_at.into_iter().chain([self.unpurged_at]).min();
-        Commit { checked_at, checked_attributes, unpurged_at, ..commit }
+        Commit { checked_at, checked_attributes, unpurged_at: Some(self.unpurged_at), ..commit }
     }
 }
 
@@ -127,8 +174,7 @@ impl Replication {
     ) -> Result<Outcome> {
         let mut checks = 1;
         loop {
-            let unpurged_at = ChangeGuard::unpurged_at(&self.log.cluster_state(), ids);
-            let mut commit = Commit { unpurged_at, ..commit.clone() };
+            let mut commit = commit.clone();
             if let Some(checker) = &mut checker {
                 // The write began with a read of the log, so the first check needs no other. A later one must see
                 // the write that overtook it.
@@ -156,20 +202,6 @@ impl Replication {
         };
         self.transcode(bytes, rule_out).await
     }
-}
-
-/// Whether the log would refuse the write because one of its documents may have been purged since its request was sent.
-pub(super) fn is_behind_a_purge(
-    cluster_state: &ClusterState,
-    collection: &Collection,
-    split: &Split,
-) -> bool {
-    let (ids, now) = (split.ids.as_ref(), cluster_state.position());
-    let Some(since) = ChangeGuard::unpurged_at(cluster_state, ids) else { return false };
-    let mut shards =
-        split.parts.iter().filter_map(|(part, (_, ids))| Some((cluster_state.shard(part.shard)?, ids)));
-    shards.any(|(shard, &ids)| !shard.role.is_child() && shard.may_have_purged(ids, since))
-        && !ids.is_some_and(|ids| cluster_state.has_purged_none(collection, ids, since, now))
 }
 
 /// Comparing these ids with a whole window takes about as long as encoding so many bytes.

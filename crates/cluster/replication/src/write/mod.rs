@@ -23,7 +23,7 @@ use tideline_state::{
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use self::calls::Call;
-use self::conditions::{Check, Checker, is_behind_a_purge};
+use self::conditions::{Checker, Conditions};
 use self::group::{Group, WaitingWrite};
 use self::quorum::QuorumTracker;
 use crate::Replication;
@@ -118,30 +118,30 @@ impl Replication {
         write: Write,
         key: Option<&str>,
     ) -> Result<Snapshot> {
-        self.write_if(collection, write, key.map(IdempotencyKey::new), None).await
+        self.write_if(collection, write, key.map(IdempotencyKey::new), &Conditions::default()).await
     }
 
-    /// Like [`Self::write`], but commits only if `check` passes.
+    /// Like [`Self::write`], but commits only if the conditions hold.
     pub async fn write_if(
         self: &Arc<Self>,
         collection: &str,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
-        check: Option<&Check<'_>>,
+        conditions: &Conditions<'_>,
     ) -> Result<Snapshot> {
-        self.validate_and_write(collection, write, Schema::validate_write, key, check).await
+        self.validate_and_write(collection, write, Schema::validate_write, key, conditions).await
     }
 
-    /// Like [`Self::write_if`], for a write whose vectors have been scaled already. `check` must make sure that the
+    /// Like [`Self::write_if`], for a write whose vectors have been scaled already. The check must make sure that the
     /// collection is still the one for which that was done.
     pub async fn write_validated_if(
         self: &Arc<Self>,
         collection: &str,
         write: Write,
         key: Option<IdempotencyKey<'_>>,
-        check: &Check<'_>,
+        conditions: &Conditions<'_>,
     ) -> Result<Snapshot> {
-        self.validate_and_write(collection, write, Schema::revalidate_write, key, Some(check)).await
+        self.validate_and_write(collection, write, Schema::revalidate_write, key, conditions).await
     }
 
     async fn validate_and_write(
@@ -150,7 +150,7 @@ impl Replication {
         write: Write,
         validate: fn(&Schema, Write) -> Result<Write>,
         key: Option<IdempotencyKey<'_>>,
-        check: Option<&Check<'_>>,
+        conditions: &Conditions<'_>,
     ) -> Result<Snapshot> {
         if write.has_passages() {
             self.log.require_version(Version::V5, "passages").await?;
@@ -163,7 +163,6 @@ impl Replication {
             true => self.join_group().await?,
             false => (self.log.read_index().await?, Group::none()),
         };
-        tideline_consensus::ChangeGuard::check(&cluster_state)?;
         let collection = cluster_state.collection(collection)?.clone();
         collection.require_whole()?;
         let id = collection.id;
@@ -178,18 +177,22 @@ impl Replication {
             }
         };
         let (salt, version) = (self.salt(), cluster_state.version());
+        let guard = conditions.guard.clone();
         let split = move || {
-            validate(&collection.schema, write).map(|write| Split::new(&collection, write, salt, version))
+            let write = validate(&collection.schema, write)?;
+            let flags = guard.map(|guard| guard.study(&cluster_state, &collection, &write));
+            let split = Split::new(&collection, write, salt, version);
+            Ok::<_, Error>(Split { patched: split.patched.map(|it| it | flags.unwrap_or_default()), ..split })
         };
         let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
         let (fingerprint, answer) = key.map_or((None, None), |key| (key.fingerprint, key.answer.cloned()));
         let split = Split { fingerprint, answer, inherited_keys, ..split };
         let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
         let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
-            Some(key) => self.commit_once(id, &split, key, check, &mut group).await?,
+            Some(key) => self.commit_once(id, &split, key, conditions, &mut group).await?,
             None => {
                 let key = IdempotencyHash::drawn(salt);
-                self.store_and_commit(id, &split, key, Command::commit, check, &mut group).await?
+                self.store_and_commit(id, &split, key, Command::commit, conditions, &mut group).await?
             }
         };
         self.note_commit(id, number, &mut group).await
@@ -201,7 +204,7 @@ impl Replication {
         id: CollectionId,
         split: &Split,
         key: IdempotencyHash,
-        check: Option<&Check<'_>>,
+        conditions: &Conditions<'_>,
         group: &mut Group,
     ) -> Result<Snapshot> {
         // A large write first asks whether its key is known. One more entry in the log costs far less than
@@ -213,8 +216,8 @@ impl Replication {
         }
         // If this try fails before its commit, an earlier try may still have succeeded, and the client must
         // then get that outcome.
-        match self.store_and_commit(id, split, key, Command::commit, check, group).await {
-            Err(error) if may_follow_a_successful_try(error.code) => {
+        match self.store_and_commit(id, split, key, Command::commit, conditions, group).await {
+            Err(error) if error.late.is_some() || may_follow_a_successful_try(error.code) => {
                 self.look_up_outcome(id, split, key).await.unwrap_or(Err(error))
             }
             outcome => outcome,
@@ -261,12 +264,12 @@ impl Replication {
         split: &Split,
         key: IdempotencyHash,
         command: impl Fn(Commit) -> Command,
-        check: Option<&Check<'_>>,
+        conditions: &Conditions<'_>,
         group: &mut Group,
     ) -> Result<Snapshot> {
         let mut round = 1;
         let mut margin = 0;
-        let mut checker = check.map(Checker::new);
+        let mut checker = Checker::new(conditions);
         let mut fitting = Cow::Borrowed(split);
         loop {
             let cluster_state = self.log.cluster_state();
@@ -277,19 +280,11 @@ impl Replication {
                     Cow::Owned(self.transcode(old.bytes(), move || old.cut_again(&collection, salt)).await?);
             }
             let split = &*fitting;
-            // Its parts would bring purged text back to disks that have been reported clear of it.
-            if is_behind_a_purge(&cluster_state, collection, split) {
-                // A key that may not touch a document must not learn of its purge.
-                OptionFuture::from(check.map(|check| check(cluster_state.clone()))).await.transpose()?;
-                let message = "this request may be older than a purge of one of its documents: \
-                               send it again if it is still wanted";
-                let refusal = Error::new(ErrorCode::Overloaded, message);
-                return Box::pin(self.look_up_outcome(id, split, key)).await.unwrap_or(Err(refusal));
-            }
+            conditions.allow_storing(&cluster_state, split).await?;
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
             let store = self.store(&cluster_state, id, split, key, expires, group);
-            let has_rivals =
-                cluster_state.version() >= Version::V5 && (check.is_some() || split.steps.is_some());
+            let has_rivals = cluster_state.version() >= Version::V5
+                && (conditions.check.is_some() || split.steps.is_some());
             let stored = async {
                 if split.bytes() < self.settings.small_write_bytes {
                     // The replicas' reasons for refusing a part say more than a failed look-up does.

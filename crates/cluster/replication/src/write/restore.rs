@@ -15,6 +15,7 @@ use tideline_state::{
 };
 use tokio::time::timeout;
 
+use super::conditions::Conditions;
 use super::group::Group;
 use crate::Replication;
 use crate::messages::WantedIds;
@@ -80,7 +81,7 @@ impl Replication {
         {
             let command = self.command_for(&collection, summary).await?;
             let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
-            self.store_and_commit(id, &split, key, command, None, group).await?;
+            self.store_and_commit(id, &split, key, command, &Conditions::default(), group).await?;
         }
         self.note_commit(id, first, group).await.map(drop)
     }

@@ -8,13 +8,17 @@ use futures::FutureExt;
 use tideline_model::{
     Change, Digest, DocId, Document, Error, NodeId, Snapshot, Version, VersionRange, Write,
 };
-use tideline_replication::Settings;
+use tideline_replication::{Check, Conditions, Settings};
 use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
 use tideline_transport::Service;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SPARE, VOTER, until};
+
+fn checked_by<'a>(check: &'a Check<'a>) -> Conditions<'a> {
+    Conditions { check: Some(check), guard: None }
+}
 
 /// A document whose text doesn't compress.
 fn upsert(id: u64) -> Write {
@@ -480,7 +484,7 @@ async fn a_slow_write_gets_through_although_repeated_writes_keep_being_expired()
     });
     sleep(Duration::from_secs(1)).await;
     let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
-    cluster.node(2).replication.write_if("cases", upsert(1), None, Some(&slow_check)).await.unwrap();
+    cluster.node(2).replication.write_if("cases", upsert(1), None, &checked_by(&slow_check)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -490,7 +494,7 @@ async fn a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_
         Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
     cluster.node(1).replication.write("cases", purge(0), None).await.unwrap();
     let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
-    cluster.node(2).replication.write_if("cases", upsert(0), None, Some(&slow_check)).await.unwrap();
+    cluster.node(2).replication.write_if("cases", upsert(0), None, &checked_by(&slow_check)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -511,7 +515,7 @@ async fn a_part_that_is_abandoned_after_two_expiries_leaves_the_disks_with_the_p
         };
         expire_or_refuse.boxed()
     };
-    cluster.node(2).replication.write_if("cases", upsert(0), None, Some(&check)).await.unwrap_err();
+    cluster.node(2).replication.write_if("cases", upsert(0), None, &checked_by(&check)).await.unwrap_err();
     cluster.try_write(upsert(0), None).await.unwrap();
     cluster.try_write(purge(0), None).await.unwrap();
     sleep(Duration::from_secs(30)).await;
@@ -534,8 +538,9 @@ async fn a_slow_write_gets_through_beside_frequent_purges() {
             sleep(Duration::from_secs(3)).await;
         }
     };
+    let conditions = checked_by(&slow_check);
     tokio::select! {
-        written = node.replication.write_if("cases", upsert(0), None, Some(&slow_check)) => assert!(written.is_ok(), "{written:?}"),
+        written = node.replication.write_if("cases", upsert(0), None, &conditions) => assert!(written.is_ok(), "{written:?}"),
         () = purging => {}
     }
 }

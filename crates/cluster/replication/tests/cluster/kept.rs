@@ -152,7 +152,10 @@ async fn lose_an_unanswered_write(awaits_record: bool) {
     cluster.hold(3, [1, 2], Service::Replication);
     let (coordinator, unanswered) = (cluster.node(SPARE).replication.clone(), upsert("a", "unanswered"));
     let key = IdempotencyKey::for_request("key", Default::default());
-    coordinator.write_if("cases", Write::new(vec![unanswered]), Some(key), None).await.unwrap_err();
+    coordinator
+        .write_if("cases", Write::new(vec![unanswered]), Some(key), &Default::default())
+        .await
+        .unwrap_err();
     cluster.lose_stores_for([]);
     coordinator.first_answer("cases", key).await.unwrap().unwrap_err();
     let number = cluster.collection("cases").last_write;

@@ -146,9 +146,10 @@ async fn a_patch_that_no_longer_fits_gets_its_first_answer_if_it_is_sent_again()
     let cluster = cluster().await;
     cluster.commit(Command::CreateCollection { spec: wide_collection(), seen: Snapshot(0) }).await;
     let coordinator = cluster.node(SPARE);
+    let conditions = Default::default();
     let send = |name| {
         let key = IdempotencyKey::for_request(name, Digest::default());
-        coordinator.replication.write_if("wide", long_patches(8), Some(key), None)
+        coordinator.replication.write_if("wide", long_patches(8), Some(key), &conditions)
     };
     let first = send("first").await.unwrap();
     coordinator.env.memory.set_limit(LIMIT_BYTES);

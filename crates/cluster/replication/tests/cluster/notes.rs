@@ -55,7 +55,7 @@ async fn a_resend_that_stores_nothing_waits_for_the_notes_too() {
     let coordinator = cluster.node(SPARE).replication.clone();
     let key = IdempotencyKey::for_request("key", Default::default());
     cluster.lose_notes_for([1, 2, 3]);
-    coordinator.write_if("cases", one("a"), Some(key), None).await.unwrap_err();
+    coordinator.write_if("cases", one("a"), Some(key), &Default::default()).await.unwrap_err();
     let answer = coordinator.first_answer("cases", key).await.unwrap();
     assert_eq!(answer.map_err(|error| error.code), Err(ErrorCode::OutcomeUnknown));
     cluster.lose_notes_for([]);

@@ -36,16 +36,15 @@ impl LeafTask {
                 let lifetimes = move || {
                     let changes = ids.iter().map(|id| view.supersessions(id)).sum::<Result<usize>>()?;
                     let _held = room.hold(changes * past::LISTED_CHANGE_BYTES)?;
-                    ids.iter()
-                        .map(|id| view.lifetimes(id))
-                        .collect::<Result<Vec<_>>>()
-                        .map(|all| encode(&all))
+                    let all: Result<Vec<_>> = ids.iter().map(|id| view.lifetimes(id)).collect();
+                    all.map(|all| encode(&all))
                 };
                 worker.env.compute(0, lifetimes).await?
             }
             Task::Presence(_) | Task::Standings(..) | Task::LastVersions | Task::LastVersionsWith(_) => {
                 self.look_up(view, part, task).await?
             }
+            Task::Lives(_) => self.look_back(view, part, task).await?,
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
             Task::HidesAnyOf(earlier, filter) => {
                 worker.shelves.replay(&view, *earlier, &self.room).await?;

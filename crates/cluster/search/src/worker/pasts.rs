@@ -23,6 +23,13 @@ pub(super) async fn answer(view: View, task: Task, ids: Vec<DocId>, mut pace: Pa
             Ok(encode(&pages))
         }
         Task::SelfAdmitted(query) => Ok(encode(&view.self_admitted(&ids, &query, &mut pace).await?)),
+        Task::Lives(query) => {
+            let mut lives = Vec::new();
+            for id in &ids {
+                lives.push(view.lives(id, &query, &mut pace).await?);
+            }
+            Ok(encode(&lives))
+        }
         Task::ScopesToErase => {
             let mut scopes = Vec::new();
             for id in &ids {

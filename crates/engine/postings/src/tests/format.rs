@@ -23,7 +23,7 @@ proptest! {
 let set = random_set(rng, corpus.all());
         let lengths = corpus.tokens.iter().map(|tokens| tokens.len() as u32);
         assert!(corpus.all().map(|ordinal| postings.length(ordinal)).eq(lengths.clone()));
-        assert_eq!(postings.tokens(), lengths.map(u64::from).sum());
+        assert_eq!(postings.tokens(), lengths.map(u64::from).sum::<u64>());
         assert_eq!(postings.documents(), corpus.all().end);
         for term in WORDS.into_iter().chain(["", "aa", "z"]) {
             let holders = DocSet::from_fn(corpus.all(), |ordinal| corpus.frequency(ordinal, term) > 0);

@@ -68,10 +68,7 @@ impl SecureCluster {
         let url = format!("{}{path}", self.cluster.nodes()[node].url);
         let request = self.http.request(method.parse().unwrap(), url).json(body);
         let request = if key.is_empty() { request } else { request.bearer_auth(key) };
-        let response = request.send().await.unwrap();
-        let status = response.status().as_u16();
-        let headers = response.headers().clone();
-        Raw { status, headers, body: response.json().await.unwrap_or_default() }
+        Raw::answer_to(request).await
     }
 
     /// Sends a request to the first node, and repeats it while it fails with a retryable error.

@@ -28,6 +28,22 @@ pub struct Raw {
     pub body: Value,
 }
 
+impl Raw {
+    /// Sends the request without a date, and again with one if the node asks for that.
+    pub async fn answer_to(mut request: reqwest::RequestBuilder) -> Self {
+        let mut copy = request.try_clone();
+        loop {
+            let response = request.send().await.unwrap();
+            let (status, headers) = (response.status().as_u16(), response.headers().clone());
+            let body: Value = response.json().await.unwrap_or_default();
+            match copy.take().zip(body["error"]["position"].as_u64()) {
+                Some((again, position)) => request = again.header("tideline-position", position),
+                None => return Self { status, headers, body },
+            }
+        }
+    }
+}
+
 impl Serve {
     /// Starts a process on an empty folder and waits until it is ready. The process comes last in
     /// the result, so that `let (_folder, serve)` drops it before its folder.
@@ -75,10 +91,7 @@ impl Serve {
         let (method, path) = request.split_once(' ').unwrap();
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let request = http.request(method.parse().unwrap(), format!("{}{path}", self.url));
-        let response = request.body(body).send().await.unwrap();
-        let status = response.status().as_u16();
-        let headers = response.headers().clone();
-        Raw { status, headers, body: response.json().await.unwrap_or_default() }
+        Raw::answer_to(request.body(body)).await
     }
 
     /// Sends a request that must succeed, and returns the body of its response.

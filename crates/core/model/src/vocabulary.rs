@@ -1,12 +1,13 @@
-//! What the names and values of attributes mean in a review. The rules are in the console's `vocabulary.json`, which
-//! also says how to read them, so that both judge an export alike.
+//! What the names and values of attributes mean in a review. The rules are in `vocabulary.json`, which also says
+//! how to read them, so that the console judges an export alike.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
 use serde::{Deserialize, Deserializer};
-use tideline_model::{AttributeKind, Schema};
+
+use crate::{AttributeKind, Schema};
 
 #[derive(Deserialize)]
 struct Words {
@@ -53,7 +54,7 @@ pub enum Verdict {
 pub struct Judge(Vec<&'static Rule>);
 
 static WORDS: LazyLock<Words> =
-    LazyLock::new(|| serde_json::from_str(tideline_server::VOCABULARY).expect("the vocabulary is JSON"));
+    LazyLock::new(|| serde_json::from_str(include_str!("vocabulary.json")).expect("the vocabulary is JSON"));
 static METADATA: LazyLock<Regex> =
     LazyLock::new(|| pattern(&format!("^(?:(?:{})s?[ _.-]*)+$", WORDS.metadata.join("|"))));
 
