@@ -23,4 +23,4 @@ Two things followed. An export must be ahead of its asker, which used to go with
 It explains neither, by reading. A stranded follower goes on polling and answering, while the node behind the proxy answered no peer, in a cluster that had only just started. And the 143 refused writes on forty machines would need
 a command of over 1 MiB on a link that can't carry it in 32 s.
 
-`a_follower_is_not_stranded_by_a_command_that_its_link_cannot_carry_in_one_call` stages the case.
+`a_follower_is_not_stranded_by_a_command_that_its_link_cannot_carry_in_one_call` stages the case, and `a_commit_of_many_parts_strands_no_follower` runs the seed. Both fail without the fallback.

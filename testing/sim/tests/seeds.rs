@@ -60,6 +60,11 @@ fn a_node_that_has_just_started_asks_for_no_upgrade_of_one_that_never_has() {
 }
 
 #[test]
+fn a_commit_of_many_parts_strands_no_follower() {
+    run(962_000_069, Scenario::Splits).unwrap();
+}
+
+#[test]
 fn collections_that_are_split_amid_faults_keep_every_promise() {
     let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(seed, Scenario::Splits).unwrap()).collect();
     assert!(runs.iter().filter(|summary| summary.split > 0).count() > 20);
