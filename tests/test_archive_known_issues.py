@@ -14,17 +14,6 @@ pytestmark = pytest.mark.xfail(
 )
 
 
-def test_a_scope_beyond_the_limit_on_chains_has_a_root_in_its_receipts(tmp_path):
-    with Cluster(tmp_path / "lone", nodes=1) as cluster:
-        case = Case(cluster, shards=1, attributes={"matter": "keyword"}, cluster_by="matter")
-        for first in range(0, 140_000, 10_000):
-            names = map(str, range(first, first + 10_000))
-            cluster.client().collection(case.name).write(
-                [{"id": it, "attributes": {"matter": it}} for it in names]
-            )
-        assert "scope_root" in case.ok("POST", "/search", {"scope": "139999"})["receipt"]
-
-
 def test_a_backup_of_a_restored_collection_verifies_after_its_drop(tmp_path):
     with Cluster(tmp_path / "lone", nodes=1) as cluster:
         case = Case(cluster, shards=1)

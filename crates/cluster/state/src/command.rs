@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::scope_chain::{Link, MaskKey, ScopeChains};
+use tideline_model::scope_chain::{Chain, ChainId, Link, MaskKey, ScopeChains, ScopeId};
 use tideline_model::{
     AttributeKind, CollectionId, Digest, Error, ErrorCode, Grant, NodeId, ShardId, Snapshot, Value, Version,
 };
@@ -298,6 +298,7 @@ impl Command {
             Self::Split(crate::SplitStep::Chain { children, .. }) => children.len() / 2,
             Self::ScopeChains(_, ScopeCommand::SetBases { bases, .. }) => bases.len() / 2,
             Self::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.count() / 2,
+            Self::ScopeChains(_, ScopeCommand::Mend { chains, .. }) => chains.len() / 2,
             Self::Restore(restore) => 2 * restore.commit.parts.len(),
             Self::Report { progress, .. } => progress.len() / 3,
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
@@ -335,6 +336,11 @@ pub enum ScopeCommand {
     SetBases { since: Snapshot, bases: Vec<Link>, is_last: bool },
     /// Gives a collection the chains of the archive that it is being restored from, whose own hash chain is `chain`.
     Restore { chain: Digest, chains: Arc<ScopeChains> },
+    /// Gives a scope that had no room the chains of its history as of a snapshot. It is `Outdated` if the scope has had
+    /// a write since. This needs version 7.
+    Mend { scope: ScopeId, as_of: Snapshot, chains: Vec<(ChainId, Chain)> },
+    /// Says that all such scopes have been mended. It is `Outdated` if a new one has appeared. This needs version 7.
+    FinishMending,
     /// Like `Begin`, for a collection without scopes. This needs version 6.
     BeginMask { key: Digest },
     /// Like `Restore`, for a collection without scopes. This needs version 6.

@@ -75,6 +75,9 @@ pub struct ScopeLinks {
     /// Only a write that `moves` can give the others a new one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub homeless: Option<IdHashes>,
+    /// Whether it has the links of scopes that were given up too, which programs before version 7 leave out.
+    #[serde(default)]
+    pub has_all_scopes: bool,
 }
 
 /// Describes one part of a write, and says which nodes have it on their disks.

@@ -380,11 +380,12 @@ impl ClusterState {
             collection.allows_purge(commit.checked_at)?;
             self.remember_purge(at, commit);
         }
+        let version = self.version;
         let collection = self.collection_mut(commit.collection);
         collection.last_write = at;
         if !commit.parts.is_empty() {
             collection.chain = collection.chain.then(at, commit.digest);
-            collection.extend_scope_chains(at, commit);
+            collection.extend_scope_chains(at, commit, version);
         }
         for part in &commit.parts {
             if collection.writes_to(part.shard) {

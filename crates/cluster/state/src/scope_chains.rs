@@ -2,6 +2,9 @@
 //!
 //! Which chains a write extends depends on its ids' homes, which its coordinator has asked the shards for. So the
 //! commit is sent back if another write may have given one of them a new home since.
+//!
+//! A write that needs a chain for which there is no room is refused. Below version 7 its scope was given up instead, and
+//! the leader mends such a scope from its history.
 
 use std::sync::Arc;
 
@@ -18,6 +21,16 @@ impl ClusterState {
             && !collection.is_restoring
             && collection.scope_chains.as_ref().is_none_or(|chains| !chains.has_bases)
             && collection.schema.scoped_by().is_some()
+    }
+
+    /// Whether some of the collection's scopes have been given up, and can be mended.
+    pub fn has_scopes_to_mend(&self, collection: &Collection) -> bool {
+        self.version >= Version::V7
+            && !collection.is_restoring
+            && collection
+                .scope_chains
+                .as_ref()
+                .is_some_and(|chains| chains.has_bases && chains.has_overflowed)
     }
 
     /// Whether the collection has no scopes, and should be given the secret that their chains would have brought.
@@ -46,7 +59,7 @@ impl ClusterState {
                 if !old.has_bases && old.keys.since == *since =>
             {
                 let mut chains = (**old).clone();
-                chains.set_bases(bases);
+                chains.set_bases(bases, self.version);
                 chains.has_bases = *is_last;
                 chains
             }
@@ -55,6 +68,14 @@ impl ClusterState {
                     && chains.keys.attribute_count() == collection.schema.attributes.len() =>
             {
                 (**chains).clone()
+            }
+            (ScopeCommand::Mend { scope, as_of, chains: mended }, Some(old)) if !old.covers(*scope) => {
+                let mut chains = (**old).clone();
+                chains.mend(*scope, *as_of, mended)?.then_some(chains).ok_or(Refusal::Outdated)?
+            }
+            (ScopeCommand::FinishMending, Some(old)) if old.has_overflowed => {
+                let mut chains = (**old).clone();
+                chains.finish_mending().then_some(chains).ok_or(Refusal::Outdated)?
             }
             (&ScopeCommand::BeginMask { key }, None) => {
                 collection.require_whole()?;
@@ -123,11 +144,12 @@ impl ClusterState {
             self.has_spared_in(collection, commit.parts.iter().map(|it| it.shard), ids, scopes.homes_at)
         };
         scopes.attributes == chains.keys.attribute_count()
+            && (scopes.has_all_scopes || self.version < Version::V7)
             && spares((ids.or(scopes.homeless.as_ref()), Concern::Homes))
             && (ids.is_some() || spares((None, Concern::Moves)))
     }
 
-    /// Refuses a commit whose links may be out of date.
+    /// Refuses a commit whose links may be out of date, or find no room.
     ///
     /// Only voters ask this, since the other nodes get only the commands that took effect. With many loads at once it
     /// compares many ids, which is then not repeated on hundreds of nodes.
@@ -139,7 +161,12 @@ impl ClusterState {
             {
                 self.check_commit(commit).and(Err(Refusal::Rehomed(part.shard)))
             }
-            _ => Ok(()),
+            _ => match collection.scope_chains.as_ref().zip(commit.scopes.as_ref()) {
+                Some((chains, scopes)) if self.version >= Version::V7 && !commit.purges => {
+                    Ok(chains.require_room(&scopes.links)?)
+                }
+                _ => Ok(()),
+            },
         }
     }
 }
@@ -165,9 +192,9 @@ impl Collection {
             && (self.is_restoring || self.chain == chain)
     }
 
-    pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit) {
+    pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit, version: Version) {
         if let Some((chains, scopes)) = self.scope_chains.as_mut().zip(commit.scopes.as_ref()) {
-            Arc::make_mut(chains).extend(at, &scopes.links);
+            Arc::make_mut(chains).extend(at, &scopes.links, version);
         }
     }
 }

@@ -44,6 +44,8 @@ impl Command {
             Command::ScopeChains(_, ScopeCommand::BeginMask { .. } | ScopeCommand::RestoreMask { .. }) => {
                 Version::V6
             }
+            Command::ScopeChains(_, ScopeCommand::Mend { .. } | ScopeCommand::FinishMending) => Version::V7,
+            Command::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.since(),
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::ReportSwept { .. } => Version::V6,
             Command::DropUnlessKept { .. } | Command::KeepCollection(_) => Version::V6,

@@ -79,7 +79,7 @@ impl Replication {
         let count: usize = steps.of_shards.iter().map(|(_, steps)| steps.len()).sum();
         let (log, ids) = (self.log.clone(), split.ids.clone());
         let link = move || {
-            let LinkedWrite { mut links, ids } = links_of(&chains, &steps, &homes, ids)?;
+            let LinkedWrite { mut links, ids } = links_of(&steps, &homes, ids)?;
             let (cluster_state, shards) =
                 (log.cluster_state(), steps.of_shards.iter().map(|(shard, _)| *shard));
             let newest = cluster_state.collection_by_id(id)?;
@@ -252,12 +252,7 @@ impl Replication {
 }
 
 /// `ids` are those that the commit has.
-fn links_of(
-    chains: &ScopeChains,
-    steps: &Steps,
-    homes: &[Homes],
-    ids: Option<IdHashes>,
-) -> Result<LinkedWrite> {
+fn links_of(steps: &Steps, homes: &[Homes], ids: Option<IdHashes>) -> Result<LinkedWrite> {
     let (mut events, mut rehomed, mut homeless, mut moves) =
         (WriteEvents::default(), Vec::new(), Vec::new(), false);
     for ((_, of_part), homes) in steps.of_shards.iter().zip(homes) {
@@ -269,9 +264,9 @@ fn links_of(
             moves |= home.is_some() && step.next_home(home) != home;
         }
     }
-    let links = Vec::from_iter(events.into_links().filter(|link| chains.covers(link.0)));
-    if links.len() > ScopeChains::MAX_CHAINS {
-        let most = ScopeChains::MAX_CHAINS;
+    let links = Vec::from_iter(events.into_links());
+    if links.len() > ScopeChains::MAX_LINKS {
+        let most = ScopeChains::MAX_LINKS;
         let message = format!(
             "a write may touch at most {most} scopes, counted once for each attribute that it patches"
         );
@@ -287,6 +282,7 @@ fn links_of(
         rehomed: (rehomed.len() < ids.count()).then(|| IdHashes::of(rehomed.into_iter())).flatten(),
         moves,
         homeless,
+        has_all_scopes: true,
     });
     Ok(LinkedWrite { links, ids })
 }

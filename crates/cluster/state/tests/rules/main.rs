@@ -6,6 +6,7 @@ mod recent_ids;
 mod replay;
 mod replica_count;
 mod retention;
+mod scope_chains;
 mod splits;
 mod versions;
 

@@ -88,7 +88,15 @@ fn the_filters_hide_no_move_by_a_write_with_too_many_ids() {
         .unwrap();
     let (homes_at, attributes) = (story.cases().last_write, story.cases().schema.attributes.len());
     let rehomed = commit_of(&story, 0..40_000).ids;
-    let links = ScopeLinks { links: Vec::new(), attributes, homes_at, rehomed, moves: true, homeless: None };
+    let links = ScopeLinks {
+        links: Vec::new(),
+        attributes,
+        homes_at,
+        rehomed,
+        moves: true,
+        homeless: None,
+        has_all_scopes: true,
+    };
     story
         .commit(&Commit { ids: None, scopes: Some(links.clone().into()), ..story.commit_on(&[1, 2]) })
         .unwrap();
@@ -107,8 +115,15 @@ fn a_write_with_too_many_ids_is_outdated_only_by_a_move_or_by_a_first_home_for_o
         .log(&Command::ScopeChains(story.cases().id, ScopeCommand::Begin { secret: Digest::default() }))
         .unwrap();
     let (homes_at, attributes) = (story.cases().last_write, story.cases().schema.attributes.len());
-    let links =
-        ScopeLinks { links: Vec::new(), attributes, homes_at, rehomed: None, moves: false, homeless: None };
+    let links = ScopeLinks {
+        links: Vec::new(),
+        attributes,
+        homes_at,
+        rehomed: None,
+        moves: false,
+        homeless: None,
+        has_all_scopes: true,
+    };
     let large_write_stands = |story: &Story, homeless| {
         let scopes = Some(ScopeLinks { homeless: commit_of(story, homeless).ids, ..links.clone() }.into());
         story.state.links_stand(&Commit { scopes, ..story.commit_on(&[1, 2]) }, None)

@@ -1,15 +1,14 @@
 //! The newest state of all the chains of one collection, as the cluster state and a seal hold it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::keys::ScopeKeys;
+use super::table::Table;
 use super::{Chain, ChainId, ScopeId, attribute_digest, root, settings_digest};
-use crate::{Digest, Error, Result, Salt, Schema, Snapshot, Value};
-
-/// Every command copies the cluster state. A copy shares all the buckets that the command leaves alone.
-const BUCKETS: usize = 128;
+use crate::{Digest, Error, ErrorCode, Result, Salt, Schema, Snapshot, Value, Version};
 
 /// A digest for one chain: that of a write's events, or of the chain's base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,49 +31,27 @@ pub struct ScopeChains {
     settings: Digest,
     /// Whether all chains have their bases. There are no roots before that.
     pub has_bases: bool,
-    /// Whether a chain has been refused for lack of room. From then on, a scope that has no chains may have had writes.
-    has_overflowed: bool,
+    /// Whether a scope has been given up for lack of room. Until all such are mended, a scope that has no chains may have
+    /// had writes. From version 7 on only a base can cause this, since a write is refused instead.
+    pub has_overflowed: bool,
+    /// The last write to each such scope since version 7 began.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    missed: Arc<BTreeMap<ScopeId, Snapshot>>,
     table: Table,
 }
 
-type Entry = (ScopeId, ChainId, Chain);
-
-/// The chains, in buckets by their scopes' ids. Each bucket is sorted.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Vec<Entry>", into = "Vec<Entry>")]
-struct Table {
-    buckets: Vec<Arc<Vec<Entry>>>,
-    count: usize,
-}
-
-fn bucket_of(scope: ScopeId) -> usize {
-    usize::from(scope.0.0[0]) % BUCKETS
-}
-
-impl From<Vec<Entry>> for Table {
-    fn from(mut entries: Vec<Entry>) -> Self {
-        entries.sort_by_key(|entry| (entry.0, entry.1));
-        let mut buckets = Vec::from_iter(std::iter::repeat_n(Arc::<Vec<Entry>>::default(), BUCKETS));
-        entries.iter().for_each(|entry| Arc::make_mut(&mut buckets[bucket_of(entry.0)]).push(*entry));
-        Self { buckets, count: entries.len() }
-    }
-}
-
-impl From<Table> for Vec<Entry> {
-    fn from(table: Table) -> Self {
-        table.buckets.iter().flat_map(|bucket| bucket.iter().copied()).collect()
-    }
-}
-
 impl ScopeChains {
-    /// The most chains that a collection has, which take 13 MB.
-    pub const MAX_CHAINS: usize = 1 << 17;
+    /// A write that would give a collection more chains is refused. They take 49 MB.
+    pub const MAX_CHAINS: usize = 500_000;
+    pub const MAX_CHAINS_OF_VERSION_6: usize = 1 << 17;
+    /// The most chains that one write may extend.
+    pub const MAX_LINKS: usize = 1 << 17;
 
     /// Chains that begin after the write `since`, and have no bases yet.
     pub fn new(secret: Digest, since: Snapshot, schema: &Schema) -> Self {
         let keys = Arc::new(ScopeKeys { secret, since, attributes: Vec::new() });
-        let (settings, table) = (Digest::default(), Table::from(Vec::new()));
-        let mut chains = Self { keys, settings, has_bases: false, has_overflowed: false, table };
+        let (settings, missed, table) = (Digest::default(), Arc::default(), Table::new(Vec::new()));
+        let mut chains = Self { keys, settings, has_bases: false, has_overflowed: false, missed, table };
         chains.add_attributes(Snapshot(0), schema);
         chains
     }
@@ -90,14 +67,18 @@ impl ScopeChains {
     }
 
     pub fn count(&self) -> usize {
-        self.table.count
+        self.table.count()
+    }
+
+    /// The first version of a cluster that can hold these.
+    pub fn since(&self) -> Version {
+        let is_new = self.count() > Self::MAX_CHAINS_OF_VERSION_6 || !self.missed.is_empty();
+        if is_new { Version::V7 } else { Version::V5 }
     }
 
     /// The scope's chains, in ascending order.
     pub fn of_scope(&self, scope: ScopeId) -> impl Iterator<Item = (ChainId, Chain)> + Clone {
-        let bucket = &self.table.buckets[bucket_of(scope)];
-        let entries = bucket[bucket.partition_point(|entry| entry.0 < scope)..].iter();
-        entries.take_while(move |entry| entry.0 == scope).map(|&(_, id, chain)| (id, chain))
+        self.table.of_scope(scope)
     }
 
     /// Whether the scope's chains have had room for all its writes.
@@ -105,33 +86,74 @@ impl ScopeChains {
         !self.has_overflowed || self.of_scope(scope).next().is_some()
     }
 
-    pub fn extend(&mut self, number: Snapshot, links: &[Link]) {
-        links.iter().for_each(|link| self.update(link, |chain| chain.extend(number, link.2)));
+    /// Fails if a write with these links needs a new chain for which there is no room.
+    pub fn require_room(&self, links: &[Link]) -> Result<()> {
+        let room = Self::MAX_CHAINS.saturating_sub(self.count() + self.missed.len());
+        let is_new =
+            |&&Link(scope, id, _): &&Link| !self.table.has(scope, id) && !self.missed.contains_key(&scope);
+        if links.len() > room && links.iter().filter(is_new).count() > room {
+            Err(Self::full())
+        } else {
+            Ok(())
+        }
     }
 
-    pub fn set_bases(&mut self, bases: &[Link]) {
-        bases.iter().for_each(|link| self.update(link, |chain| chain.base = link.2));
+    fn full() -> Error {
+        let message = format!(
+            "the collection has no room for more than {} hash chains, of which each scope takes one, and one for each \
+             attribute that is patched in it. Put further scopes into another collection",
+            Self::MAX_CHAINS
+        );
+        Error::new(ErrorCode::TooLarge, message)
     }
 
-    /// Changes a chain, which is made if it is new. If there is no room for it, its scope loses all its chains.
-    fn update(&mut self, &Link(scope, id, _): &Link, change: impl FnOnce(&mut Chain)) {
+    /// From version 7 on, the write must have passed [`Self::require_room`], or be a purge.
+    pub fn extend(&mut self, number: Snapshot, links: &[Link], version: Version) {
+        let most = if version >= Version::V7 { usize::MAX } else { Self::MAX_CHAINS_OF_VERSION_6 };
+        for link in links {
+            match self.chain_within(most, link) {
+                Some(chain) => chain.extend(number, link.2),
+                None if version >= Version::V7 => _ = Arc::make_mut(&mut self.missed).insert(link.0, number),
+                None => {}
+            }
+        }
+    }
+
+    pub fn set_bases(&mut self, bases: &[Link], version: Version) {
+        let most = if version >= Version::V7 { Self::MAX_CHAINS } else { Self::MAX_CHAINS_OF_VERSION_6 };
+        for link in bases {
+            self.chain_within(most, link).into_iter().for_each(|chain| chain.base = link.2);
+        }
+    }
+
+    /// The link's chain, which is made if it is new. If there are `most` already, its scope is given up instead.
+    fn chain_within(&mut self, most: usize, &Link(scope, id, _): &Link) -> Option<&mut Chain> {
+        if self.count() >= most && self.covers(scope) && !self.table.has(scope, id) {
+            self.table.remove(scope);
+            self.has_overflowed = true;
+        }
+        self.covers(scope).then(|| self.table.chain_mut(scope, id))
+    }
+
+    /// Gives a scope that was given up the chains that its history has as of a snapshot. It returns false, and changes
+    /// nothing, if the scope has had a write since.
+    pub fn mend(&mut self, scope: ScopeId, as_of: Snapshot, chains: &[(ChainId, Chain)]) -> Result<bool> {
+        if self.missed.get(&scope).is_some_and(|&last| last > as_of) {
+            return Ok(false);
+        }
         if !self.covers(scope) {
-            return;
+            (self.count() + chains.len() <= Self::MAX_CHAINS).then_some(()).ok_or_else(Self::full)?;
+            chains.iter().for_each(|&(id, chain)| *self.table.chain_mut(scope, id) = chain);
+            Arc::make_mut(&mut self.missed).remove(&scope);
         }
-        let bucket = Arc::make_mut(&mut self.table.buckets[bucket_of(scope)]);
-        let others = self.table.count - bucket.len();
-        match bucket.binary_search_by(|entry| (&entry.0, entry.1).cmp(&(&scope, id))) {
-            Ok(index) => change(&mut bucket[index].2),
-            Err(index) if self.table.count < Self::MAX_CHAINS => {
-                bucket.insert(index, (scope, id, Chain::default()));
-                change(&mut bucket[index].2);
-            }
-            Err(_) => {
-                bucket.retain(|entry| entry.0 != scope);
-                self.has_overflowed = true;
-            }
-        }
-        self.table.count = others + bucket.len();
+        Ok(true)
+    }
+
+    /// To be called once every scope of some snapshot from version 7 on has been mended. It returns false, and changes
+    /// nothing, if a newer scope is still to be.
+    pub fn finish_mending(&mut self) -> bool {
+        self.has_overflowed &= !self.missed.is_empty();
+        !self.has_overflowed
     }
 
     /// The root for a receipt at `snapshot`, unless the chains don't cover that. `last_write` is the collection's.
@@ -154,8 +176,10 @@ impl ScopeChains {
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let chains: Option<Self> = tideline_codec::decode(bytes).ok();
+        // A purge is never refused for lack of room, so there may be a few more than the limit.
         let is_bounded = |it: &Self| {
-            it.table.count <= Self::MAX_CHAINS && it.keys.attribute_count() <= Schema::MAX_ATTRIBUTES
+            it.count() + it.missed.len() <= 2 * Self::MAX_CHAINS
+                && it.keys.attribute_count() <= Schema::MAX_ATTRIBUTES
         };
         chains.filter(is_bounded).ok_or_else(|| Error::invalid("the scopes' chains are malformed"))
     }

@@ -12,6 +12,8 @@ mod chains;
 mod event;
 mod keys;
 mod mask;
+mod replay;
+mod table;
 
 use std::cmp::Ordering;
 
@@ -21,6 +23,7 @@ pub use chains::{Link, ScopeChains, ScopeRoot};
 pub use event::{Event, EventKind, Step, WriteEvents, events_of_document};
 pub use keys::{ScopeKeys, Tracer, operation_bytes};
 pub use mask::{ChainMask, MaskKey};
+pub use replay::Replay;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
