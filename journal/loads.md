@@ -53,9 +53,22 @@ At first an outdated value was passed over in silence, so an overlay that was me
 so no rule can write the one and skip the other. Failing both would fail every rerun. So a replace lists such fields as `overruled`, and `unchanged` there means that the document holds what the record says.
 A confined key must not test guesses at a hidden version. If there is one, only the last upsert counts, and a record that would change any attribute is `different`. Refusing only the patched ones showed which those were.
 
-**A resend.** An insert needs no key to be safe, but a resend would then report the client's own documents as skipped. With a key, the log gives the first try's
-number. That try may have had another plan, or may still be racing the resend, and the log doesn't say whose commit it took. So the shards are always asked which
-versions begin at that number. I looked for a way to skip that round when every id was new. There is none that is safe, because the other try may have left some records pending.
+**A resend.** An insert needs no key to be safe, but a resend would then report the client's own documents as skipped. So [its answer is kept](a-loads-first-answer.md).
+
+**Scopes.** Two matters used the same control numbers. The second import named its records as different and advised `--replace`, which then emptied the first matter, under a hold, and
+gave its reviewers' notes to the second. Now an id belongs to the scope of its last version, and a record of another scope is `different`.
+
+| option | why not |
+|---|---|
+| Refuse the whole batch | The records whose ids are free could not be loaded, and no client could name the others' lines. |
+| A new list in the answer | A client of 0.8.0 would not read it, and report success. It fails on `different`. |
+| Let `override` name the attribute | The same error advises `--override` for patches, so following it would still do the harm. `move` is a flag of its own, and no message offers it. |
+| Check only live documents | `--bring-back deleted` handed the notes over too. Without it, the record counted as `removed`, and the import ended with 0 although the second matter lacked it. The same went for a purged id. |
+| Let a document without a scope gain one | It may be another client's, loaded without `--set`. |
+
+An id that comes twice in one input under two scopes lost its first record to the second, so `import` and `upload` refuse that too. A purged id that is brought back by a record
+without a scope gets its old one. A record that says nothing about the scope is an overlay, and stays in it: nothing tells it from another matter's record that lacks its `--set`.
+A move is allowed under a hold, as a delete is. The hold goes on covering the old versions.
 
 **Contention.** A large replace beside steady tagging is overtaken every time. After its second conflict a load therefore writes only some records, and lists the rest as `pending`.
 At first it halved the batch. In the test with three importers, three taggers and 60 documents, that took about five plans to reach a size that got through, and one busy

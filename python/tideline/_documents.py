@@ -81,12 +81,24 @@ def columns(documents: Any) -> list[Any]:
     return []
 
 
-def last_records(documents: Any, vectors: ArrayLike | None) -> Iterator[Mapping[str, Any]]:
-    """Leaves out each record whose id comes again, unless the documents can be read only once."""
+def last_bodies(documents: Any, vectors: ArrayLike | None, scope: str | None) -> Iterator[dict[str, Any]]:
+    """Leaves out each record whose id comes again, unless the documents can be read only once.
+
+    Two records that differ in the attribute `scope` are two documents, so neither may take the other's place.
+    """
     ids = [str(id) for id in _ids(documents)]
     last = {id: place for place, id in enumerate(ids)}
     superseded = {place for place, id in enumerate(ids) if last[id] != place}
-    return (row for place, row in enumerate(records(documents, vectors)) if place not in superseded)
+    scopes: dict[str, Any] = {}
+    for place, body in enumerate(map(document_body, records(documents, vectors))):
+        value = body["attributes"].get(scope)
+        if scope and scopes.setdefault(body["id"], value) != value:
+            raise ValueError(
+                f"the id {body['id']!r} comes with `{scope}` as {scopes[body['id']]!r} and as {value!r}. "
+                "All scopes share the collection's ids, so give these records ids of their own"
+            )
+        if place not in superseded:
+            yield body
 
 
 def _ids(documents: Any) -> Iterable[Any]:
@@ -99,11 +111,11 @@ def _ids(documents: Any) -> Iterable[Any]:
     return list(documents["id"] if "id" in documents.columns else documents.index.get_level_values("id"))
 
 
-def batches(rows: Iterable[Mapping[str, Any]], most: int) -> Iterator[list[dict[str, Any]]]:
+def batches(bodies: Iterable[dict[str, Any]], most: int) -> Iterator[list[dict[str, Any]]]:
     """A write may name an id only once, so within a batch the later record replaces the earlier."""
     batch: dict[str, dict[str, Any]] = {}
     size = 0
-    for body in map(document_body, rows):
+    for body in bodies:
         batch[body["id"]] = body
         size += len(body.get("text", "")) + len(body.get("vector", "")) + len(str(body["attributes"]))
         size += sum(len(passage["vector"]) for passage in body.get("passages", ()))

@@ -24,7 +24,7 @@ log = logging.getLogger("tideline")
 
 
 class Upload:
-    """`change(route, body)` sends a change."""
+    """`change(route, body)` sends a change. No record may change its id's value of the attribute `scope`."""
 
     def __init__(
         self,
@@ -32,8 +32,9 @@ class Upload:
         change: Callable[[str, Body], Awaitable[Any]],
         options: Mapping[str, Any],
         snapshot: int,
+        scope: str | None,
     ) -> None:
-        self._io = io
+        self._io, self._scope = io, scope
         self._change, self._options = change, options
         # Batches may be sent by several threads. They have no id in common, and each step below is atomic.
         self._snapshots = {snapshot}
@@ -171,10 +172,20 @@ class Upload:
         self._snapshots.add(snapshot)
 
     def _complaint(self) -> str:
-        reasons = [f"{id!r} is there, and differs in {', '.join(it)}" for id, it in self._different.items()]
+        taken = {
+            id for id, it in self._different.items() if self._scope and f"attributes.{self._scope}" in it
+        }
+        reasons = [
+            f"the id {id!r} is taken by a document of another `{self._scope}`"
+            if id in taken
+            else f"{id!r} is there, and differs in {', '.join(fields)}"
+            for id, fields in self._different.items()
+        ]
         reasons += [f"{id!r} gets no vector: {reason}" for id, reason in self._unembedded.items()]
         shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
         if self._options["replace"]:
             hint = ". Those may undo a patch: leave them out, or `override` them with an unconfined key"
+        if taken:
+            hint = ". All scopes share the collection's ids, so give such records ids of their own"
         return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"

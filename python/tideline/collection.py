@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._documents import OWN_FIELDS, batches, columns, copied, document_body, last_records, packed
+from ._documents import OWN_FIELDS, batches, columns, copied, document_body, last_bodies, packed
 from ._paths import named, path_of, query_of
 from ._transport import Transport, encoded, given
 from ._upload import Upload
@@ -148,6 +148,7 @@ class AsyncCollection:
         batch_size: int = 1000,
         replace: bool = False,
         override: Iterable[str] = (),
+        move: bool = False,
         bring_back: Iterable[Literal["deleted", "purged"]] = (),
         embed: bool | None = None,
         reembed: bool = False,
@@ -158,6 +159,7 @@ class AsyncCollection:
         the input has no column for. It skips an id that was removed, unless told to `bring_back` those. If a
         skipped record differs from its document, it raises `NotAllUploaded` once the others are in. One that
         would undo a patch is skipped even with `replace`, unless that attribute is among those to `override`.
+        So is one whose id belongs to another scope, unless it is told to `move` documents.
 
         `vectors` has one row for each document. Unless `embed` is false, the collection's model, if it has
         one, embeds each that has a text and no vector. With `replace` and `reembed`, it also embeds those
@@ -173,12 +175,15 @@ class AsyncCollection:
         embeds = bool(described.get("model")) and embed is not False
         own = [name for name in names if name in described["attributes"] and name not in OWN_FIELDS]
         options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
-        options |= given(reembed=reembed, override=list(override) or None)
+        options |= given(reembed=reembed, override=list(override) or None, move=move or None)
+        scope = described.get("cluster_by")
+        if move or described["attributes"].get(scope) not in ("keyword", "integer", "boolean"):
+            scope = None
         change = partial(self._change, key=None)
-        upload = Upload(self._transport.io, change, options, described["snapshot"])
+        upload = Upload(self._transport.io, change, options, described["snapshot"], scope)
         # An empty cell says that there is no text, but a missing field says nothing.
         blank = {"text": ""} if "text" in names else {}
-        parts = batches(last_records(documents, vectors), batch_size)
+        parts = batches(last_bodies(documents, vectors, scope), batch_size)
         return await upload.send_all([blank | body for body in batch] for batch in parts)
 
     async def embed(

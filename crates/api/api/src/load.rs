@@ -21,6 +21,10 @@ pub struct LoadRequest {
     /// other is skipped as `different`.
     #[serde(rename = "override", skip_serializing_if = "Vec::is_empty")]
     pub overrides: Vec<String>,
+    /// With `replace`: a record may move its document to another scope, with all its other fields. Otherwise a record
+    /// whose id is or was in another scope is skipped as `different`.
+    #[serde(rename = "move", skip_serializing_if = "std::ops::Not::not")]
+    pub moves: bool,
     /// Also writes the ids that were removed in one of these ways.
     pub bring_back: Vec<Removal>,
     /// Unless this is false, the collection's model, if it has one, embeds each document that is written with a
@@ -32,8 +36,7 @@ pub struct LoadRequest {
     pub reembed: bool,
     /// Says what would be done, and writes nothing.
     pub dry_run: bool,
-    /// If the request is sent again with the same key, nothing more is written, and the answer names what
-    /// the first try wrote.
+    /// If the request is sent again with the same key, nothing more is written, and it gets the first try's answer.
     pub idempotency_key: Option<String>,
 }
 object!(LoadRequest);
@@ -61,7 +64,8 @@ pub struct LoadResponse {
     /// Skipped, because the document exists and was upserted with the record's own fields.
     #[schema(value_type = Vec<String>)]
     pub unchanged: Vec<DocId>,
-    /// Skipped, because the document exists, although it was upserted with other values.
+    /// Skipped, because the document exists, although it was upserted with other values, or because the id is or
+    /// was in another scope.
     pub different: Vec<Difference>,
     /// With `replace`, the fields that keep a patch's value against the record's. If other fields were
     /// written, the id is also in `inserted` or `replaced`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tideline_index::View;
-use tideline_model::{DocId, LastVersion, Pacer, PastQuery, Result, ShardId, Snapshot, Version};
+use tideline_model::{DocId, LastVersion, Pacer, PastQuery, Result, ShardId, Version};
 use tideline_protocol::Task;
 use tideline_state::ClusterState;
 use tideline_transport::encode;
@@ -25,7 +25,6 @@ pub struct LastVersions<'a> {
     collection: &'a str,
     ids: &'a [DocId],
     past: Option<PastQuery>,
-    snapshot: Option<Snapshot>,
     /// The places in `ids` for which each shard has yet to answer. The next one is last.
     wanted: BTreeMap<ShardId, Vec<usize>>,
 }
@@ -43,15 +42,7 @@ impl Searcher {
         for (place, id) in ids.iter().enumerate().rev() {
             wanted.entry(placed.shard_of(id)).or_default().push(place);
         }
-        Ok(LastVersions {
-            searcher: self,
-            cluster_state,
-            collection,
-            ids,
-            past: None,
-            snapshot: None,
-            wanted,
-        })
+        Ok(LastVersions { searcher: self, cluster_state, collection, ids, past: None, wanted })
     }
 }
 
@@ -61,17 +52,12 @@ impl LastVersions<'_> {
         Self { past: Some(query), ..self }
     }
 
-    /// Asks for the last versions up to an earlier snapshot, if one is given.
-    pub fn up_to(self, snapshot: Option<Snapshot>) -> Self {
-        Self { snapshot, ..self }
-    }
-
     /// Some more versions, in no order, each with the place of its id.
     pub async fn next(&mut self) -> Result<Option<Vec<(usize, LastVersion)>>> {
         if self.wanted.is_empty() {
             return Ok(None);
         }
-        let Self { searcher, cluster_state, collection, ids, snapshot, .. } = *self;
+        let Self { searcher, cluster_state, collection, ids, .. } = *self;
         let parts = Vec::from_iter(self.wanted.iter().map(|(&shard, places)| {
             (shard, places.iter().rev().take(IDS_A_SHARD_AND_ROUND).map(|&it| ids[it].clone()).collect())
         }));
@@ -82,7 +68,7 @@ impl LastVersions<'_> {
         let trace = Trace::default();
         let work = async {
             let coordinator =
-                Coordinator::in_cluster_state(searcher, &trace, cluster_state, collection, snapshot)?;
+                Coordinator::in_cluster_state(searcher, &trace, cluster_state, collection, None)?;
             coordinator.gather::<Vec<LastVersion>>(&task, parts.into_iter()).await
         };
         let mut found = Vec::new();

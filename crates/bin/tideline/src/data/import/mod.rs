@@ -83,6 +83,11 @@ pub struct Arguments {
     /// With --replace: attributes in which a new value may undo a reviewer's patch, with commas between them
     #[arg(long = "override", requires = "replace", value_delimiter = ',', value_name = "ATTRIBUTES")]
     overrides: Vec<String>,
+    // Gains: documents that were loaded into the wrong matter can be corrected; there is nothing to measure. Off because
+    // matters reuse control numbers, and one would lose its documents and notes to the other. See journal/loads.md.
+    /// With --replace: a record may move its document to another scope, with all its tags and notes
+    #[arg(long = "move", requires = "replace")]
+    moves: bool,
     // Gains: documents get passages, or vectors after a change to the model's settings. Off because it calls the
     // model for every record. Give it once after such a change. See journal/splitting-at-import.md.
     /// With --replace: have the model embed the documents again, even if their text is the same
@@ -202,6 +207,7 @@ impl Arguments {
         LoadRequest {
             replace: self.replace,
             overrides: self.overrides.clone(),
+            moves: self.moves,
             bring_back: self.bring_back.clone(),
             embed: self.no_embed.then_some(false),
             reembed: self.reembed,

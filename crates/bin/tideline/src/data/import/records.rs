@@ -87,7 +87,7 @@ pub fn family_of(id: &DocId) -> &str {
 pub struct Records<'a> {
     sources: &'a [Source],
     pub options: &'a Options,
-    schema: &'a Schema,
+    pub schema: &'a Schema,
     files_done: usize,
     /// The open file, and its columns.
     reader: Option<(Reader, Arc<[String]>)>,

@@ -154,9 +154,14 @@ impl<'a> Sender<'a> {
                 places.get(id).with_context(|| format!("the node names {id}, which it was not sent"))?;
             anyhow::Ok(BadRecord { reason, ..place.clone() })
         };
+        let scope = self.remote.schema.scoped_by().filter(|_| !self.template.moves).map(|(name, _)| name);
         for it in answer.different {
-            let reason = format!("{} is in the collection, and differs in {}", it.id, it.fields.join(", "));
-            totals.add_different(&named(&it.id, reason)?)?;
+            let other_scope = scope.filter(|name| it.fields.contains(&format!("attributes.{name}")));
+            let reason = match other_scope {
+                Some(name) => format!("the id {} is taken by a document of another `{name}`", it.id),
+                None => format!("{} is in the collection, and differs in {}", it.id, it.fields.join(", ")),
+            };
+            totals.add_different(&named(&it.id, reason)?, other_scope.is_some())?;
         }
         let written: BTreeSet<_> = answer.inserted.iter().chain(&answer.replaced).collect();
         for it in answer.overruled {

@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail};
 use tideline_files::Source;
+use tideline_model::scope_chain::ScopeId;
 use tideline_model::{Digest, DocId};
 
 use super::Arguments;
@@ -24,6 +25,8 @@ pub struct Survey {
     pub digest: Digest,
     /// The last record of each id, by the first half of the id's hash.
     last: HashMap<[u8; 16], LastRecord>,
+    /// The numbers of the records that were set aside because an earlier one has their id in another scope.
+    of_other_scopes: HashSet<u64>,
     /// The ids that messages have in the collection, by their own.
     held_ids: HashMap<DocId, Held>,
     /// The ids of mail that lacks some of its words, as its document did. Another tool may have supplied those since.
@@ -35,6 +38,8 @@ pub struct Survey {
 struct LastRecord {
     number: u64,
     source: u32,
+    /// The beginning of its scope's hash, if it has a scope that no later record may change.
+    scope: Option<[u8; 8]>,
     is_mail: bool,
     is_blank: bool,
     is_to_be_sent: bool,
@@ -52,6 +57,7 @@ impl Survey {
         let mut survey = Self {
             digest: Digest::default(),
             last: HashMap::new(),
+            of_other_scopes: HashSet::new(),
             held_ids: HashMap::new(),
             kept_texts: HashSet::new(),
             threads: Threads::new(&records.options.fields),
@@ -77,7 +83,17 @@ impl Survey {
                     record.place.file
                 );
             }
-            survey.add(&record, sources, totals)?;
+            let scoped_by = records.schema.scoped_by().filter(|_| !arguments.moves);
+            let scope = scoped_by.and_then(|(name, _)| record.document.attributes.get(name));
+            let scope = scope.and_then(|value| ScopeId::of(value).0.0.first_chunk().copied());
+            if survey.last.get(&short_hash(&record.document.id)).is_some_and(|earlier| earlier.scope != scope)
+            {
+                let reason = "an earlier record has this id in another scope, and all scopes share the collection's ids";
+                totals.reject(&record.named(reason.to_owned()))?;
+                survey.of_other_scopes.insert(record.number);
+                continue;
+            }
+            survey.add(&record, scope, sources, totals)?;
             survey.edits.add(sources[record.source].provenance, &mut record, remote).await?;
             if let Some((mail, remote)) = mail.as_mut().zip(remote).filter(|_| record.mail_origin.is_some()) {
                 survey.threads.observe(&record, remote);
@@ -98,7 +114,13 @@ impl Survey {
         Ok(survey)
     }
 
-    fn add(&mut self, record: &Record, sources: &[Source], totals: &mut Totals) -> Result<()> {
+    fn add(
+        &mut self,
+        record: &Record,
+        scope: Option<[u8; 8]>,
+        sources: &[Source],
+        totals: &mut Totals,
+    ) -> Result<()> {
         self.digest = Digest::of_fields([&self.digest.0[..], &record.document.digest().0]);
         let is_mail = record.mail_origin.is_some();
         let of_message = record.mail_origin.iter().filter(|_| record.family() == record.document.id);
@@ -109,7 +131,7 @@ impl Survey {
         }
         let is_blank = record.document.text.trim().is_empty();
         let (number, source) = (record.number, record.source as u32);
-        let last = LastRecord { number, source, is_mail, is_blank, is_to_be_sent: true };
+        let last = LastRecord { number, source, scope, is_mail, is_blank, is_to_be_sent: true };
         match self.last.insert(short_hash(&record.document.id), last) {
             Some(earlier) if earlier.is_mail && is_mail => bail!(
                 "{} and {} have the same message under the same name, and it would become one document; \
@@ -147,6 +169,7 @@ impl Survey {
             Some(last) if last.number >= record.number => {
                 Ok(last.number == record.number && last.is_to_be_sent)
             }
+            _ if self.of_other_scopes.contains(&record.number) => Ok(false),
             _ => bail!(CHANGED),
         }
     }

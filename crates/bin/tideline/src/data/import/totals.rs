@@ -20,6 +20,8 @@ pub struct Totals {
     pub unchanged: u64,
     pub removed: u64,
     pub different: u64,
+    /// How many of the different have an id that belongs to another scope.
+    of_other_scopes: u64,
     /// Skipped by `--replace`, because patches have decided all the fields in which they differ.
     overruled: u64,
     /// Followed by a later record with the same id.
@@ -59,7 +61,8 @@ impl Totals {
         self.name(record)
     }
 
-    pub fn add_different(&mut self, record: &BadRecord) -> Result<()> {
+    pub fn add_different(&mut self, record: &BadRecord, is_of_other_scope: bool) -> Result<()> {
+        self.of_other_scopes += u64::from(is_of_other_scope);
         self.different += 1;
         self.name(record)
     }
@@ -86,6 +89,13 @@ impl Totals {
 
     /// Fails if the collection doesn't hold what the input says.
     pub fn check_success(&self) -> Result<()> {
+        ensure!(
+            self.of_other_scopes == 0,
+            "{}, named {}, left out for having an id that another scope has or had. All scopes of a collection share \
+             its ids, so give these records ids of their own, or a collection of their own",
+            counted(self.of_other_scopes, "record"),
+            self.place()
+        );
         ensure!(
             self.different == 0,
             "{}, named {}, left out for differing from the collection's documents. --replace writes them, and keeps \

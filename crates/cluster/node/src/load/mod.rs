@@ -8,19 +8,27 @@
 //! A record is older than the patches that came after it was first loaded. So where a patch has decided an attribute, a
 //! value with which any version of the document was upserted is *outdated*: it is neither compared nor written.
 //! Nothing tells that from an overlay which is meant to restore the value, so a load that replaces names such fields.
+//!
+//! An id belongs to the scope of its last version, even one that was removed. A record of another scope is most likely
+//! another document under the same id, so it is left out as different unless the load is told to move documents.
+
+mod from_version_6;
+mod kept;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
+use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Change, Digest, DocId, Document, Error, ErrorCode, Held, KeptVersion, LastVersion, Pacer, PastQuery,
-    Result, Schema, Snapshot, ValidatedAccessFilter, Value, Version, Write,
+    Change, Digest, DocId, Document, ErasedScope, Error, ErrorCode, Held, KeptVersion, LastVersion, Pacer,
+    PastQuery, Result, Schema, Snapshot, ValidatedAccessFilter, Value, Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
-use tideline_search::Arrival;
-use tideline_state::{ClusterState, Collection};
+use tideline_state::{ClusterState, Collection, KeptAnswer};
 
+use self::kept::Outcomes;
 use crate::preconditions::{Demands, outside, pacer, require_few_ids, require_same, shows_purged};
 use crate::writes::as_write_error;
 use crate::{Node, WriteTarget};
@@ -37,6 +45,8 @@ pub struct Load {
     pub replaces: bool,
     /// The attributes in which a load that replaces may undo a patch, by a value that is not outdated.
     pub overrides: BTreeSet<String>,
+    /// Whether a load that replaces may give an id another scope.
+    pub moves: bool,
     pub brings_back_deleted: bool,
     pub brings_back_purged: bool,
     /// Whether the caller gives the documents of each plan the vectors that they lack, if there is a model.
@@ -76,8 +86,8 @@ struct Judgement {
     overruled: Vec<String>,
 }
 
-/// What a load does with one record.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What a load does with one record. The log keeps these, so their names are fixed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
     Inserted,
     Replaced,
@@ -86,7 +96,7 @@ pub enum Verdict {
     Overruled,
     /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
     /// load that writes such records, they are those in which it would undo a patch, if the load doesn't override
-    /// them or the key can't see whether the record is outdated there.
+    /// them or the key can't see whether the record is outdated there. If its id is in another scope, they include that field.
     Different(Vec<String>),
     Deleted,
     Purged,
@@ -112,6 +122,8 @@ pub struct Loader<'a> {
     /// The collection for whose schema the records were validated.
     collection: Arc<Collection>,
     load: Load,
+    /// The places of the records, in the order of their ids. A resend may have them in another order.
+    by_id: Vec<usize>,
     /// The digest of the request, which is the same for every try although what they write may differ.
     request: Digest,
     plans: u32,
@@ -152,7 +164,17 @@ impl Record {
     }
 }
 
+impl Verdict {
+    fn is_written(&self) -> bool {
+        matches!(self, Self::Inserted | Self::Replaced)
+    }
+}
+
 impl Judgement {
+    fn plain(verdict: Verdict, document: Option<Document>) -> Self {
+        Self { verdict, document, overruled: Vec::new() }
+    }
+
     /// What the fields that it names take, in the plan and then in the answer's JSON.
     fn field_bytes(&self) -> usize {
         let different = if let Verdict::Different(fields) = &self.verdict { &fields[..] } else { &[] };
@@ -161,7 +183,8 @@ impl Judgement {
 }
 
 impl Load {
-    fn validated(mut self, schema: &Schema) -> Result<Self> {
+    /// Also returns the places of the records, in the order of their ids.
+    fn validated(mut self, schema: &Schema) -> Result<(Self, Vec<usize>)> {
         for (field, names) in [("columns", &self.columns), ("override", &self.overrides)] {
             if let Some(name) = names.iter().find(|&name| !schema.attributes.contains_key(name)) {
                 return Err(Error::invalid(format!("{field}: the collection has no attribute {name:?}")));
@@ -170,18 +193,21 @@ impl Load {
         if !(self.overrides.is_empty() || self.replaces) {
             return Err(Error::invalid("override: it needs `replace`"));
         }
+        if self.moves && !(self.replaces && schema.scoped_by().is_some()) {
+            return Err(Error::invalid("move: it needs `replace` and a collection with scopes"));
+        }
         if self.reembeds && !(self.replaces && self.embeds && schema.model.is_some()) {
             return Err(Error::invalid("reembed: it needs `replace`, `embed` and a collection with a model"));
         }
-        let mut ids = BTreeSet::new();
+        let mut places = BTreeMap::new();
         for (place, Record { document, .. }) in self.records.iter_mut().enumerate() {
             let located = |error| Error::invalid(format!("documents[{place}].{error}"));
             *document = schema.validate_document(std::mem::take(document)).map_err(located)?;
-            if !ids.insert(document.id.clone()) {
+            if places.insert(document.id.clone(), place).is_some() {
                 return Err(located(Error::invalid(format!("id: {:?} appears twice", document.id.as_str()))));
             }
         }
-        Ok(self)
+        Ok((self, places.into_values().collect()))
     }
 
     fn digest(&self) -> Digest {
@@ -193,7 +219,7 @@ impl Load {
             let fields = [&record.document.digest().0[..], &[record.has_text.into()]];
             Digest::of_fields(fields.into_iter().chain(record.emptied.iter().map(String::as_bytes)))
         }));
-        let fields = [&b"load"[..], &flags, &columns.0, &records.0];
+        let fields = [if self.moves { &b"moving load"[..] } else { b"load" }, &flags, &columns.0, &records.0];
         Digest::of_fields(fields.into_iter().chain(self.overrides.iter().map(String::as_bytes)))
     }
 
@@ -226,8 +252,11 @@ impl Load {
         fields
     }
 
-    fn may_overwrite(&self) -> bool {
-        self.replaces || self.brings_back_deleted || self.brings_back_purged
+    /// The field of the scope, if the record gives another than the one `held` by its id, and may not.
+    fn moved_field(&self, record: &Record, held: Option<&Value>, schema: &Schema) -> Option<Vec<String>> {
+        let name = schema.scoped_by()?.0.to_owned();
+        let is_other = self.owns(record, &name) && record.document.attributes.get(&name) != held;
+        (is_other && !self.moves).then(|| vec![format!("attributes.{name}")])
     }
 
     /// The record's own fields but for the `outdated` attributes, and the others of `stored`. Neither passages nor
@@ -270,6 +299,16 @@ impl LoadPlan {
         });
     }
 
+    fn note(&mut self, place: usize, judged: Result<Judgement>) -> Result<()> {
+        self.for_fields.add(judged.as_ref().map_or(0, Judgement::field_bytes))?;
+        self.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled }| {
+            self.overruled.extend((!overruled.is_empty()).then_some((place, overruled)));
+            self.documents.extend(document.map(|document| (place, document)));
+            verdict
+        });
+        Ok(())
+    }
+
     /// Leaves some of those documents for a later request.
     fn postpone(&mut self, mut is_postponed: impl FnMut(&Document) -> bool) {
         self.revise(|document| is_postponed(document).then_some(Verdict::Pending));
@@ -293,20 +332,9 @@ impl LoadPlan {
         Ok(Loaded { snapshot: self.snapshot, verdicts: verdicts.collect::<Result<_>>()?, overruled })
     }
 
-    /// Corrects the verdicts by what a write has really done. That may be the write of an earlier try, and then no
-    /// record may make the load read as refused.
-    fn settle(&mut self, arrivals: Vec<Option<Arrival>>) {
-        for (place, ((_, verdict), arrival)) in self.verdicts.iter_mut().zip(arrivals).enumerate() {
-            *verdict = match (arrival, &verdict) {
-                (Some(Arrival::Inserted), _) => Ok(Verdict::Inserted),
-                (Some(Arrival::Replaced), _) => Ok(Verdict::Replaced),
-                (None, Ok(Verdict::Inserted | Verdict::Replaced) | Err(_)) => {
-                    self.overruled.remove(&place);
-                    Ok(Verdict::Pending)
-                }
-                (None, _) => continue,
-            }
-        }
+    /// The first reason for which the key may not load a record.
+    fn refusal(&self) -> Option<Error> {
+        self.verdicts.iter().find_map(|(_, verdict)| verdict.as_ref().err().cloned())
     }
 }
 
@@ -319,11 +347,11 @@ impl<'a> Loader<'a> {
         let (schema, has_key) = (collection.schema.clone(), target.idempotency_key.is_some());
         let validate = move || {
             load.validated(&schema)
-                .map(|load| (if has_key { load.digest() } else { Digest::default() }, load))
+                .map(|(load, by_id)| (if has_key { load.digest() } else { Digest::default() }, load, by_id))
         };
-        let (request, load) = node.env.compute(bytes, validate).await?;
+        let (request, load, by_id) = node.env.compute(bytes, validate).await?;
         node.log.require_version(Version::V5, "a load").await?;
-        Ok(Self { node, target, collection, load, request, plans: 0, contention: None })
+        Ok(Self { node, target, collection, load, by_id, request, plans: 0, contention: None })
     }
 
     pub fn schema(&self) -> &Schema {
@@ -345,8 +373,8 @@ impl<'a> Loader<'a> {
             ));
         }
         let cluster_state = self.node.log.read_index().await?;
-        let mut plan = self.plan_in(&cluster_state, None).await.map_err(as_write_error)?;
-        if plan.verdicts.iter().any(|(_, verdict)| verdict.is_err()) {
+        let mut plan = self.plan_in(&cluster_state).await.map_err(as_write_error)?;
+        if plan.refusal().is_some() {
             plan.postpone(|_| true);
         }
         if let Some(contention) = &self.contention {
@@ -357,45 +385,101 @@ impl<'a> Loader<'a> {
 
     /// Writes the plan's documents. Returns `None` if one of them has changed meanwhile, so that nothing was written
     /// and another plan is needed.
-    pub async fn commit(&mut self, mut plan: LoadPlan) -> Result<Option<Loaded>> {
-        let name = self.target.key();
-        let key = name.as_deref().map(|name| IdempotencyKey::for_request(name, self.request));
-        let documents = std::mem::take(&mut plan.documents);
-        let count = documents.len();
-        let number = match key {
-            _ if count > 0 => Some(self.write(documents.into_values(), plan.snapshot, key).await),
-            // An empty write takes the key, or a late copy of this load could overwrite what is written next.
-            Some(_) if self.load.may_overwrite() && plan.verdicts.iter().all(|(_, it)| it.is_ok()) => {
-                Some(self.write(std::iter::empty(), plan.snapshot, key).await)
-            }
-            Some(key) => self.node.replication.first_answer(self.target.collection, key).await,
-            None => None,
+    pub async fn commit(&mut self, plan: LoadPlan) -> Result<Option<Loaded>> {
+        let planned = plan.documents.len();
+        let loaded = match self.target.key() {
+            Some(name) => Box::pin(self.commit_once(plan, &name)).await,
+            None => self.commit_without_key(plan).await,
         };
-        match number {
-            Some(Err(conflict)) if !conflict.ids.is_empty() => {
+        match loaded {
+            Err(conflict) if !conflict.ids.is_empty() => {
                 let changed = conflict.ids.into_iter().collect();
-                self.contention = (self.plans > 1).then_some(Contention { planned: count, changed });
-                return Ok(None);
+                self.contention = (self.plans > 1).then_some(Contention { planned, changed });
+                Ok(None)
             }
-            Some(number) => {
-                let number = number?;
-                let is_of_earlier_try = number <= plan.snapshot;
-                self.note_write(&mut plan, number).await?;
-                if is_of_earlier_try {
-                    self.recall_skipped(&mut plan, number).await?;
-                }
-            }
-            None => {}
+            loaded => loaded.map(Some),
         }
-        plan.into_answer().map(Some)
     }
 
-    /// The answer of an earlier try that has written something, or else `error`.
+    async fn commit_without_key(&self, mut plan: LoadPlan) -> Result<Loaded> {
+        if !plan.documents.is_empty() {
+            plan.snapshot = self.write(&mut plan, None).await?;
+        }
+        plan.into_answer()
+    }
+
+    /// The try that takes the key leaves its answer in the log, even if it writes nothing. No try knows whether it was
+    /// that one, so each reads its answer from there.
+    async fn commit_once(&self, mut plan: LoadPlan, name: &str) -> Result<Loaded> {
+        if let Some(refusal) = plan.refusal() {
+            return self.first_answer_or(refusal).await;
+        }
+        let key = IdempotencyKey::for_request(name, self.request);
+        let number = if self.keeps_answers() {
+            let answer = self.answer_to_keep(&mut plan, name).await;
+            self.write(&mut plan, Some(key.with_answer(&answer))).await?
+        } else {
+            let Some(number) = self.commit_without_answer(&mut plan, key).await? else {
+                return plan.into_answer();
+            };
+            number
+        };
+        self.first_answer(plan, name, number).await
+    }
+
+    /// The answer of the try that has taken the key, or `error` if none has.
     pub async fn first_answer_or(&self, error: Error) -> Result<Loaded> {
         let number = self.node.first_answer_or(error, self.target, self.request).await?;
-        let mut plan = self.blank_plan(number);
-        self.note_write(&mut plan, number).await?;
-        self.recall_skipped(&mut plan, number).await?;
+        let name = self.target.key().expect("only a key has an earlier try");
+        self.first_answer(self.blank_plan(number), &name, number).await
+    }
+
+    fn keeps_answers(&self) -> bool {
+        self.node.log.cluster_state().version() >= Version::V7
+    }
+
+    /// Unlike the key's fingerprint, this is stored nowhere.
+    fn secret(&self, name: &str) -> Digest {
+        Digest::of_fields([&b"answer"[..], name.as_bytes(), &self.request.0])
+    }
+
+    /// The records for which the answer has no room are pending, so their documents are taken out of the plan.
+    async fn answer_to_keep(&self, plan: &mut LoadPlan, name: &str) -> KeptAnswer {
+        let outcome = |place: &usize| {
+            let verdict = plan.verdicts[*place].1.clone().expect("the plan has no refusal");
+            (verdict, plan.overruled.get(place).cloned().unwrap_or_default())
+        };
+        let outcomes = Outcomes::new(plan.snapshot, self.by_id.iter().map(outcome));
+        let (secret, nonce) = (self.secret(name), self.node.replication.salt().to_le_bytes());
+        let pack = move || outcomes.into_kept(secret, nonce);
+        let (answer, count) = self.node.env.compute(self.by_id.len() as u64, pack).await;
+        self.by_id[count..].iter().for_each(|place| _ = plan.documents.remove(place));
+        answer
+    }
+
+    /// The answer that goes with the key, whose commit had the outcome `number`.
+    async fn first_answer(&self, own: LoadPlan, name: &str, number: Snapshot) -> Result<Loaded> {
+        let kept = OptionFuture::from(
+            self.keeps_answers().then(|| self.node.log.answer(self.collection.id, name, number)),
+        );
+        let Some(kept) = kept.await.transpose().map_err(|error| unlisted(number, &error))?.flatten() else {
+            return self.answer_from_shards(own, number).await;
+        };
+        drop(own);
+        let secret = self.secret(name);
+        let unpack = move || Outcomes::from_kept(&kept, secret);
+        let outcomes = self.node.env.compute(self.by_id.len() as u64, unpack).await?;
+        let mut plan = self.blank_plan(outcomes.planned_at);
+        for (rank, &place) in self.by_id.iter().enumerate() {
+            tokio::task::coop::consume_budget().await;
+            let Some((verdict, overruled)) = outcomes.get(rank).cloned() else { break };
+            if verdict.is_written() {
+                // A client may take it for the snapshot since which its documents must be unchanged.
+                plan.snapshot = number;
+            }
+            let judgement = Judgement { verdict, document: None, overruled };
+            plan.note(place, Ok(judgement)).map_err(|error| unlisted(number, &error))?;
+        }
         plan.into_answer()
     }
 
@@ -407,30 +491,24 @@ impl<'a> Loader<'a> {
         LoadPlan { snapshot, verdicts, documents, overruled, memory, for_fields }
     }
 
-    async fn plan_in(&self, cluster_state: &ClusterState, earlier: Option<Snapshot>) -> Result<LoadPlan> {
+    async fn plan_in(&self, cluster_state: &ClusterState) -> Result<LoadPlan> {
         let Collection { name, schema, id, .. } = &*self.collection;
         let presumed = self.target.filter_made_for.into_iter().chain([*id]);
-        let snapshot = earlier.unwrap_or(require_same(cluster_state, name, presumed)?.last_write);
+        let snapshot = require_same(cluster_state, name, presumed)?.last_write;
         let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
         let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
         let mut plan = self.blank_plan(snapshot);
         let past =
             PastQuery { access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())) };
-        let mut pages =
-            self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past).up_to(earlier);
+        let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
             let mut bytes = 0;
             for (place, last) in page {
                 tokio::task::coop::consume_budget().await;
                 let judged = self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await;
-                plan.for_fields.add(judged.as_ref().map_or(0, Judgement::field_bytes))?;
-                plan.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled }| {
-                    plan.overruled.extend((!overruled.is_empty()).then_some((place, overruled)));
-                    bytes += document.as_ref().map_or(0, Document::total_bytes);
-                    plan.documents.extend(document.map(|document| (place, document)));
-                    verdict
-                });
+                plan.note(place, judged)?;
+                bytes += plan.documents.get(&place).map_or(0, Document::total_bytes);
             }
             if bytes > 0 {
                 plan.memory.push(self.node.env.memory.reserve(bytes as u64, Purpose::Growth)?);
@@ -446,7 +524,6 @@ impl<'a> Loader<'a> {
         access_filter: Option<&ValidatedAccessFilter<'_>>,
         pace: &mut Pacer,
     ) -> Result<Judgement> {
-        let plain = |verdict, document| Judgement { verdict, document, overruled: Vec::new() };
         let (id, schema) = (&record.document.id, &self.collection.schema);
         let judgement = match last {
             LastVersion::Purged(scope)
@@ -454,15 +531,32 @@ impl<'a> Loader<'a> {
             {
                 return Err(outside("the last version of", id));
             }
-            LastVersion::Purged(_) if !self.load.brings_back_purged => plain(Verdict::Purged, None),
-            LastVersion::Missing | LastVersion::Purged(_) => {
-                plain(Verdict::Inserted, Some(record.document.clone()))
-            }
+            LastVersion::Purged(scope) => self.judge_purged(record, scope),
+            LastVersion::Missing => Judgement::plain(Verdict::Inserted, Some(record.document.clone())),
             LastVersion::Kept(version) => self.judge_beside(record, *version, access_filter, pace).await?,
         };
         match &judgement.document {
             Some(new) if !allows(access_filter, new, pace).await? => Err(outside("the new version of", id)),
             _ => Ok(judgement),
+        }
+    }
+
+    /// The scope is all that is left of a purged version, and a record that says nothing about it gets it back.
+    fn judge_purged(&self, record: &Record, scope: ErasedScope) -> Judgement {
+        let (load, schema) = (&self.load, self.schema());
+        let mut remains = Document { id: record.document.id.clone(), ..Document::default() };
+        if let (ErasedScope::Known(held), Some((name, _))) = (scope, schema.scoped_by()) {
+            if let Some(field) = load.moved_field(record, held.as_ref(), schema) {
+                return Judgement::plain(Verdict::Different(field), None);
+            }
+            remains.attributes.extend(held.map(|value| (name.to_owned(), value)));
+        }
+        match load.brings_back_purged {
+            true => Judgement::plain(
+                Verdict::Inserted,
+                Some(load.merged(record, remains, &BTreeSet::new(), schema)),
+            ),
+            false => Judgement::plain(Verdict::Purged, None),
         }
     }
 
@@ -480,9 +574,12 @@ impl<'a> Loader<'a> {
         let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
         let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
+        let scope = self.schema().scoped_by().and_then(|(name, _)| stored.attributes.get(name));
+        let moved = load.moved_field(record, scope, self.schema());
         let verdict = match is_deleted {
-            true if !load.brings_back_deleted => Verdict::Deleted,
             false if !is_same && !load.replaces => Verdict::Different(differences),
+            _ if moved.is_some() => Verdict::Different(moved.unwrap_or_default()),
+            true if !load.brings_back_deleted => Verdict::Deleted,
             _ if !doubtful.is_empty() => Verdict::Different(doubtful),
             true => Verdict::Inserted,
             false if !is_same || load.renews(&stored) => Verdict::Replaced,
@@ -490,7 +587,7 @@ impl<'a> Loader<'a> {
             false if !overruled.is_empty() => Verdict::Overruled,
             false => Verdict::Unchanged,
         };
-        let is_written = matches!(verdict, Verdict::Inserted | Verdict::Replaced);
+        let is_written = verdict.is_written();
         overruled.retain(|_| is_written || verdict == Verdict::Overruled);
         let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
         Ok(Judgement { verdict, document, overruled })
@@ -531,76 +628,20 @@ impl<'a> Loader<'a> {
         Ok(Comparison { stored, differences, outdated, doubtful })
     }
 
-    async fn write(
-        &self,
-        documents: impl Iterator<Item = Document>,
-        planned_at: Snapshot,
-        key: Option<IdempotencyKey<'_>>,
-    ) -> Result<Snapshot> {
-        let write = Write::new(documents.map(Change::Upsert).collect());
+    /// Takes the documents out of the plan, and writes them unless one has changed since.
+    async fn write(&self, plan: &mut LoadPlan, key: Option<IdempotencyKey<'_>>) -> Result<Snapshot> {
+        let write =
+            Write::new(std::mem::take(&mut plan.documents).into_values().map(Change::Upsert).collect());
         let validated_for = Some(self.collection.id);
-        let demands = Demands { unchanged_since: Some(planned_at), validated_for, ..Demands::default() };
+        let demands = Demands { unchanged_since: Some(plan.snapshot), validated_for, ..Demands::default() };
         self.node.commit_write(self.target, write, key, demands).await
     }
+}
 
-    /// With an idempotency key, `number` may be that of another try, which may have had another plan. So the shards
-    /// are asked what it wrote.
-    async fn note_write(&self, plan: &mut LoadPlan, number: Snapshot) -> Result<()> {
-        // A client may take it for the snapshot since which its documents must be unchanged.
-        let planned_at = std::mem::replace(&mut plan.snapshot, number);
-        if self.target.idempotency_key.is_some() {
-            let ids = Vec::from_iter(plan.verdicts.iter().map(|(id, _)| id.clone()));
-            let arrivals = self.node.searcher.arrivals(self.target.collection, &ids, number).await;
-            plan.settle(arrivals.map_err(|error| {
-                let message = format!("the load is write {number}, but its ids could not be listed: {error}");
-                Error::new(ErrorCode::OutcomeUnknown, message)
-            })?);
-            if !plan.verdicts.iter().any(|(_, it)| matches!(it, Ok(Verdict::Inserted | Verdict::Replaced))) {
-                plan.snapshot = planned_at;
-            }
-        }
-        Ok(())
-    }
-
-    /// A record that an earlier try skipped must not be pending because its document has changed since. So the pending
-    /// ones are judged as of that try's write.
-    async fn recall_skipped(&self, plan: &mut LoadPlan, number: Snapshot) -> Result<()> {
-        let is_pending = |verdict: &Result<Verdict>| matches!(verdict, Ok(Verdict::Pending));
-        if !plan.verdicts.iter().any(|(_, it)| is_pending(it)) {
-            return Ok(());
-        }
-        plan.memory.clear();
-        let cluster_state = self.node.log.cluster_state();
-        let look_back = async {
-            let collection = cluster_state.collection_by_id(self.collection.id)?;
-            let purged = self.node.replication.purged_after(collection, number).await?;
-            let now = match self.target.access_filter {
-                Some(_) => self.plan_in(&cluster_state, None).await?.verdicts,
-                None => Vec::new(),
-            };
-            let mut then = self.plan_in(&cluster_state, Some(number)).await?;
-            // The verdict on a document that is hidden now would show whether it has been purged.
-            for (old, new) in then.verdicts.iter_mut().zip(now).filter(|(_, new)| new.1.is_err()) {
-                *old = new;
-            }
-            Ok((then, purged))
-        };
-        let (mut then, purged) = Box::pin(look_back).await.map_err(|error: Error| {
-            let message =
-                format!("the load is write {number}, but what it skipped could not be listed: {error}");
-            Error::new(ErrorCode::OutcomeUnknown, message)
-        })?;
-        for (place, (id, verdict)) in then.verdicts.into_iter().enumerate() {
-            // A later purge has left nothing to compare with.
-            let verdict = verdict.map(|verdict| if purged.contains(&id) { Verdict::Purged } else { verdict });
-            let was_skipped = !matches!(verdict, Ok(Verdict::Inserted | Verdict::Replaced) | Err(_));
-            if was_skipped && is_pending(&plan.verdicts[place].1) {
-                (plan.verdicts[place].1, plan.snapshot) = (verdict, number);
-                plan.overruled.extend(then.overruled.remove_entry(&place));
-            }
-        }
-        Ok(())
-    }
+fn unlisted(number: Snapshot, error: &Error) -> Error {
+    let message =
+        format!("the load has taken effect by snapshot {number}, but its ids could not be listed: {error}");
+    Error::new(ErrorCode::OutcomeUnknown, message)
 }
 
 /// Whether a model could give the document a vector, and it has none.
