@@ -61,3 +61,20 @@ document is never late, so it tells nothing either.
 
 A key can still find out that a document which it can see now was once purged. To hide that, its undated write over a redacted version
 would have to go through, and a loss weighs more.
+
+## Cost
+
+Three nodes of an unoptimised build on a busy machine, with a key whose filter tests `privileged`. Sixteen clients sent 25 writes each, in two runs.
+Undated writes are checked against no protection, so they are the baseline.
+
+| writes | undated | dated |
+|---|---|---|
+| Tags and a status, all on one document | 1.0 and 1.1 s | 1.2 and 1.2 s, none refused |
+| Upserts of different ids | 1.0 and 1.1 s | 1.0 and 1.1 s |
+| Upserts of one id | 1.0 and 1.0 s | 4.1 and 4.4 s, and 4 and 7 of 400 were `overloaded` |
+| Two patches by filter of 2,000 or 40,000 documents (one client, one run) | 0.14 and 0.82 s | 0.13 and 0.83 s |
+
+After a purge in the collection, each undated write asks the shards: the upserts of different ids then took 1.2 s.
+
+The guess that racing upserts of one id would cost little was wrong. They now commit one at a time, as those of a confined key always have.
+A flag in the commit, that its upserts hold no protecting value, would let such writes pass each other. It was not built.
