@@ -29,13 +29,16 @@ def unpack(path, folder):
 
 @contextmanager
 def stopped_cluster(path):
-    """The log records the addresses, so tests of one pack take turns by holding a UDP port."""
-    host, port = unpack(path, "old")[0].split(":")
+    """The log records the addresses, so tests take turns by holding a UDP port.
+
+    `cluster up` reserves a port's number whatever its host, so packs on different hosts must take turns too.
+    """
+    port = unpack(path, "old")[0].split(":")[1]
     with socket.socket(type=socket.SOCK_DGRAM) as turn:
 
         def take_turn():
             with suppress(OSError):
-                return turn.bind((host, int(port) + 1)) is None
+                return turn.bind(("127.77.0.1", int(port) + 1)) is None
 
         eventually("the pack's ports", take_turn)
         forget_places()
