@@ -261,13 +261,6 @@ impl SearchRequest {
         }
     }
 
-    /// The request without the ways of showing a hit that a program of cluster version 4 can't read. None of them
-    /// bears on a receipt's digest.
-    pub fn for_version_4(mut self) -> Self {
-        self.include.retain(|part| !matches!(part, Included::Passage | Included::Excerpt));
-        Self { vector_encoding: None, ..self }
-    }
-
     /// The request as a receipt records it: everything that affects the answer, with the vector in
     /// base64.
     pub fn essentials(&self) -> Self {

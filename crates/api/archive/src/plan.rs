@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
-use tideline_client::{Client, Failover, Failure};
-use tideline_model::{Error, ErrorCode};
+use tideline_client::{Client, Failover};
 
 use crate::store::Archive;
 use crate::wire::{Plan, PlanRequest, PurgesWait};
@@ -49,53 +48,22 @@ pub async fn ask(
     node.exchange(collection, ["backup", step], serde_json::to_vec(request).expect("plain data")).await
 }
 
-/// Sends one of a backup's requests until it is answered. During an upgrade, any of them may reach a node that lacks
-/// the route.
+/// Sends one of a backup's requests until it is answered.
 pub async fn ask_with_retries(
     nodes: &Failover,
     collection: &str,
     step: &str,
     request: &impl Serialize,
 ) -> tideline_client::Result<Vec<u8>> {
-    match repeat(nodes, |node| ask(node, collection, step, request)).await {
-        Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
-            repeat(nodes, |node| async move { node.collection(collection).await }).await?;
-            Err(of_earlier_release())
-        }
-        reply => reply,
-    }
+    repeat(nodes, |node| ask(node, collection, step, request)).await
 }
 
 pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
-    match ask_with_retries(nodes, collection, "plan", &PlanRequest::new(archive.address()?)).await {
-        Err(failure) if is_from_0_7(&failure) => Err(of_earlier_release().into()),
-        reply => Ok(serde_json::from_slice(&reply?)?),
-    }
+    let reply = ask_with_retries(nodes, collection, "plan", &PlanRequest::new(archive.address()?)).await?;
+    Ok(serde_json::from_slice(&reply)?)
 }
 
-/// Unlike a backup, a restore also works with a node of 0.7.0.
-pub async fn plan_restore(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
-    let request = PlanRequest::new(archive.address()?);
-    let reply = match ask_with_retries(nodes, collection, "plan", &request).await {
-        Err(failure) if is_from_0_7(&failure) => {
-            ask_with_retries(nodes, collection, "plan", &PlanRequest { release: None, ..request }).await
-        }
-        reply => reply,
-    };
-    Ok(serde_json::from_slice(&reply?)?)
-}
-
-fn is_from_0_7(failure: &Failure) -> bool {
-    failure.code() == Some(ErrorCode::InvalidRequest) && failure.to_string().contains("unknown field")
-}
-
-fn of_earlier_release() -> Failure {
-    let message =
-        "the node at --url is of an earlier release: name an upgraded one, or use that release's command";
-    Failure::Refused(Error::new(ErrorCode::ShardUnavailable, message))
-}
-
-/// Asks once that purges wait, or go on. There is no plan if that fails, as it does on a node of an earlier release.
+/// Asks once that purges wait, or go on. There is no plan if that fails.
 pub async fn make_purges_wait(
     nodes: &Failover,
     collection: &str,

@@ -12,7 +12,7 @@ use tideline_model::Snapshot;
 
 use crate::batch::Batch;
 use crate::partition::Partition;
-use crate::plan::{Progress, plan_restore, repeat};
+use crate::plan::{Progress, plan, repeat};
 use crate::reader::Reader;
 use crate::restore::RestoreOptions;
 use crate::store::Archive;
@@ -39,7 +39,7 @@ pub async fn restore_lost_shard(
     archive: &Archive,
     options: RestoreOptions,
 ) -> Result<bool> {
-    let (reader, plan) = (archive.reader(collection).await?, plan_restore(nodes, collection, archive).await?);
+    let (reader, plan) = (archive.reader(collection).await?, plan(nodes, collection, archive).await?);
     ensure!(index < plan.shards, "{collection} has only the shards 0 to {}", plan.shards - 1);
     options.trust.require(nodes, reader.seal()).await?;
     let (end, live) =

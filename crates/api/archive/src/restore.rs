@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batch;
 use crate::keys::{KeyCheck, KeyCounts};
-use crate::plan::{ATTEMPTS, Progress, plan_restore, repeat};
+use crate::plan::{ATTEMPTS, Progress, plan, repeat};
 use crate::reader::{BadKeys, Reader};
 use crate::store::Archive;
 use crate::trust::Trust;
@@ -93,7 +93,7 @@ async fn restore_from(
     options.trust.keys.push(reader.seal().signer.clone());
     reader.require_files().await?;
     let begun = begin(nodes, reader, options).await?;
-    let plan = plan_restore(nodes, collection, &reader.archive).await?;
+    let plan = plan(nodes, collection, &reader.archive).await?;
     let mut pipeline = Pipeline::new(nodes.clone(), reader.clone(), plan, options.progress.clone());
     let partly =
         || format!("{collection} is only partly restored, and stays closed until a restore finishes");

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tideline_model::{Digest, Version};
+use tideline_model::Digest;
 
 use crate::Log;
-use crate::message::{LogRequest, RecoveryReply};
-use crate::recovery::RecoveryRequest;
+use crate::message::LogRequest;
 
 impl Log {
     /// Takes the hashes in this node's configuration, each with whether it is known to be in use.
@@ -36,20 +35,13 @@ impl Log {
         let context = &self.context;
         let mut others = &context.contacts() | &context.bystanders();
         others.remove(&context.me);
-        let ask = async |node| {
-            tokio::join!(
-                context.ask::<bool>(node, LogRequest::UsesKey(hash), timeout),
-                context.ask::<RecoveryReply>(node, LogRequest::Recover(RecoveryRequest::Survey), timeout),
-            )
-        };
+        let ask = |node| context.ask::<bool>(node, LogRequest::UsesKey(hash), timeout);
         let (mut replies, mut verdict) = (FuturesUnordered::from_iter(others.into_iter().map(ask)), None);
         while let Some(reply) = replies.next().await {
             match reply {
-                (Ok(true), _) => return Some(true),
-                (Ok(false), _) => verdict = Some(false),
-                // An earlier program can't say, and a cluster of those must be able to grow.
-                (_, Ok(survey)) if survey.report.supports < Version::V6 => verdict = verdict.or(Some(true)),
-                _ => {}
+                Ok(true) => return Some(true),
+                Ok(false) => verdict = Some(false),
+                Err(_) => {}
             }
         }
         verdict

@@ -5,11 +5,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tideline_model::{NodeId, Version};
 
 use crate::Log;
-use crate::message::{LogRequest, RecoveryReply};
-use crate::recovery::RecoveryRequest;
+use crate::message::LogRequest;
 
 /// An empty file on the bootstrap disk of a node that has learnt of a key.
 pub const HAD_API_KEYS_MARK: &str = "had-api-keys";
@@ -24,20 +22,11 @@ impl Log {
         Some(self.context.env.blocking(move || disk.read(HAD_API_KEYS_MARK)).await.ok()?.is_some())
     }
 
-    /// A program from before version 6 can't say. It counts as knowing of none, so that an upgrade stops no recovery.
-    async fn ask_about_api_keys(&self, node: NodeId, timeout: Duration) -> Option<bool> {
-        let (answer, survey) = tokio::join!(
-            self.context.ask::<bool>(node, LogRequest::HadApiKeys, timeout),
-            self.context.ask::<RecoveryReply>(node, LogRequest::Recover(RecoveryRequest::Survey), timeout),
-        );
-        answer.ok().or(survey.is_ok_and(|it| it.report.supports < Version::V6).then_some(false))
-    }
-
     /// Whether another node knows of a key. It is `None` if too few answer to rule that out.
     pub async fn others_know_of_api_keys(&self, timeout: Duration) -> Option<bool> {
         let (context, contacts) = (&self.context, self.context.contacts());
         let others = contacts.iter().copied().chain(context.bystanders()).filter(|&it| it != context.me);
-        let ask = async |node| (node, self.ask_about_api_keys(node, timeout).await);
+        let ask = async |node| (node, context.ask::<bool>(node, LogRequest::HadApiKeys, timeout).await.ok());
         let mut replies = FuturesUnordered::from_iter(others.map(ask));
         let (is_alone, mut unaware) = (replies.is_empty(), BTreeSet::from([context.me]));
         while let Some((node, reply)) = replies.next().await {

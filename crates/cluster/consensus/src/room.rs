@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{NodeId, Snapshot, Version};
+use tideline_model::{NodeId, Snapshot};
 use tideline_state::{ClusterState, Command, ShardRef, Size};
 use tokio::time::Instant;
 
@@ -78,13 +78,10 @@ impl Room {
     }
 
     /// Measures the spare room of those targets of `commands` that have not been asked `since` then. Returns whether
-    /// there were any, so that the moves must be planned again. Below version 5 no sizes are known to compare it with.
+    /// there were any, so that the moves must be planned again.
     pub async fn measure(&mut self, context: &Context, commands: &[Command], since: Instant) -> bool {
         let is_unknown = |node: &NodeId| self.spare.get(node).is_none_or(|&(_, at)| at < since);
-        let has_sizes = context.tail.cluster_state().version() >= Version::V5;
-        let nodes = BTreeSet::from_iter(
-            commands.iter().filter_map(target_of).filter(|it| has_sizes && is_unknown(it)),
-        );
+        let nodes = BTreeSet::from_iter(commands.iter().filter_map(target_of).filter(is_unknown));
         let ask = |&node: &NodeId| async move {
             let size = context.ask_by_any_route::<Size>(node, || LogRequest::SpareRoom, ASK_TIMEOUT).await;
             (node, (size.unwrap_or_default(), Instant::now()))

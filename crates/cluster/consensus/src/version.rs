@@ -11,6 +11,29 @@ impl Log {
         self.context.config.settings.versions
     }
 
+    /// Whether the cluster is at a version in which this program serves. A cluster that an earlier release left below
+    /// that only takes its nodes' registrations, until all have made one and the version rises.
+    pub fn has_serving_version(&self) -> bool {
+        self.cluster_state().version() >= self.versions().oldest
+    }
+
+    /// Names the nodes that keep the cluster below [such a version](Self::has_serving_version), if any do.
+    pub fn awaited_upgrade(&self) -> Option<String> {
+        let (cluster_state, oldest) = (self.cluster_state(), self.versions().oldest);
+        let refusal = cluster_state.require_support_for(oldest).err();
+        let refusal = refusal.filter(|_| cluster_state.version() < oldest)?;
+        Some(format!("all nodes to start with this program, which {}", refusal.message))
+    }
+
+    async fn require_serving_version(&self) -> Result<()> {
+        // A node that has just started may not know yet that the version has risen.
+        if self.has_serving_version() || self.read_index().await?.version() >= self.versions().oldest {
+            return Ok(());
+        }
+        let reason = self.awaited_upgrade().unwrap_or_else(|| "the cluster's version to rise".into());
+        Err(Error::new(ErrorCode::NoQuorum, format!("this node is waiting for {reason}")))
+    }
+
     /// Must be called before `feature` is used, if nodes older than `version` would miss or misread it.
     ///
     /// It raises the cluster's version if every node supports the new one, and otherwise fails with
@@ -40,6 +63,9 @@ impl Log {
     /// Requires the version that `command` needs. Every commit does this. A caller that combines the commands
     /// of several clients can do it earlier, so that a refusal affects only one of them.
     pub async fn require_version_for(&self, command: &Command) -> Result<()> {
+        if !matches!(command, Command::Register { .. } | Command::RaiseVersion(_) | Command::RemoveNode(_)) {
+            self.require_serving_version().await?;
+        }
         if self.cluster_state().version() >= command.since() {
             return Ok(());
         }

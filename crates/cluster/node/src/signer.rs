@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_consensus::Log;
-use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
+use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::{Disk, Env};
 use tideline_signature::{PublicKey, SecretKey};
 use tideline_state::Command;
@@ -33,8 +33,6 @@ pub struct ReceiptSigner {
     replacing: tokio::sync::Mutex<()>,
     /// The last key that this start has made.
     made: Mutex<Option<PublicKey>>,
-    /// A saved key that a rotation missed, which a log below version 6 can't register as retired.
-    missed: Mutex<Option<PublicKey>>,
 }
 
 impl ReceiptSigner {
@@ -47,7 +45,6 @@ impl ReceiptSigner {
             key: Default::default(),
             replacing: Default::default(),
             made: Default::default(),
-            missed: Default::default(),
         });
         tokio::spawn(signer.clone().keep_key_registered());
         signer
@@ -86,12 +83,8 @@ impl ReceiptSigner {
             let is_retired = is_awaited && cluster_state.rotated_at().is_some();
             if self.is_retired(secret) {
                 return Ok(());
-            } else if cluster_state.version() >= Version::V6 {
-                command = Command::AddSavedSigner { key, node, seen: cluster_state.position(), is_retired };
-            } else if is_retired {
-                *self.missed.lock() = Some(key);
-                return Ok(());
             }
+            command = Command::AddSavedSigner { key, node, seen: cluster_state.position(), is_retired };
         }
         self.log.commit(command).await??;
         Ok(())
@@ -106,7 +99,6 @@ impl ReceiptSigner {
         let (cluster_state, key) = (self.log.cluster_state(), key.public());
         match cluster_state.signer(&key) {
             Some(signer) => cluster_state.is_retired(signer),
-            None if *self.missed.lock() == Some(key) => true,
             // This node may have missed a rotation in a lost log, of which only a restored archive tells.
             None => {
                 let mut ends = cluster_state.collections().filter_map(|it| it.key_ends.get(&key));

@@ -49,6 +49,9 @@ impl Replication {
         // The last node to register thus serves nothing under the older rules.
         self.raise_version_if_supported().await;
         tokio::spawn(self.clone().raise_version_once_supported());
+        while !self.log.has_serving_version() {
+            sleep(RETRY_AFTER).await;
+        }
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
         tokio::spawn(self.clone().keep_recording_history(start));

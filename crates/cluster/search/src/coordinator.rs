@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tideline_model::{
     AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, LeftOut, NodeId, Query,
     RankKey, Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics,
-    Statistics, TextQuery, Value, Version,
+    Statistics, TextQuery, Value,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -155,7 +155,6 @@ impl<'a> Coordinator<'a> {
     }
 
     pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
-        self.require_version_5(search.feature_of_version_5()).await?;
         self.scope.clone_from(&search.scope);
         self.left_out.narrow_search(&mut search);
         let mut _related = None;
@@ -168,9 +167,7 @@ impl<'a> Coordinator<'a> {
                 Err(failure) => self.follow_split(failure).await?,
             }
         }
-        let takes_fingerprint = self.is_confined
-            && search.needs_fingerprint()
-            && self.searcher.log.cluster_state().version() >= Version::V6;
+        let takes_fingerprint = self.is_confined && search.needs_fingerprint();
         let wants_count = search.count;
         search.count |= takes_fingerprint && search.collapse.is_some();
         let search = Arc::new(search);
@@ -223,15 +220,7 @@ impl<'a> Coordinator<'a> {
         Ok((answer, fused))
     }
 
-    /// Fails if the request has such a feature, and a node of the cluster doesn't support it.
-    pub async fn require_version_5(&self, feature: Option<&str>) -> Result<()> {
-        let Some(feature) = feature else { return Ok(()) };
-        Box::pin(self.searcher.log.require_version(Version::V5, feature)).await
-    }
-
     pub async fn winners(&self, search: &Search) -> Result<Winners> {
-        // A receipt must name them, and a program of version 4 could not rerun it then.
-        self.require_version_5(search.form.attributes.as_ref().map(|_| "attributes")).await?;
         match &search.query {
             Query::Rrf(rrf) => Box::pin(self.fused(rrf, search)).await,
             Query::Ranked(ranking) => {
@@ -347,9 +336,7 @@ impl<'a> Coordinator<'a> {
         };
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes())?;
-        let ranker = Ranker::new(self.plan(&task, targets), goal);
-        let may_stream = self.searcher.log.cluster_state().version() >= Version::V5;
-        let ranker = if may_stream { ranker.streaming_cutoffs() } else { ranker };
+        let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
         let mut ranked = self.scan(ranker, strategy, pending()).await?;
         if let Ranked::Proven { visible, .. } = &mut ranked {
             *visible = visible_terms;

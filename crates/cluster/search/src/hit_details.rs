@@ -9,7 +9,6 @@ use serde::de::DeserializeOwned;
 use tideline_index::View;
 use tideline_model::{
     BestPassage, DocId, Document, Error, ErrorCode, Held, Hit, RankKey, Result, Search, ShardId, Value,
-    Version,
 };
 use tideline_protocol::Task;
 use tideline_transport::encode;
@@ -27,11 +26,6 @@ impl Coordinator<'_> {
     pub async fn hits_with_passages(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {
         let task = Task::BestPassages(search.query.vector().expect("validation requires a vector").to_vec());
         let ids = Vec::from_iter(keys.iter().map(|key| key.id.clone()));
-        // Until then no document has passages, and not every node could be asked for them.
-        let log = &self.searcher.log;
-        if log.cluster_state().version() < Version::V5 && log.read_index().await?.version() < Version::V5 {
-            return self.hits(keys, search).await;
-        }
         let (mut hits, (passages, held)) =
             futures::try_join!(self.hits(keys, search), self.ask_about_hits(&task, &ids))?;
         held.into_iter().for_each(|held| self.keep(held));

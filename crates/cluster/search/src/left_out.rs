@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::TryFutureExt;
 use tideline_model::{
     AccessFilter, DocId, Error, ErrorCode, Grant, Hiding, LeftOut, Result, RevisionQuery, Revisions, Scope,
-    Snapshot, Value, Version,
+    Snapshot, Value,
 };
 use tideline_protocol::Task;
 use tideline_scheduler::Demand;
@@ -24,7 +24,7 @@ pub struct OldSnapshot<'a> {
 
 impl Searcher {
     /// Takes the newest snapshot as the second one, and finds what [`Options::grant`] hides there. It returns `None`
-    /// if there is no grant, or while an upgrade is under way. The usual check then applies.
+    /// if there is no grant. The usual check then applies.
     pub async fn hidden_now(
         &self,
         old: OldSnapshot<'_>,
@@ -36,8 +36,7 @@ impl Searcher {
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut now =
                 Coordinator::begin(self, &trace, old.collection, Some(old.snapshot)).await?.at_newest();
-            let is_possible = self.log.cluster_state().version() >= Version::V5;
-            let Some(filter) = grant.access_filter_in(&now.collection.schema)?.filter(|_| is_possible) else {
+            let Some(filter) = grant.access_filter_in(&now.collection.schema)? else {
                 return Ok(None);
             };
             let history = now.collection.chain_mask().apply(now.snapshot, now.collection.chain);
@@ -62,7 +61,6 @@ impl Searcher {
         let work = async {
             let _permit = self.admission.admit(Demand::Read).await?;
             let mut then = Coordinator::begin(self, &trace, old.collection, Some(hiding.as_of)).await?;
-            then.require_version_5(Some("a receipt with a second snapshot")).await?;
             if then.collection.chain_mask().forms(then.chain().await?).all(|form| form != hiding.history) {
                 let message = format!(
                     "snapshot {} of {} has another history here than in the receipt",
@@ -87,7 +85,6 @@ impl Searcher {
         let work = async {
             let _permit = self.admission.admit(Demand::Read).await?;
             let now = Coordinator::begin(self, &trace, collection, None).await?;
-            now.require_version_5(Some("a document's history")).await?;
             let schema = now.collection.schema.clone();
             let query =
                 RevisionQuery { access_filter: grant.access_filter_in(&schema)?, schema, before, limit };

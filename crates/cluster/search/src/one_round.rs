@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tideline_model::{
-    AccessFilter, Error, ErrorCode, Filter, NodeId, Query, Ranking, Result, Search, ShardQuery, Version,
+    AccessFilter, Error, ErrorCode, Filter, NodeId, Query, Ranking, Result, Search, ShardQuery,
 };
 use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats, conjuncts};
 use tideline_scheduler::{Phase, timed};
@@ -108,8 +108,7 @@ impl<'a> Coordinator<'a> {
             && conjunct.is_some() == self.access_filter.is_some()
             // A node that scans every shard knows the statistics.
             && nodes > 1
-            && *limit as usize <= nodes * self.searcher.guessed_hits_a_node
-            && self.searcher.log.cluster_state().version() >= Version::V5;
+            && *limit as usize <= nodes * self.searcher.guessed_hits_a_node;
         if !may_guess {
             return Err(targets);
         }

@@ -38,10 +38,6 @@ pub struct Roll {
 struct Commits {
     #[serde(rename = "reigns")]
     leader_epochs: Arc<LeaderEpochs>,
-    /// During an upgrade, a voter of release 0.7.0 requires this field, and goes on without absent nodes once a
-    /// majority of each set has answered. It is sent one empty set, which has no majority.
-    #[serde(skip_deserializing)]
-    replica_sets: [Vec<NodeId>; 1],
 }
 
 impl Roll {
@@ -51,7 +47,7 @@ impl Roll {
             at: (term, state.position()),
             nodes: state.nodes().map(|node| (node.spec.id, node.spec.address.clone())).collect(),
             removed: Some(state.removed_nodes.clone()),
-            commits: leader_epochs.map(|leader_epochs| Commits { leader_epochs, replica_sets: [Vec::new()] }),
+            commits: leader_epochs.map(|leader_epochs| Commits { leader_epochs }),
         }
     }
 

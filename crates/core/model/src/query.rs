@@ -64,12 +64,6 @@ impl Search {
         }
     }
 
-    /// Names a part of this validated search that needs version 5 of the cluster, if it has one.
-    pub fn feature_of_version_5(&self) -> Option<&'static str> {
-        let own = self.collapse.as_ref().map(|_| "collapse");
-        own.or_else(|| self.filter.as_ref()?.feature_of_version_5())
-    }
-
     /// The search for the page that follows the hit at index `place` in `answer`, at the same
     /// snapshot.
     pub fn after_hit(self, answer: &Answer, place: usize) -> Self {

@@ -18,13 +18,11 @@ impl Version {
     pub const V2: Self = Self(2);
     /// A collection can be given more replicas.
     pub const V3: Self = Self(3);
-    /// The rules, commands and fields that mend faults of the earlier versions. No cluster runs below this one.
+    /// The rules, commands and fields that mend faults of the earlier versions. `migrate` brings older folders to this one.
     pub const V4: Self = Self(4);
-    /// Records what earlier versions had to infer, such as which parts were committed. A cluster takes it
-    /// as soon as all its nodes support it.
+    /// Records what earlier versions had to infer, such as which parts were committed.
     pub const V5: Self = Self(5);
-    /// The rules, commands and fields that mend faults of version 5. A cluster takes it as soon as all its nodes
-    /// support it.
+    /// The rules, commands and fields that mend faults of version 5. No cluster serves below this one.
     pub const V6: Self = Self(6);
     /// Names each history, and holds what else `journal/cluster-version-7.md` lists. A cluster takes it as soon as all
     /// its nodes support it.
@@ -54,7 +52,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V4, newest: Version::V7 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V6, newest: Version::V7 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

@@ -9,7 +9,7 @@ use tideline_archive::wire::{
     CopiedRun, JobId, Message, PageEnd, PageRequest, RunReply, RunRequest, Stretch,
 };
 use tideline_archive::{ChainHead, EncodedBlocks, Partition, RunWriter};
-use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Version};
+use tideline_model::{Error, ErrorCode, HistoryPage, NodeId, Result, ShardId};
 use tideline_replication::BackupPage;
 use tideline_scheduler::{Demand, Lane, RequestContext};
 
@@ -18,8 +18,7 @@ use super::{Archiving, COPIES_OF_A_RUN, Errand, refusal};
 impl Archiving {
     /// Has a replica encode a page, so that this node only passes the bytes on.
     pub async fn page(&self, name: &str, request: PageRequest) -> Result<Bytes> {
-        let cluster_state = self.node.log.cluster_state();
-        if cluster_state.version() < Version::V5 || cluster_state.nodes().count() == 1 {
+        if self.node.log.cluster_state().nodes().count() == 1 {
             return self.page_here(name, request).await;
         }
         let _relay = self.relays.acquire().await.expect("the semaphore is never closed");

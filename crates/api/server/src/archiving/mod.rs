@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_archive::AllowedArchives;
 use tideline_archive::wire::{CopiedRun, PageRequest, Plan, PlanRequest, PurgesWait, RunRequest};
-use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Version};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result};
 use tideline_node::Node;
 use tideline_scheduler::{Account, RequestContext};
 use tideline_state::{ClusterState, Collection};
@@ -118,13 +118,11 @@ impl Archiving {
             return Err(Error::new(ErrorCode::Conflict, message));
         }
         let collection = cluster_state.collection(name)?;
-        // A restore asks only once it has made its collection, and so may as well finish.
-        if release.is_none() && !collection.is_restoring {
+        if release.is_none() {
             return Err(Error::invalid(
                 "this command is of an earlier release than the node: use the node's own",
             ));
         }
-        let is_allowed = self.archives.allows(location) && cluster_state.version() >= Version::V5;
         Ok(Plan {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
@@ -132,7 +130,7 @@ impl Archiving {
             last_purge: collection.last_purge(),
             undone_purge: cluster_state.undone_purge(collection),
             given_up: cluster_state.given_up_for(collection).collect(),
-            nodes: if is_allowed { cluster_state.nodes().count() } else { 0 },
+            nodes: if self.archives.allows(location) { cluster_state.nodes().count() } else { 0 },
             streams: self.stream_count,
             run_bytes: self.run_bytes,
             pages: self.relay_count.min(self.stream_count * cluster_state.nodes().count()),
@@ -141,12 +139,9 @@ impl Archiving {
 
     async fn make_purges_wait(&self, name: &str, wait: PurgesWait) {
         let cluster_state = self.node.log.cluster_state();
-        if cluster_state.version() >= Version::V6 {
-            let tell = |node| self.send::<()>(vec![node], name, Errand::MakePurgesWait(wait));
-            let alive =
-                cluster_state.nodes().map(|it| it.spec.id).filter(|&it| self.node.log.seems_alive(it));
-            _ = tokio::time::timeout(TELL_WITHIN, futures::future::join_all(alive.map(tell))).await;
-        }
+        let tell = |node| self.send::<()>(vec![node], name, Errand::MakePurgesWait(wait));
+        let alive = cluster_state.nodes().map(|it| it.spec.id).filter(|&it| self.node.log.seems_alive(it));
+        _ = tokio::time::timeout(TELL_WITHIN, futures::future::join_all(alive.map(tell))).await;
     }
 
     /// Only a drop or a forced recovery takes writes away, and each changes this.
@@ -161,7 +156,6 @@ impl Archiving {
         name: &str,
         errand: Errand,
     ) -> Result<T> {
-        self.node.log.require_version(Version::V5, "this backup or restore").await?;
         let (to, _unfinished) = {
             let mut sent = self.sent.lock().expect("a panic ends the process");
             let load = |node: &NodeId| sent.get(node).map_or(1, Arc::strong_count);

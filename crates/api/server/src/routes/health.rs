@@ -36,7 +36,7 @@ pub fn waiting_for(node: &Node) -> Option<Error> {
     if node.is_ready() {
         return None;
     }
-    Some(match node.log.status().waiting_for {
+    Some(match node.log.status().waiting_for.or_else(|| node.log.awaited_upgrade()) {
         Some(reason) => Error::new(ErrorCode::NoQuorum, reason),
         None => Error::new(
             ErrorCode::ShardRejoining,

@@ -9,7 +9,7 @@ use axum::response::Response;
 use tideline_api::{
     Done, HiddenBody, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse,
 };
-use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search, Version};
+use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search};
 use tideline_node::Node;
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
@@ -79,8 +79,7 @@ impl ReplyForm {
         asked_at: SystemTime,
         (node, key): (&Node, &SecretKey),
     ) -> Vec<u8> {
-        let may_go_back = node.log.cluster_state().version() < Version::V5;
-        let request = if may_go_back { self.request.for_version_4() } else { self.request };
+        let request = self.request;
         let receipt =
             Receipt { hidden: self.hidden, ..Receipt::new(collection, &request, &answer, asked_at) };
         let receipt = issued_to(caller, node, request.scope.map(Into::into), receipt);

@@ -57,7 +57,6 @@ impl SecondSnapshot<'_> {
         hidden: Option<&HiddenBody>,
     ) -> Result<(Option<LeftOut>, Option<LeftOut>)> {
         let old = OldSnapshot { collection: self.collection, snapshot, scope };
-        // During an upgrade this fails, so `then` never stands in for a `now` that could not be found.
         let then = match hidden {
             Some(hidden) => {
                 Some(self.app.node.searcher.hidden_then(old, &hidden.hiding()?, self.options()).await?)

@@ -10,7 +10,7 @@
 //! so it is overwritten at the next survey.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{NodeId, Version, VersionRange};
+use tideline_model::{NodeId, Version};
 use tideline_state::ClusterId;
 
 use super::{Recovery, RecoveryStep, Tip, VoterReport, VoterReports};
@@ -43,17 +43,9 @@ impl Recovery {
         self.seeds.iter().chain(peers).filter(|node| !reports.contains_key(node)).copied().collect()
     }
 
-    /// The seeds that have answered with a program which founds a cluster without an id.
-    pub fn outdated_founders(&self, reports: &VoterReports) -> Vec<NodeId> {
-        let is_outdated = |report: &VoterReport| report.supports < VersionRange::SUPPORTED.oldest;
-        self.seeds.iter().filter(|seed| reports.get(seed).is_some_and(is_outdated)).copied().collect()
-    }
-
     /// What this node must write while the cluster is being founded, or `None` if it must wait for other nodes.
     pub(super) fn founding_step(&self, reports: &VoterReports) -> Option<RecoveryStep> {
-        let may_begin =
-            self.absent_founders(reports).is_empty() && self.outdated_founders(reports).is_empty();
-        if !self.seeds.contains(&self.me) || !may_begin {
+        if !self.seeds.contains(&self.me) || !self.absent_founders(reports).is_empty() {
             return None;
         }
         let first = *self.seeds.first()?;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use openraft::raft::VoteRequest;
-use tideline_model::{Snapshot, Version};
 use tideline_state::Roll;
 use tokio::time::timeout;
 
@@ -17,10 +16,7 @@ impl Voter {
     /// Like [`Self::answer`], but also while the journal can't be written, since the other node may need every voter.
     /// The report then covers entries that are not durable yet, which can only raise the recovery target.
     pub async fn answer_peer(self: &Arc<Self>, request: RecoveryRequest) -> Option<RecoveryReply> {
-        // An older program would fence off the leader although no other can be elected.
-        let state = self.context.tail.cluster_state();
-        let may_be_misread = state.position() > Snapshot(0) && state.version() < Version::V6;
-        let is_failing = self.store.failure().is_some() && !self.is_refused() && !may_be_misread;
+        let is_failing = self.store.failure().is_some() && !self.is_refused();
         let promises = match request {
             RecoveryRequest::Reserve(era) if is_failing => Promises { reserved: era, fenced: Era(0) },
             RecoveryRequest::Fence(era) if is_failing => Promises { reserved: era, fenced: era },

@@ -102,15 +102,10 @@ impl Voter {
                  its other nodes, or see \"A seed that founds no cluster\" in the runbook"
             );
         }
-        let numbers = |nodes: Vec<NodeId>| Vec::from_iter(nodes.iter().map(|node| node.0));
-        let absent = numbers(recovery.absent_founders(reports));
-        let outdated = numbers(recovery.outdated_founders(reports));
+        let absent = Vec::from_iter(recovery.absent_founders(reports).iter().map(|node| node.0));
         if !absent.is_empty() {
             reason +=
                 &format!("; no cluster is founded until nodes {absent:?} have said that they know of none");
-        }
-        if !outdated.is_empty() {
-            reason += &format!("; no cluster is founded until seeds {outdated:?} have been upgraded");
         }
         reason
     }

@@ -14,7 +14,7 @@ use openraft::raft::{
 };
 use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use tideline_model::{NodeId, Version};
+use tideline_model::NodeId;
 use tideline_transport::{NoReply, decode};
 use tokio::time::{Instant, timeout_at};
 
@@ -73,10 +73,7 @@ impl Peer {
             return Err(unreachable("this node has been fenced"));
         }
         let via = self.choose_route().unwrap_or(self.node);
-        let reply = match self.voter.context.tail.cluster_state().version() >= Version::V5 {
-            true => self.ask_process(via, request, timeout).await,
-            false => self.voter.context.ask_via(via, self.node, LogRequest::Raft(request), timeout).await,
-        };
+        let reply = self.ask_process(via, request, timeout).await;
         if reply.is_err() {
             self.failures += 1;
             self.failed_at = Instant::now();

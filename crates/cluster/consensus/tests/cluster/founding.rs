@@ -56,14 +56,6 @@ async fn a_cluster_begins_at_the_newest_version_that_all_its_seeds_support() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn seeds_whose_program_gives_a_cluster_no_id_are_named() {
-    let mut cluster = Cluster::new(2, 0);
-    cluster.hide_field("supports");
-    cluster.start_all(1..=2);
-    cluster.expect_refusal([1], "until seeds [2] have been upgraded").await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_lone_seed_founds_only_when_it_is_asked_and_only_once() {
     let mut cluster = lone_seed();
     cluster.start(2);

@@ -61,7 +61,7 @@ async fn only_a_force_after_the_upgrade_to_version_6_awaits_confirmation() {
     let awaited =
         |cluster: &Cluster| tideline_state::Safeguard::ALL.map(|it| cluster.log(2).awaits_confirmation(it));
     let mut cluster = Cluster::new(3, 0);
-    cluster.versions.newest = Version::V5;
+    cluster.versions = VersionRange { oldest: Version::V4, newest: Version::V5 };
     cluster.start_all(1..=3);
     cluster.wait_ready().await;
     cluster.versions.newest = Version::V6;
@@ -75,4 +75,23 @@ async fn only_a_force_after_the_upgrade_to_version_6_awaits_confirmation() {
     assert_eq!(awaited(&cluster), [false; 2]);
     force(&mut cluster).await;
     assert_eq!(awaited(&cluster), [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_below_the_oldest_version_takes_no_command_until_all_its_nodes_have_registered() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.versions = VersionRange { oldest: Version::V4, newest: Version::V5 };
+    cluster.start_all(1..=3);
+    cluster.wait_ready().await;
+    cluster.versions = VersionRange::SUPPORTED;
+    for (node, older) in [(1, "n2, n3"), (2, "n3")] {
+        install(&mut cluster, node, TODAY).await;
+        let refusal = cluster.create(node, node).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::NoQuorum);
+        assert!(refusal.message.ends_with(&format!("first upgrade or remove {older}")), "{refusal}");
+    }
+    install(&mut cluster, 3, TODAY).await;
+    cluster.log(3).require_version(TODAY, "this program").await.unwrap();
+    cluster.create(1, 1).await.unwrap();
+    cluster.expect_collections(1).await;
 }

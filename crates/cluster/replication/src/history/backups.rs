@@ -35,7 +35,7 @@ impl Replication {
             return Err(Error::invalid(format!("snapshot {through} doesn't exist yet")));
         }
         let after = from.0;
-        let page = self.history_of(cluster_state, collection, from, through, is_wanted).await?;
+        let page = self.history_of(collection, from, through, is_wanted).await?;
         let chains = self.chains_of(collection, &page, after, is_wanted).await?;
         let is_overtaken = self.is_overtaken(collection, &page, sealed).await?;
         Ok(BackupPage { page, chains, is_overtaken })

@@ -12,11 +12,11 @@ use futures::stream::FuturesOrdered;
 use serde::de::DeserializeOwned;
 use tideline_index::View;
 use tideline_model::{
-    Author, Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Snapshot, Version, Write,
+    Author, Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Snapshot, Write,
 };
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
-use tideline_state::{ClusterState, Collection, ShardRef, ShardState};
+use tideline_state::{Collection, ShardRef, ShardState};
 use tokio::sync::SemaphorePermit;
 
 use crate::messages::{HistoryRange, Request};
@@ -49,7 +49,6 @@ struct JoinedPages {
     bytes: u64,
     end: Place,
     purged: BTreeSet<Snapshot>,
-    may_divide: bool,
 }
 
 impl Replication {
@@ -83,12 +82,11 @@ impl Replication {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(collection)?;
         let through = cluster_state.snapshot_for(collection, Some(through))?;
-        self.history_of(&cluster_state, collection, from, through, &|_| true).await
+        self.history_of(collection, from, through, &|_| true).await
     }
 
     pub(crate) async fn history_of(
         &self,
-        cluster_state: &ClusterState,
         collection: &Collection,
         (after, after_id): Place,
         through: Snapshot,
@@ -99,20 +97,16 @@ impl Replication {
         let (turns, chunks) = if count == 1 { (0, CHUNKS_PER_PAGE / 4) } else { (1, CHUNKS_PER_PAGE) };
         let _turn =
             self.work_limits.history_pages.acquire_many(turns).await.expect("the semaphore is never closed");
-        let may_divide = cluster_state.version() >= Version::V5;
-        if after_id.is_some() && !may_divide {
-            return Err(Error::invalid("after_id: no write is divided until all nodes have been upgraded"));
-        }
         let page_bytes = (self.settings.chunk_bytes * chunks).min(self.settings.memory_bytes / 4);
         // This is never refused, so that a node which is full can still be backed up.
         let _memory = self.env.memory.charge(page_bytes);
         let bytes = page_bytes / count.max(1);
-        let piece_bytes = may_divide.then_some(self.settings.piece_bytes);
+        let piece_bytes = Some(self.settings.piece_bytes);
         let account = RequestContext::current().account;
         let mut touched = collection
             .shards_with_refs()
             .filter(|(it, shard)| is_wanted(it.shard) && shard.last_write() > after);
-        let mut joined = JoinedPages::new(through, may_divide);
+        let mut joined = JoinedPages::new(through);
         let mut asks = FuturesOrdered::new();
         loop {
             // The later shards are not asked for the writes that the page has no room for.
@@ -199,9 +193,9 @@ fn bytes_of(write: &Write) -> u64 {
 }
 
 impl JoinedPages {
-    fn new(through: Snapshot, may_divide: bool) -> Self {
+    fn new(through: Snapshot) -> Self {
         let (changes, authors, bytes, purged) = Default::default();
-        Self { changes, authors, bytes, end: (through, None), purged, may_divide }
+        Self { changes, authors, bytes, end: (through, None), purged }
     }
 
     /// The last write of which the page may hold anything.
@@ -231,7 +225,7 @@ impl JoinedPages {
 
     /// The end that leaves out the last of several writes, or else the last of several changes.
     fn earlier_end(&self) -> Option<Place> {
-        let second_last = || self.changes.keys().nth_back(1).filter(|_| self.may_divide).cloned();
+        let second_last = || self.changes.keys().nth_back(1).cloned();
         let (first, last) = (self.changes.keys().next()?.0, self.changes.keys().next_back()?.0);
         if first < last { Some((last, None)) } else { second_last() }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{Error, ErrorCode, Result, Version};
+use tideline_model::{Error, ErrorCode, Result};
 use tideline_state::Backlog;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -59,7 +59,7 @@ impl Replication {
     pub(super) async fn pace_writes(self: Arc<Self>, replica: Arc<Replica>, span: Duration) -> Infallible {
         let (shard_ref, mut goals) = (replica.shard_ref, replica.goal.subscribe());
         let (mut counted, mut resume_at) = (None, Instant::now());
-        while self.log.cluster_state().version() >= Version::V6 {
+        loop {
             let goal = goals.borrow_and_update().clone();
             // A repair is urgent, but a split is not.
             let Some(shard) = goal.map(|it| it.shard).filter(|it| !it.role.is_child()) else { break };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
+use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::BULK_BYTES;
 use tideline_state::Incarnation;
 use tideline_transport::{decode_first, encode};
@@ -148,10 +148,7 @@ impl Replication {
         let _permits = E::MAY_BE_REFUSED.then(|| self.writer.sending.try_acquire(node, bytes)).transpose()?;
         let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
         // A much smaller node could pass its limit just by receiving what it is going to refuse.
-        if E::MAY_BE_REFUSED
-            && bytes > LARGEST_PIECE_BYTES
-            && self.log.cluster_state().version() >= Version::V5
-        {
+        if E::MAY_BE_REFUSED && bytes > LARGEST_PIECE_BYTES {
             let room = self.ask_among::<Result<()>>(node, Request::Announce(bytes), bytes, all_bytes);
             room.await.ok_or_else(no_reply)??;
         }

@@ -155,7 +155,9 @@ impl Cluster {
         Self::of_versions(VersionRange::SUPPORTED, settings, replicas).await
     }
 
+    /// With an older version as their newest, the nodes serve at that one, and so leave the data of an earlier release.
     pub async fn of_versions(versions: VersionRange, settings: Settings, replicas: u32) -> Self {
+        let versions = VersionRange { oldest: versions.oldest.min(versions.newest), ..versions };
         Self::found(LogSettings { versions, concurrent_moves: 0, ..Default::default() }, settings, replicas)
             .await
     }

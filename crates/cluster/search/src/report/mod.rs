@@ -38,7 +38,6 @@ impl Coordinator<'_> {
     pub async fn report(&mut self, report: Report) -> Result<ReportResult> {
         let mut report = self.collection.schema.validate_report(report)?;
         self.left_out.narrow_report(&mut report);
-        self.require_version_5(report.feature_of_version_5()).await?;
         let Report { subject, within, scope, .. } = report;
         self.scope = scope;
         let figures = async {

@@ -108,15 +108,6 @@ impl Filter {
         })
     }
 
-    /// Names a part of this validated filter that needs version 5 of the cluster, if it has one.
-    pub fn feature_of_version_5(&self) -> Option<&'static str> {
-        self.clauses().find_map(|clause| match clause {
-            Self::Similar(_) => Some("similar"),
-            Self::Written(_) => Some(Written::NAME),
-            _ => None,
-        })
-    }
-
     /// About how much memory the filter's clauses and their values take, without the words of a `match`.
     pub fn value_bytes(&self) -> usize {
         self.clauses().map(|clause| size_of::<Self>() + clause.own_bytes()).sum()

@@ -107,10 +107,4 @@ impl Report {
     /// The limit on the patterns of one `explain`, each of which adds up to `MAX_TOKENS` tokens to
     /// the answer.
     pub const MAX_PATTERNS: usize = 2048;
-
-    /// Names a part of this validated report that needs version 5 of the cluster, if it has one.
-    pub fn feature_of_version_5(&self) -> Option<&'static str> {
-        let filter = if let Subject::Terms(terms) = &self.subject { terms.filter.as_ref() } else { None };
-        filter.into_iter().chain(&self.within).find_map(Filter::feature_of_version_5)
-    }
 }

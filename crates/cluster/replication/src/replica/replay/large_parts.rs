@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_index::ShardStore as Index;
-use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
+use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::Purpose;
 use tideline_state::PendingWrite;
 
@@ -41,7 +41,7 @@ impl ReplicaDriver {
         // A part that is intact only in the page cache may be the last copy, and is stored again from there.
         let is_cached =
             node.parts().is_damaged(write.part) && node.parts().open_part(write.part).await?.is_some();
-        if !has_disk || is_cached || node.log.cluster_state().version() < Version::V5 {
+        if !has_disk || is_cached {
             return Ok(None);
         }
         drop(node.env.memory.reserve(node.settings.piece_bytes, Purpose::Maintenance)?);
