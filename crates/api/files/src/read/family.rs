@@ -50,7 +50,7 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
 
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
-/// With them come those of their Date headers that can't be read.
+/// With them comes a remark on each of their Date headers that gives no date.
 pub fn records(
     raw: &[u8],
     id: &str,
@@ -124,11 +124,14 @@ impl Family<'_> {
         )?;
         let message = part.headers();
         self.members[place] = message_record(&message, &body, self.zones)?;
-        if let Some(written) = message.header_raw("Date")
-            && let Sent::Unreadable = mail_date::parse(written, self.zones)?
-        {
-            self.unread_dates.push(written.trim().chars().take(MAX_QUOTED_CHARACTERS).collect());
-        }
+        let Some(written) = message.header_raw("Date") else { return Ok(()) };
+        let flaw = match mail_date::parse(written, self.zones)? {
+            Sent::Unreadable => "can't be read, and is only in the text",
+            Sent::WithoutZone => "has no zone, and is only in the text unless you give --time-zone",
+            Sent::At(_) | Sent::Waived => return Ok(()),
+        };
+        let written: String = written.trim().chars().take(MAX_QUOTED_CHARACTERS).collect();
+        self.unread_dates.push(format!("the date {written:?} {flaw}"));
         Ok(())
     }
 

@@ -1,4 +1,5 @@
-//! Reduces HTML to its text, with words apart where a browser shows them apart.
+//! Reduces HTML to its text, with words apart where a browser shows them apart. What the page holds beside that, in
+//! comments and descriptions, follows at the end, so that it breaks up no phrase.
 
 use std::cell::RefCell;
 use std::collections::HashSet;
@@ -30,15 +31,21 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let own_label = own_charset(bytes);
     let html = charset::decode(bytes, label.or(own_label.as_deref()));
     let mut page = read(&html.text, Page::default());
-    // Outlook shows what its conditional comments hold. Mostly that only repeats the page.
-    let for_outlook = |html: &String| read(html, Page { hides_xml: true, ..Page::default() }).text + "\n";
-    let more: String = page.for_outlook.iter().map(for_outlook).collect();
-    if words(&more).next().is_some() {
-        let known: HashSet<&str> = words(&page.text).collect();
-        if !words(&more).all(|word| known.contains(word)) {
-            page.text.extend(["\n", more.trim()]);
+    let in_comment = |html: &String| {
+        let comment = read(html, Page { hides_xml: true, ..Page::default() });
+        [comment.text].into_iter().chain(comment.descriptions).chain(comment.comments)
+    };
+    let asides = Vec::from_iter(page.descriptions.drain(..).chain(page.comments.iter().flat_map(in_comment)));
+    // Most of them only repeat the page, or each other.
+    let mut known: HashSet<&str> =
+        if asides.is_empty() { HashSet::new() } else { words(&page.text).collect() };
+    let mut more = String::new();
+    for aside in &asides {
+        if words(aside).filter(|word| known.insert(word)).count() > 0 {
+            more.extend(["\n", aside.trim()]);
         }
     }
+    page.text.push_str(&more);
     Text { text: page.text, is_damaged: html.is_damaged || page.has_lost_text || page.is_in_code }
 }
 
@@ -92,9 +99,11 @@ struct Page {
     separators: usize,
     /// Whether a comment or a tag that is not closed has swallowed some of it.
     has_lost_text: bool,
-    /// The HTML within comments such as `<!--[if mso]>`.
-    for_outlook: Vec<String>,
-    /// In those, an `xml` element holds settings.
+    /// The values of `alt` and `title`.
+    descriptions: Vec<String>,
+    /// The HTML within comments.
+    comments: Vec<String>,
+    /// In those, an `xml` element holds Outlook's settings.
     hides_xml: bool,
     is_in_settings: bool,
     /// The last element that its style made a block, until it ends.
@@ -112,12 +121,13 @@ impl TokenSink for Sink {
         match token {
             Token::TagToken(tag) => return page.add_tag(&tag),
             Token::CharacterTokens(text) if !page.is_in_code && !page.is_in_settings => page.add_text(&text),
-            Token::CommentToken(text) if page.is_at_end => page.has_lost_text |= !text.trim().is_empty(),
-            Token::CommentToken(text) => match shown_by_outlook(&text) {
-                Some(html) => page.for_outlook.push(html.to_owned()),
-                // A comment that is left open ends with the next one.
-                None => page.has_lost_text |= text.contains("<!--"),
-            },
+            Token::CommentToken(text) => {
+                // A comment that is left open ends with the next one, or with the page.
+                let html = within_condition(&text);
+                page.has_lost_text |= html.is_none() && text.contains("<!--");
+                page.has_lost_text |= page.is_at_end && !text.trim().is_empty();
+                page.comments.push(html.unwrap_or(&text).to_owned());
+            }
             // A tag that is open at the end is dropped with all that it holds.
             Token::ParseError(error) if page.is_at_end => page.has_lost_text |= error.contains("EOF"),
             _ => {}
@@ -155,6 +165,8 @@ impl Page {
         if name == "xml" {
             self.is_in_settings = self.hides_xml && is_start && !tag.self_closing;
         }
+        let descriptions = tag.attrs.iter().filter(|it| ["alt", "title"].contains(&&*it.name.local));
+        self.descriptions.extend(descriptions.map(|it| it.value.to_string()));
         self.has_lost_text |= has_open_quote(tag);
         self.is_in_code = is_start && !tag.self_closing && ["script", "style"].contains(&name);
         match name {
@@ -181,9 +193,13 @@ impl Page {
     }
 }
 
-fn shown_by_outlook(comment: &str) -> Option<&str> {
-    let (condition, html) = comment.strip_prefix("[if ")?.split_once("]>")?;
-    (condition.contains("mso") || condition.contains("vml")).then_some(html)
+/// What a comment such as `<!--[if mso]>` holds for some programs. A condition alone, its end, and `<?xml ...>`, which
+/// the tokenizer takes for a comment, hold nothing.
+fn within_condition(comment: &str) -> Option<&str> {
+    match comment.strip_prefix("[if ") {
+        Some(rest) => Some(rest.split_once(']')?.1.trim_start_matches('>')),
+        None => (["[endif]", "<![endif]"].contains(&comment) || comment.starts_with("?xml")).then_some(""),
+    }
 }
 
 /// A value whose quote isn't closed runs on to the next one, over the text between. That one opens another value,

@@ -87,7 +87,7 @@ impl Messages {
             family: VecDeque::new(),
             unread_dates: Arc::default(),
             constants: serde_json::to_string(&options.fields.constants)?,
-            zones: Zones::new(sent, options.fields.read_as.get(sent))?,
+            zones: Zones::new(sent, options.fields.read_as.get(sent), options.spelling.time_zone.clone())?,
             content_lengths: options.content_lengths,
             replies,
         })

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
 use tideline_model::Date;
 
 const MONTHS: [&str; 12] = [
@@ -26,11 +28,17 @@ const WEEKDAYS: [&str; 7] = ["MONDAY", "TUESDAY", "WEDNESDAY", "THURSDAY", "FRID
 pub struct Zones {
     attribute: String,
     offsets: BTreeMap<String, Option<String>>,
+    /// That of the times which name none.
+    unnamed: Option<TimeZone>,
 }
 
 impl Zones {
     /// `meanings` are those of `--read-as` for the attribute that gets the dates.
-    pub fn new(attribute: &str, meanings: Option<&BTreeMap<String, String>>) -> Result<Self> {
+    pub fn new(
+        attribute: &str,
+        meanings: Option<&BTreeMap<String, String>>,
+        unnamed: Option<TimeZone>,
+    ) -> Result<Self> {
         let mut offsets = BTreeMap::new();
         for (name, meant) in meanings.into_iter().flatten().filter(|it| is_abbreviation(it.0)) {
             let read = || {
@@ -40,7 +48,14 @@ impl Zones {
             };
             offsets.insert(name.to_ascii_uppercase(), (!meant.is_empty()).then(read).transpose()?);
         }
-        Ok(Self { attribute: attribute.to_owned(), offsets })
+        Ok(Self { attribute: attribute.to_owned(), offsets, unnamed })
+    }
+
+    fn read_unnamed(&self, time: &str) -> Sent {
+        let Ok(time) = time.parse::<DateTime>() else { return Sent::Unreadable };
+        let Some(zone) = &self.unnamed else { return Sent::WithoutZone };
+        let date = zone.to_timestamp(time).ok().and_then(|it| Date::try_from(it.as_millisecond()).ok());
+        date.map_or(Sent::Unreadable, Sent::At)
     }
 }
 
@@ -49,16 +64,26 @@ pub enum Sent {
     At(Date),
     /// The user has said that mail with its zone gets no date.
     Waived,
+    WithoutZone,
     Unreadable,
 }
 
-/// A time without a zone is taken for UTC. It fails if all that is missing is the meaning of a zone's abbreviation.
+/// It fails if all that is missing is the meaning of a zone's abbreviation.
 pub fn parse(written: &str, zones: &Zones) -> Result<Sent> {
     // Some programs write RFC 3339 where RFC 5322 belongs.
-    if let Ok(date) = Date::parse(written.trim()) {
+    if let Ok(date) = Date::parse(written.trim())
+        && written.contains(':')
+    {
         return Ok(Sent::At(date));
     }
-    let Some((time, zone)) = time_and_zone(written) else { return Ok(Sent::Unreadable) };
+    let Some((time, zone)) = time_and_zone(written) else {
+        // The library would pass over an offset.
+        let is_bare = written.trim().get(10..).is_some_and(|time| !time.contains(['+', '-', '[']));
+        return Ok(if is_bare { zones.read_unnamed(written.trim()) } else { Sent::Unreadable });
+    };
+    if zone.trim_matches('"').is_empty() {
+        return Ok(zones.read_unnamed(&time));
+    }
     let at = |offset: &str| Date::parse(&format!("{time}{offset}")).map_or(Sent::Unreadable, Sent::At);
     let name = zone.trim_matches('"');
     if let Some(meant) = zones.offsets.get(name).cloned().or_else(|| offset(&zone).map(Some)) {

@@ -227,7 +227,7 @@ impl std::error::Error for BadRecord {}
 pub struct MailOrigin {
     /// That of its family's message.
     pub identity: Arc<Identity>,
-    /// The Date headers in its family that can't be read.
+    /// A remark on each Date header in its family that gives no date.
     pub unread_dates: Arc<[String]>,
     /// The id of its whole file as one message, if it is of the first message there.
     pub former_file: Option<DocId>,

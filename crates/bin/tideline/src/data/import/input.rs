@@ -76,7 +76,7 @@ pub struct Input {
     #[arg(long, value_name = "UNIT", value_parser = choice::<DateNumbers>, help_heading = SETTLING)]
     date_numbers: Option<DateNumbers>,
     /// The zone of times that name none, such as America/New_York or -05:00 [default: the record's
-    /// column `Time Zone`, or else UTC]
+    /// column `Time Zone`, or else UTC. Such mail gets no date]
     #[arg(long, value_name = "ZONE", value_parser = time_zone, allow_hyphen_values = true, help_heading = SETTLING)]
     time_zone: Option<TimeZone>,
     /// What stands between thousands: `comma` or `point` [default: what the column shows]

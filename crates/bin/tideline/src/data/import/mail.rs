@@ -16,10 +16,11 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde_json::json;
 use tideline_api::{
-    Attribute, DocumentBody, FilterBody, LoadRequest, Removal, SearchRequest, VersionsRequest,
+    Attribute, DocumentBody, FilterBody, HitBody, LoadRequest, Removal, SearchRequest, Vector,
+    VersionsRequest,
 };
 use tideline_files::{Fields, MailOrigin};
-use tideline_model::{AttributeKind, DocId, Snapshot, Value};
+use tideline_model::{AttributeKind, DocId, Document, Snapshot, Value};
 
 use super::purged::PurgedCopies;
 use super::recognition::{Known, Recognizer, name_and_number, names_custodian};
@@ -247,12 +248,14 @@ impl<'a> MailCheck<'a> {
         if self.remote.schema.attributes.get(name) == Some(&AttributeKind::Boolean) {
             for chunk in ids.chunks(RECORDS_A_LOOKUP) {
                 let filter = json!({"and": [{"in": {"_id": chunk}}, {"eq": {name: true}}]});
-                kept.extend(
-                    documents_passing(self.remote, filter, None, vec![name.into()])
-                        .await?
-                        .into_iter()
-                        .map(|it| it.id),
-                );
+                let marked = documents_passing(self.remote, filter, None, vec![name.into()]).await?;
+                // A document has a text to keep if it differs from a record with an empty one.
+                let empty = |hit: HitBody| {
+                    DocumentBody::new(Document { id: hit.id, ..Document::default() }, Vector::Packed)
+                };
+                let documents = marked.into_iter().map(empty).collect();
+                let request = LoadRequest { documents, dry_run: true, ..Default::default() };
+                kept.extend(self.remote.load(&request).await?.different.into_iter().map(|it| it.id));
             }
         }
         Ok(kept)

@@ -124,10 +124,8 @@ impl Survey {
         self.digest = Digest::of_fields([&self.digest.0[..], &record.document.digest().0]);
         let is_mail = record.mail_origin.is_some();
         let of_message = record.mail_origin.iter().filter(|_| record.family() == record.document.id);
-        for date in of_message.flat_map(|origin| &origin.unread_dates[..]) {
-            totals.add_undated(
-                &record.named(format!("the date {date:?} can't be read, and is only in the text")),
-            )?;
+        for remark in of_message.flat_map(|origin| &origin.unread_dates[..]) {
+            totals.add_undated(&record.named(remark.clone()))?;
         }
         let is_blank = record.document.text.trim().is_empty();
         let (number, source) = (record.number, record.source as u32);
