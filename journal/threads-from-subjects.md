@@ -1,5 +1,7 @@
 # Threads from subjects, and digests of bodies
 
+Threads are no longer made so: see [Mail depends on itself](mail-depends-on-itself.md).
+
 An import first reads the headers of all its mail. A message without reply headers gets its thread from its subject only if the import has a reply or a forward of that
 subject which lacks them too. Each message and attachment also gets a digest of its body.
 

@@ -27,7 +27,7 @@ def test_mail_that_was_removed_comes_back_only_if_that_is_asked_for(cluster, mai
     assert "1 skipped as deleted or purged" in cluster.run(*command)
     assert "1 skipped as deleted or purged" in cluster.run(*command, new_key(cluster))
     cluster.spawn(*command, new_key(cluster, filter={"not": {"eq": {"privileged": True}}})).communicate()
-    Path("lay/Inbox/Dinner.eml").write_text(MESSAGE)
+    Path("lay/Inbox/Dinner.eml").write_text(MESSAGE + "Dinner?")
     cluster.run(*command, "--bring-back", "purged" if removal == "delete" else "deleted")
     assert gone not in texts(mail) and len(texts(mail)) == 2
     cluster.run(*command, "--bring-back", f"{removal}d")

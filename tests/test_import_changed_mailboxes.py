@@ -52,6 +52,15 @@ def reviewed(cluster, mail, request):  # noqa: F811
     return review
 
 
+@pytest.fixture
+def is_numbered(request):
+    return request.node.callspec.params["reviewed"] == "numbered ids"
+
+
+#: Beside a purged id without a stem, all unknown mail is a bad record.
+ASIDE = "--rejects=rejects.jsonl"
+
+
 def check_repeat(cluster, cases, path, messages, *flags):
     for _ in range(2):
         cluster.run("import", cases.name, path, LAY, *flags)
@@ -69,23 +78,25 @@ CHANGED = {
 
 @pytest.mark.parametrize("flag", ["--repeat", "--replace"])
 @pytest.mark.parametrize("change", CHANGED)
-def test_a_message_is_known_whatever_its_neighbours(cluster, reviewed, change, flag, request):
+def test_a_message_is_known_whatever_its_neighbours(cluster, reviewed, change, flag, is_numbered):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback", end=b"")))
     content, messages = CHANGED[change]
-    needs_word = b"dinner" in content and request.node.callspec.params["reviewed"] == "numbered ids"
-    check_repeat(cluster, cases, save("Inbox.mbox", content), messages, flag, *["--new-mail"] * needs_word)
+    flags = ["--new-mail" if change == "grown" else ASIDE] * is_numbered
+    messages -= is_numbered and change == "sorted"
+    check_repeat(cluster, cases, save("Inbox.mbox", content), messages, flag, *flags)
 
 
 @pytest.mark.parametrize(
     "before, after", [(b"", b"Status: RO\n"), (b"X-Mozilla-Status: 0000\n", b"X-Mozilla-Status: 0003\n")]
 )
-def test_a_message_is_known_after_it_has_been_read(cluster, reviewed, before, after):
+def test_a_message_is_known_after_it_has_been_read(cluster, reviewed, before, after, is_numbered):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback", before)))
-    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback", after)), 2)
+    check_repeat(
+        cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback", after)), 2, *[ASIDE] * is_numbered
+    )
 
 
-def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed, request):
-    is_numbered = request.node.callspec.params["reviewed"] == "numbered ids"
+def test_a_message_is_known_whatever_its_flags_were(cluster, reviewed, is_numbered):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback", b"X-Keywords: todo\n")))
     check_repeat(
         cluster,
@@ -117,12 +128,12 @@ def test_a_purged_message_of_a_maildir_stays_out_whatever_its_flags_were(cluster
     check_repeat(cluster, cases, "Maildir", 1, "--rejects=rejects.jsonl")
 
 
-@NUMBERED
-def test_another_mailbox_is_new_after_a_purge(cluster, reviewed):
+def test_another_mailbox_is_new_after_a_purge(cluster, reviewed, is_numbered):
     save("ken/Inbox.mbox", mailbox(b"advice clawback"))
     cases = reviewed("ken")
     save("ken/Sent.mbox", mailbox(b"golf"))
-    check_repeat(cluster, cases, "ken", 2)
+    assert not is_numbered or "--new-mail" in cluster.refuse("import", cases.name, "ken", LAY)
+    check_repeat(cluster, cases, "ken", 2, *["--new-mail"] * is_numbered)
 
 
 def test_a_deleted_message_with_other_flags_holds_no_new_mail_back(cluster, mail):  # noqa: F811
@@ -150,7 +161,8 @@ def test_a_message_is_known_after_it_has_moved_within_its_maildir(cluster, revie
 def test_a_mailbox_is_known_when_its_folder_is_given(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
     save("ken/Inbox.mbox", mailbox(b"advice clawback"))
-    check_repeat(cluster, cases, "ken", 2)
+    assert "ken/Inbox.mbox#" in cluster.refuse("import", cases.name, "ken", LAY)
+    check_repeat(cluster, cases, "ken", 2, ASIDE)
 
 
 def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed, request):
@@ -178,11 +190,14 @@ def test_a_renamed_mailbox_brings_no_purged_mail_back(cluster, reviewed):
 
 
 @pytest.mark.parametrize("kept", [range(60), range(45, 60)], ids=["whole", "compacted"])
-def test_a_renamed_mailbox_adds_all_but_its_purged_mail(cluster, reviewed, kept):
+def test_a_renamed_mailbox_adds_all_but_its_purged_mail(cluster, reviewed, kept, is_numbered):
     words = [b"%d" % it for it in range(57)] + [b"advice", b"clawback", b"last"]
     cases = reviewed(save("Inbox.mbox", mailbox(b" ".join(words))))
     save("Old.mbox", mailbox(b" ".join(words[it] for it in kept)))
-    for flags in [[], ["--new-mail", "--replace"]]:
+    if is_numbered:
+        assert "--new-mail" in cluster.refuse("import", cases.name, "Old.mbox", LAY)
+        assert not texts(cases, text="clawback")
+    for flags in [[], ["--new-mail", "--replace"]] * (not is_numbered):
         assert "2 skipped as deleted or purged" in cluster.run("import", cases.name, "Old.mbox", LAY, *flags)
         assert not texts(cases, text="clawback")
         assert len(documents(cluster, cases.name)) == 2 * (59 + len(kept) - 1)
@@ -191,35 +206,37 @@ def test_a_renamed_mailbox_adds_all_but_its_purged_mail(cluster, reviewed, kept)
 
 
 @pytest.mark.parametrize("file", ["ken/cur/%s:2,S", "ken/Inbox/%s.eml"])
-def test_a_renamed_folder_brings_no_purged_mail_back(cluster, reviewed, file):
+def test_a_renamed_folder_brings_no_purged_mail_back(cluster, reviewed, file, is_numbered):
     for word in ["advice", "clawback"]:
         save(file % word, message(word.encode()))
     cases = reviewed("ken")
     os.rename("ken", "ken (copy)")
-    cluster.run("import", cases.name, "ken (copy)", LAY)
+    cluster.run("import", cases.name, "ken (copy)", LAY, *[ASIDE] * is_numbered)
     assert not texts(cases, text="clawback")
 
 
-def test_a_renamed_mailbox_brings_no_purged_attachment_back(cluster, reviewed):
+def test_a_renamed_mailbox_brings_no_purged_attachment_back(cluster, reviewed, is_numbered):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback lunch golf")))
     cluster.run("purge", cases.name, max(texts(cases, text="lunch")), "--yes")
     cases.write(delete=list(texts(cases, text="golf")))
     for _ in range(2):
-        cluster.run("import", cases.name, save("Old.mbox", mailbox(b"lunch golf")), LAY)
-        assert [id.count(".") for id in texts(cases, text="lunch")] == [0, 0]
-        assert len(texts(cases, text="golf")) == 2
+        cluster.run(
+            "import", cases.name, save("Old.mbox", mailbox(b"lunch golf")), LAY, *[ASIDE] * is_numbered
+        )
+        assert [id.count(".") for id in texts(cases, text="lunch")] == [0] * (2 - is_numbered)
+        assert len(texts(cases, text="golf")) == 2 * (not is_numbered)
 
 
-def test_a_copy_of_purged_mail_is_named_if_no_custodian_is_set(cluster, mail):  # noqa: F811
+def test_a_copy_of_purged_mail_is_named_if_it_may_be_another_custodians(cluster, mail):  # noqa: F811
     cluster.run("import", mail.name, save("lay.mbox", mailbox(b"advice clawback")), "--create")
     cluster.run("purge", mail.name, *texts(mail, text="clawback"), "--yes")
     words = ["import", mail.name, save("skilling.mbox", mailbox(b"golf clawback")), "--create"]
     assert "skilling.mbox#2: it was purged as" in cluster.refuse(*words)
-    cluster.run(*words, "--set=custodian=skilling")
+    assert "--bring-back purged" in cluster.refuse(*words, "--set=custodian=skilling", "--new-mail")
+    cluster.run(*words, "--set=custodian=skilling", "--bring-back=purged")
     assert len(texts(mail)) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_mailbox_that_was_purged_whole_stays_out_under_another_name(cluster, mail):  # noqa: F811
     cluster.run("import", mail.name, save("Inbox.mbox", mailbox(b"clawback")), "--create", LAY)
     cluster.run("purge", mail.name, *texts(mail), "--yes")
@@ -227,7 +244,6 @@ def test_a_mailbox_that_was_purged_whole_stays_out_under_another_name(cluster, m
     assert not texts(mail)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_purged_file_of_one_message_stays_out_under_another_name(cluster, mail):  # noqa: F811
     cluster.run("import", mail.name, save("a.eml", message(b"clawback")), "--create", LAY)
     cluster.run("purge", mail.name, *texts(mail), "--yes")
@@ -235,17 +251,17 @@ def test_a_purged_file_of_one_message_stays_out_under_another_name(cluster, mail
     assert not texts(mail)
 
 
-def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed):
+def test_a_purged_message_stays_out_although_an_older_document_has_its_number(cluster, reviewed, is_numbered):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
     cases.write([{"id": "M-" + digit * 24, "source": "Inbox.mbox#3", "custodian": "lay"} for digit in "01"])
-    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback")), 3)
+    check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"advice clawback")), 3, *[ASIDE] * is_numbered)
 
 
 def test_the_same_mailbox_is_new_to_another_matter(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
-    cluster.run(
-        "import", cases.name, "Inbox.mbox", LAY, "--create", "--set=matter=2", "--kind=matter=integer"
-    )
+    words = ["import", cases.name, "Inbox.mbox", LAY, "--create", "--set=matter=2", "--kind=matter=integer"]
+    assert "purged" in cluster.refuse(*words)
+    cluster.run(*words, "--bring-back=purged")
     assert len(texts(cases, filter={"eq": {"matter": 2}})) == 4
 
 
@@ -260,9 +276,7 @@ def test_another_custodians_mailbox_of_the_same_name_holds_no_copy_back(cluster,
     cluster.run("import", mail.name, save("Inbox.mbox", mailbox(b"memo")), "--create")
     save("ken/Inbox.mbox", mailbox(b"golf memo"))
     assert "--set custodian=" in cluster.refuse("import", mail.name, "ken", "--repeat")
-    for words in [b"golf", b"golf memo"]:
-        save("ken/Inbox.mbox", mailbox(words))
-        cluster.run("import", mail.name, "ken", "--repeat")
+    cluster.run("import", mail.name, "ken", "--new-mail")
     assert len(texts(mail)) == 6
 
 
@@ -276,7 +290,6 @@ def test_an_attached_message_that_was_purged_as_a_document_of_its_own_stays_out(
 
 
 @NUMBERED
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_mailbox_that_was_purged_whole_stays_out_whatever_its_flags_were(cluster, reviewed):
     save("ken/Sent.mbox", mailbox(b"advice"))
     save("ken/Inbox.mbox", mailbox(b"clawback", b"X-Keywords: todo\n"))
@@ -285,12 +298,14 @@ def test_a_mailbox_that_was_purged_whole_stays_out_whatever_its_flags_were(clust
     check_repeat(cluster, cases, "ken", 1, "--rejects=rejects.jsonl")
 
 
-def test_a_filtered_key_sets_aside_only_the_mail_that_may_have_been_purged(cluster, reviewed):
+def test_a_filtered_key_sets_aside_the_mail_that_may_have_been_purged(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
     file, key = save("Old.mbox", mailbox(b"golf advice clawback lunch")), new_key(cluster, filter=UNMARKED)
-    cluster.run("import", cases.name, file, LAY, key, "--rejects=rejects.jsonl")
-    assert texts(cases, text="golf") and not texts(cases, text="clawback")
-    assert {it["place"] for it in rejects()} == {"message Old.mbox#2", "message Old.mbox#3"}
+    cluster.run("import", cases.name, file, LAY, key, ASIDE)
+    assert not texts(cases, text="clawback") and len(rejects()) == 8
+    assert all("key without a filter" in it["reason"] for it in rejects())
+    cluster.run("import", cases.name, save("Sent.mbox", mailbox(b"golf")), LAY, key, "--new-mail")
+    assert texts(cases, text="golf")
 
 
 @pytest.mark.parametrize("flags", [[], ["--replace"]])
@@ -302,6 +317,18 @@ def test_mail_that_comes_again_keeps_a_text_that_another_tool_has_extracted(clus
     cluster.run("import", mail.name, save("ocr.csv", f"id,text\n{pdf},rig the bids\n"), "--replace")
     cluster.run("import", mail.name, "Inbox.mbox", LAY, *flags)
     assert documents(cluster, mail.name)[pdf]["text"] == "rig the bids"
+
+
+def test_a_replacement_refills_a_text_that_was_read_in_part_and_then_emptied(cluster, mail):  # noqa: F811
+    content = (
+        ENVELOPE + HEADERS + b"Content-Type: text/plain; charset=utf-8\n\nShred the ledgers \xff today\n"
+    )
+    cluster.run("import", mail.name, save("Inbox.mbox", content), "--create", LAY)
+    [id] = texts(mail, filter={"eq": {"text_missing": True}})
+    cluster.run("import", mail.name, save("overlay.csv", f"id,text\n{id},\n"), "--replace")
+    assert not texts(mail, text="ledgers")
+    cluster.run("import", mail.name, "Inbox.mbox", LAY, "--replace")
+    assert list(texts(mail, text="ledgers")) == [id]
 
 
 @pytest.mark.parametrize(
@@ -324,9 +351,10 @@ def test_the_same_mail_with_other_values_of_set_is_refused(cluster, reviewed, fi
 
 def test_mail_with_other_values_of_set_needs_to_be_called_new_only_once(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
+    save("Inbox.mbox", mailbox(b"advice"))
     for flags in [["--new-mail"], []]:
         cluster.run("import", cases.name, "Inbox.mbox", "--create", LAY, "--set=batch=feb", *flags)
-        assert len(texts(cases)) == 6
+        assert len(texts(cases)) == 4
 
 
 def test_mail_that_the_same_import_adds_meanwhile_is_not_refused(cluster, mail):  # noqa: F811
@@ -356,7 +384,6 @@ def test_purged_mail_stays_out_whatever_changes_beside_set(cluster, mail, change
     assert not texts(mail, text="clawback")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_purged_mail_stays_out_if_a_value_is_left_out_and_a_part_came_first(cluster, mail):  # noqa: F811
     words = ["import", mail.name, "Inbox.mbox", "--create", LAY, "--rejects=rejects.jsonl"]
     save("Inbox.mbox", mailbox(b"lunch clawback"))

@@ -94,9 +94,13 @@ def test_a_person_is_reduced_to_an_address_in_any_usual_form(into, heading):
     assert into.column(heading, cells) == ("keyword", ["bob@x.com"] * 4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_mail_that_is_pasted_with_its_envelope_splits_no_plain_message(into):
-    assert len(into.read("in.mbox", ENVELOPE + HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND)) == 1
+def test_mail_that_is_pasted_with_its_envelope_is_split_off_only_in_a_mailbox(into):
+    pasted = HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND
+    [whole] = into.read("in.eml", pasted).values()
+    assert "See this" in whole["text"] and "Privileged" in whole["text"]
+    # These are also the bytes of two messages.
+    texts = {it["source"]: it["text"] for it in into.read("in.mbox", ENVELOPE + pasted).values()}
+    assert "See this" in texts["in.mbox#1"] and "Privileged" in texts["in.mbox#2"]
 
 
 @pytest.mark.parametrize("start", [b"\x01\x01\x01\x01\n", b"Saved by Ann\n", b"\n", b"X-Saved: yes\n"])

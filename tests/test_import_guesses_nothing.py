@@ -9,9 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from support import TIMEOUT_S
-from test_import_loses_nothing import ENVELOPE, HEADERS, HTML, multipart
+from test_import_loses_nothing import HEADERS, HTML, multipart
 from test_import_ordinary_files import Importer, jsonl, save
-from test_load_files import dat
+from test_load_files import dat, documents
 
 
 @pytest.fixture
@@ -212,12 +212,18 @@ def test_mail_with_an_ambiguous_zone_loses_no_date_unasked(into, zone, offset, s
     assert found.get("sent") == found.get("family_date") == sent
 
 
-def test_replies_that_name_only_their_parents_share_a_thread(into):
-    parents = [(4, 3), (2, 1), (3, 2), (8, 9), (9, 8)]
-    heads = [b"Message-ID: <1@x>\n"] + [b"Message-ID: <%d@x>\nIn-Reply-To: <%d@x>\n" % it for it in parents]
-    found = into.read("in.mbox", b"".join(ENVELOPE + HEADERS + head + b"\nHello\n\n" for head in heads))
-    threads = {it["message_id"][0]: it["thread"] for it in found.values()}
-    assert {threads[it] for it in "1234"} == {"1@x"} and threads["8"] == threads["9"] != "1@x"
+@pytest.mark.parametrize(
+    "written", ["Fri, 7 Dec 2001 23:14:00", "2001-12-07T23:14:00", "Fri Dec  7 23:14:00 2001"]
+)
+def test_a_time_without_a_zone_is_not_taken_for_utc(into, written):
+    child = into.cluster.spawn(
+        "import", into.name, save("a.eml", f"Date: {written}\n\nHold it.\n"), "--create"
+    )
+    summary, remarks = child.communicate()
+    assert "dates will miss 1 message" in summary and "a.eml" in remarks and "--time-zone" in remarks
+    assert ["sent" in it for it in documents(into.cluster, into.name).values()] == [False]
+    [found] = into.read("a.eml", None, "--time-zone=America/Chicago", "--replace").values()
+    assert found["sent"] == found["family_date"] == "2001-12-08T05:14:00.000Z"
 
 
 def test_an_impossible_offset_of_a_zone_is_refused(into):

@@ -56,9 +56,8 @@ def test_a_message_that_may_hold_another_is_set_aside(cluster, cases, file, rest
     [
         multipart(b"mixed", b"\nLook:\n>" + ENVELOPE + SECOND),
         b"Content-Length: %d\n\n>" % len(b">" + ENVELOPE + SECOND) + ENVELOPE + SECOND + b"\n",
-        LIST + b"\n>" + ENVELOPE + SECOND + FOOTER,
     ],
-    ids=["parts", "length", "footer"],
+    ids=["parts", "length"],
 )
 def test_an_escaped_envelope_is_text_if_its_message_plainly_goes_on(cluster, cases, rest):
     Path("in.mbox").write_bytes(ENVELOPE + HEADERS + rest + messages([1]))
@@ -80,13 +79,36 @@ def test_a_message_in_doubt_can_be_settled_and_the_others_keep_their_ids(cluster
     assert len(texts(cases)) == 1 + count and texts(cases, text="lunch") and texts(cases, text="privileged")
 
 
+@pytest.mark.parametrize("rest", JOINED)
+@pytest.mark.parametrize("meaning, count", [("text", 1), ("envelopes", 2)])
+def test_one_flag_settles_every_doubt(cluster, cases, rest, meaning, count):
+    Path("box/in.mbox").write_bytes(2 * (ENVELOPE + HEADERS + JOINED[rest] + b"\n"))
+    cluster.run("import", cases.name, "box", "--create", "--from-lines", meaning)
+    assert len(texts(cases, filter={"eq": {"is_attachment": False}})) == 2 * count
+
+
 @pytest.mark.parametrize("subject", [b"A Note From Ken", b"News From Wal-Mart"])
-def test_the_headers_of_a_forwarded_message_are_text(cluster, cases, subject):
+def test_the_headers_of_a_forwarded_message_are_text_if_that_is_said(cluster, cases, subject):
     Path("in.mbox").write_bytes(
         ENVELOPE + HEADERS + b"\nSubject: " + subject + b"\n" + HEADERS + b"\nHello\n"
     )
-    cluster.run("import", cases.name, "in.mbox", "--create")
+    assert "--from-lines text" in cluster.refuse("import", cases.name, "in.mbox", "--create")
+    cluster.run("import", cases.name, "in.mbox", "--create", "--from-lines=text")
     assert len(texts(cases)) == 1
+
+
+def test_a_lone_message_of_a_list_may_quote_raw_mail(cluster, cases):
+    Path("box/1.txt").write_bytes(ENVELOPE + HEADERS + LIST + b"\n>" + ENVELOPE + SECOND + FOOTER)
+    cluster.run("import", cases.name, "box", "--create")
+    [text] = texts(cases).values()
+    assert (ENVELOPE + SECOND).decode().strip() in text
+
+
+def test_a_messages_own_headers_raise_no_doubt(cluster, cases):
+    own = b">" + ENVELOPE + b"Subject: A Note From Ken\n" + HEADERS + b"\nHello From Houston\nPS: Hi\n\n"
+    Path("in.mbox").write_bytes(2 * (ENVELOPE + own))
+    cluster.run("import", cases.name, "in.mbox", "--create")
+    assert len(texts(cases)) == 2
 
 
 def test_a_file_that_begins_with_its_headers_is_one_message(cluster, cases):
@@ -131,10 +153,10 @@ UNMARKED_JOINTS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 @pytest.mark.parametrize("joint", UNMARKED_JOINTS)
 def test_a_joint_that_reads_as_ordinary_mail_mixes_no_messages(cluster, cases, joint):
     Path("in.mbox").write_bytes(ENVELOPE + b"".join(UNMARKED_JOINTS[joint]))
     cluster.run("import", cases.name, "in.mbox", "--create", "--rejects=rejects.jsonl")
     mixed = [it for it in texts(cases).values() if "lunch" in it.lower() and "Privileged" in it]
     assert not mixed, "one document has words of both messages"
+    assert "--from-lines" in rejects()[0]["reason"]

@@ -188,7 +188,7 @@ def test_a_date_is_right_or_absent(imported):
         "03/04/2001 10:00": "",
     }
     mailbox = b"".join(ENVELOPE + f"Date: {it}\nSubject: {it}\n\n".encode() for it in dates)
-    found = imported("in.mbox", mailbox, "--read-as=sent:IST=")
+    found = imported("in.mbox", mailbox, "--read-as=sent:IST=", "--time-zone=UTC")
     assert {re.match("Date: (.*)", it["text"])[1]: it.get("sent", "")[:16] for it in found} == dates
 
 

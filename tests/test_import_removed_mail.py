@@ -260,15 +260,27 @@ def test_a_line_that_may_end_in_an_envelope_is_named(cluster, cases):
     [
         b"\n>" + ENVELOPE + b"Received: by x\n\nHello\n",
         b"\n> " + ENVELOPE + b"> From: counsel@firm.com\n> Subject: Advice\n",
-        b"X-Mailbox-Line: " + ENVELOPE + b"Message-ID: <2@x>\n\nHello\n",
         b"X-Note: (From ken@enron.com)\nMessage-ID: <2@x>\n\nHello\n",
-        b"\n--- Forwarded From Ken Lay on 7 Dec 2001 13:14 ---\n" + SECOND,
         b"\nIt began with:" + ENVELOPE + b"and went on.\n",
     ],
 )
 def test_an_envelope_that_is_quoted_begins_no_message(cluster, cases, rest):
     Path("in.mbox").write_bytes(ENVELOPE + HEADERS + rest)
     cluster.run("import", cases.name, "in.mbox", "--create")
+    assert len(texts(cases)) == 1
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        b"X-Mailbox-Line: " + ENVELOPE + b"Message-ID: <2@x>\n\nHello\n",
+        b"\n--- Forwarded From Ken Lay on 7 Dec 2001 13:14 ---\n" + SECOND,
+    ],
+)
+def test_an_envelope_that_may_be_quoted_begins_no_message_if_that_is_said(cluster, cases, rest):
+    Path("in.mbox").write_bytes(ENVELOPE + HEADERS + rest)
+    assert "--from-lines" in cluster.refuse("import", cases.name, "in.mbox", "--create")
+    cluster.run("import", cases.name, "in.mbox", "--create", "--from-lines=text")
     assert len(texts(cases)) == 1
 
 
@@ -281,7 +293,10 @@ def test_a_repeat_names_a_document_that_holds_two_messages_and_brings_neither_ba
     command = ["import", older.name, "in.mbox", "--create", "--repeat"]
     assert f"{first} is in the collection, and differs in text" in cluster.refuse(*command)
     purged = cluster.client().create_collection(f"{cases.name}-purged")
+    # The id that release 0.8.0 gave to the first message.
+    first = "M-c3d0826e52698668b8853a11b397ecbb"
     purged.write([{"id": first, "text": f"{text} Privileged"}])
     cluster.run("purge", purged.name, first, "--yes")
-    assert "2 skipped as deleted" in cluster.run("import", purged.name, "in.mbox", "--create", "--repeat")
+    said = cluster.run("import", purged.name, "in.mbox", "--create", "--repeat", "--rejects=rejects.jsonl")
+    assert "1 skipped as deleted or purged (see --bring-back), 1 set aside" in said
     assert not texts(purged)

@@ -1,12 +1,15 @@
-"""A thread has one name, however its messages are spread over imports."""
+"""A thread depends on its message alone, and a whole conversation is found when it is asked for."""
 
+import json
 import re
+from pathlib import Path
 
 import pytest
 
 from support import Proxy
 from test_import_again import new_key
 from test_import_ordinary_files import Importer, save
+from test_load_files import documents
 
 
 @pytest.fixture
@@ -24,64 +27,57 @@ def mailbox(ids):
     return "".join(messages)
 
 
-def read_each(into, mailboxes, *flags):
+def without_reply_headers(ids):
+    return re.sub(r"Deal\n(.*\n)In-Reply-To.*\n", r"RE: Deal\n\1", mailbox(ids))
+
+
+def read_each(into, mailboxes, *flags, content=mailbox):
     for ids in mailboxes.split():
-        found = into.read("in.mbox", mailbox(ids), f"--set=custodian={ids}", *flags)
-    return found.values()
+        found = into.read("in.mbox", content(ids), f"--set=custodian={ids}", *flags)
+    return found
 
 
+def conversation(into, id, *flags):
+    Path("out.jsonl").unlink(missing_ok=True)
+    into.cluster.run("export", into.name, "--conversation", id, "-o", "out.jsonl", *flags)
+    return frozenset(json.loads(line)["id"] for line in Path("out.jsonl").read_text().splitlines())
+
+
+def conversations(into):
+    """The first letters of the Message-IDs in each. Every message is in just one."""
+    found = documents(into.cluster, into.name)
+    groups = {conversation(into, id) for id, it in found.items() if not it["is_attachment"]}
+    assert sorted(id for group in groups for id in group) == sorted(found)
+    return sorted("".join(sorted(found[id].get("message_id", "")[:1] for id in group)) for group in groups)
+
+
+@pytest.mark.parametrize("content", [mailbox, without_reply_headers])
 @pytest.mark.parametrize("flags", [[], ["--cluster-by=custodian"]])
-@pytest.mark.parametrize("mailboxes", ["abc c", "c abc", "ab c", "d abc"])
-def test_two_custodians_copies_of_a_message_are_in_one_thread(into, mailboxes, flags):
-    assert len({it["thread"] for it in read_each(into, mailboxes, *flags)}) == 1
+def test_the_order_of_imports_changes_no_document(cluster, flags, content):
+    orders = ["a d abc c", "c abc d a", "abc a c d"]
+    imports = [Importer(cluster) for _ in orders]
+    first, *others = [read_each(*it, *flags, content=content) for it in zip(imports, orders, strict=True)]
+    assert all(it == first for it in others)
+    assert conversations(imports[0]) == ["aabccd"]
 
 
-def test_copies_stay_together_although_the_collection_has_their_thread_in_pieces(into):
-    messages = [it for it in read_each(into, "a d abcd") if not it["is_attachment"]]
-    assert len({(it["message_id"], it["thread"]) for it in messages}) == 4
+def test_a_conversation_grows_and_is_found_at_any_snapshot(into):
+    [id, *_] = early = read_each(into, "a")
+    read_each(into, "d")
+    assert conversations(into) == ["a", "d"]
+    snapshot = json.loads(into.cluster.run("search", into.name, "--json"))["snapshot"]
+    read_each(into, "bc")
+    assert conversations(into) == ["abcd"]
+    assert conversation(into, id, f"--snapshot={snapshot}") == early.keys()
+    assert "no such mail" in into.cluster.refuse("search", into.name, "--conversation=M-1")
 
 
-def test_a_replacement_joins_the_pieces_of_a_thread(into):
-    for ids, flags in [("a", []), ("d", []), ("abcd", ["--replace"])]:
-        found = into.read("in.mbox", mailbox(ids), *flags)
-    assert {it["thread"] for it in found.values()} == {"a@x"}
-
-
-def test_a_thread_gets_no_name_from_another_matter(into):
-    into.read("in.mbox", mailbox("abc"), "--set=matter=one", "--cluster-by=matter")
-    found = into.read("in.mbox", mailbox("c"), "--set=matter=two").values()
-    assert {it["thread"] for it in found if it["matter"] == "two"} == {"b@x"}
-
-
-def test_a_key_with_scopes_finds_threads_in_all_of_them(into):
-    read_each(into, "abc", "--cluster-by=custodian")
-    key = new_key(into.cluster, collections=[into.name], scopes=["abc", "c"])
-    assert {it["thread"] for it in read_each(into, "c", key)} == {"a@x"}
-
-
-def test_a_replacement_splits_no_thread(into):
-    read_each(into, "a d abcd")
-    assert (
-        len({it["thread"] for it in read_each(into, "abcd", "--replace") if it["custodian"] == "abcd"}) == 1
-    )
-
-
-def without_reply_headers(into, mailboxes):
-    for ids in mailboxes.split():
-        content = re.sub(r"Deal\n(.*\n)In-Reply-To.*\n", r"RE: Deal\n\1", mailbox(ids))
-        found = into.read("in.mbox", content, f"--set=custodian={ids}")
-    return [it for it in found.values() if not it["is_attachment"]]
-
-
-def test_replies_without_headers_share_a_thread_across_imports(into):
-    assert (
-        len({it["thread"] for it in without_reply_headers(into, "a ab c abc") if it["custodian"] != "a"}) == 1
-    )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_a_first_message_that_came_alone_is_in_the_thread_of_its_subject(into):
-    assert len({it["thread"] for it in without_reply_headers(into, "a ab")}) == 1
+def test_a_conversation_is_not_followed_through_another_matter(into):
+    into.read("in.mbox", mailbox("abcd"), "--set=matter=one", "--cluster-by=matter")
+    found = into.read("in.mbox", mailbox("ad"), "--set=matter=two")
+    id = next(id for id, it in found.items() if it["matter"] == "two")
+    key = new_key(into.cluster, role="read", collections=[into.name], scopes=["two"])
+    assert len(conversation(into, id, "--scope=two", key)) == 2
 
 
 def save_mail(file, **subjects):
@@ -92,49 +88,77 @@ def save_mail(file, **subjects):
     )
 
 
-def threads_after(into, *imports):
+def conversations_after(into, *imports):
     for number, subjects in enumerate(imports):
-        found = into.read(save_mail(f"{number}.mbox", **subjects)).values()
-    members = lambda thread: "".join(sorted(it["message_id"][0] for it in found if it["thread"] == thread))  # noqa: E731
-    return sorted(map(members, {it["thread"] for it in found}))
+        into.read(save_mail(f"{number}.mbox", **subjects))
+    return conversations(into)
 
 
-def test_a_shared_subject_neither_merges_conversations_nor_parts_replies(cluster):
+def test_a_shared_subject_joins_only_what_a_reply_without_headers_may_answer(cluster):
     replies = {"b": "RE: Lunch\nReferences: <a@x>", "y": "RE: Lunch\nReferences: <x@x>"}
-    imports = [{"z": "RE: Lunch"}, {"a": "Lunch", "x": "Lunch"}, replies]
-    assert threads_after(Importer(cluster), *imports) == ["ab", "xy", "z"]
-    imports = [{"a": "Lunch"}, {"b": "RE: Lunch"}, {"x": "Lunch", "y": replies["y"]}, {"c": "RE: Lunch"}]
-    assert any("bc" in it for it in threads_after(Importer(cluster), *imports))
+    assert conversations_after(Importer(cluster), {"a": "Lunch", "x": "Lunch"}, replies) == ["ab", "xy"]
+    odd = 'Bob\'s "Q3*" (价格) AND 1.5?'
+    imports = [{"a": odd, "x": "Bob's"}, {"b": f"RE: Fwd:  {odd.upper()}", "c": "Re:", "d": "Re:"}]
+    assert conversations_after(Importer(cluster), *imports) == ["ab", "c", "d", "x"]
 
 
-def test_replies_stay_together_if_their_subject_leads_to_no_single_thread(cluster):
-    replies = [{"c": "RE: Lunch"}, {"d": "RE: Lunch"}]
-    assert threads_after(Importer(cluster), {"a": "Lunch", "b": "Lunch"}, *replies) == ["a", "b", "cd"]
-    assert threads_after(Importer(cluster), {"a": "Hi"}, {"b": "RE: ???"}, {"c": "RE: ???"}) == ["a", "bc"]
+def test_a_first_message_that_came_alone_is_in_the_conversation_of_its_subject(into):
+    read_each(into, "a ab", content=without_reply_headers)
+    assert conversations(into) == ["aab"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_copy_gets_its_originals_thread_beside_a_reply_without_headers(into):
     lay, kean = {"a": "Deal", "c": "RE: Deal\nReferences: <a@x>"}, {"a": "Deal", "b": "RE: Deal"}
-    assert threads_after(into, lay, kean) == ["aabc"]
+    assert conversations_after(into, lay, kean) == ["aabc"]
+    found = documents(into.cluster, into.name).values()
+    assert {it["thread"] for it in found if it["message_id"] != "b@x"} == {"a@x"}
 
 
-def test_replacing_one_mailbox_of_two_splits_no_subjects_thread(into):
+def test_replies_that_name_only_their_parents_are_one_conversation(into):
+    parents = {"d": "c", "b": "a", "c": "b", "x": "y", "y": "x"}
+    replies = {id: f"About {id}\nIn-Reply-To: <{parent}@x>" for id, parent in parents.items()}
+    assert conversations_after(into, {"a": "Deal"} | replies) == ["abcd", "xy"]
+
+
+def test_a_collapse_by_thread_hides_no_unrelated_mail(into):
+    to_bob = "To: bob@y.com\nIn-Reply-To: Message from Bob <bob@y.com> of Friday"
+    subjects = {
+        "a": "Update",
+        "b": "Update",
+        "c": "RE: Update",
+        "d": f"One\n{to_bob} <1@y>",
+        "e": f"Two\n{to_bob} <2@y>",
+        "f": f"Three\n{to_bob}",
+        "g": f"Four\n{to_bob}",
+        "h": "Five\nIn-Reply-To: Your message of Friday",
+        "i": "Six\nIn-Reply-To: Your message of Friday",
+        "j": "Seven\nReferences: <>",
+        "k": "Eight\nReferences: <>",
+    }
+    into.read(save_mail("in.mbox", **subjects))
+    assert "11 of 11" in into.cluster.run("export", into.name, "--collapse=thread", "-o", "out.jsonl")
+
+
+def test_copies_without_a_message_id_share_a_thread(into):
+    found = read_each(into, "lay kean", content=lambda _: mailbox("a").replace("Message-ID", "X-Note"))
+    assert len(found) == 4 and len({it["thread"] for it in found.values()}) == 1
+
+
+def test_replacing_one_mailbox_of_two_changes_nothing(into):
     files = [save_mail("Inbox.mbox", a="Deal"), save_mail("Sent.mbox", b="RE: Deal")]
     before = into.read(files[0], None, files[1])
     assert [into.read(file, None, "--replace") for file in files] == [before, before]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_imports_that_run_at_the_same_time_give_copies_one_thread(into):
     read_each(into, "z")
     rivals = [["import", into.name, save("lay.mbox", mailbox("abc")), "--set=custodian=lay"]]
 
-    def overtake(_, request, answer):
-        if rivals and "thread" in request.get("attributes", []):
+    def overtake(path, _, answer):
+        if rivals and path.endswith("/search"):
             into.cluster.run(*rivals.pop())
         return answer
 
     with Proxy(into.cluster, overtake) as proxy:
-        found = read_each(into, "c", "--url", proxy.url)
-    assert len({it["thread"] for it in found if it.get("message_id") == "c@x"}) == 1
+        found = read_each(into, "c", "--url", proxy.url).values()
+    assert not rivals and [it["thread"] for it in found if it.get("message_id") == "c@x"] == ["b@x"] * 2

@@ -28,7 +28,7 @@ def groups(cluster, name, by, is_attachment=False):
     return sorted("".join(sorted(hit.attributes["source"][0] for hit in run)) for _, run in runs)
 
 
-def test_a_subject_makes_a_thread_only_where_there_are_no_reply_headers(cluster):
+def test_a_subject_makes_no_thread(cluster):
     subjects = [
         "Budget 2002",
         "RE: budget  2002",
@@ -43,9 +43,9 @@ def test_a_subject_makes_a_thread_only_where_there_are_no_reply_headers(cluster)
         save(name, subject)
     save("i", "Re: Caps, changed", References="<h@x>")
     cluster.run("import", "threaded", *Path().glob("*.eml"), "--create")
-    assert groups(cluster, "threaded", "thread") == ["abc", "d", "e", "f", "g", "hi"]
+    assert groups(cluster, "threaded", "thread") == [*"abcdefg", "hi"]
     said = cluster.run("export", "threaded", "--collapse=thread", "--page-size=2", "-o", "out.jsonl")
-    assert "Exported 6 of 9" in said and len(Path("out.jsonl").read_text().splitlines()) == 6
+    assert "Exported 8 of 9" in said and len(Path("out.jsonl").read_text().splitlines()) == 8
 
 
 def test_copies_share_a_digest_and_blank_bodies_do_not(cluster):
@@ -62,7 +62,7 @@ def test_copies_share_a_digest_and_blank_bodies_do_not(cluster):
 def test_mail_that_is_there_with_other_groups_counts_as_unchanged(cluster):
     save("a", "Budget")
     cluster.run("import", "regrouped", "a.eml", "--create", "--ignore=body_digest")
-    save("b", "Re: Budget")
+    save("b", "Re: Budget", References="<a@x>")
     command = ["import", "regrouped", "a.eml", "b.eml", "--repeat", "--json"]
     assert json.loads(cluster.run(*command))["unchanged"] == 1
     assert json.loads(cluster.run(*command, "--create"))["unchanged"] == 2

@@ -12,9 +12,9 @@ use anyhow::{Result, bail};
 pub use jiff::tz::TimeZone;
 pub use read::{
     AS_WRITTEN, AsExported, Backslashes, BadRecord, ContentLengths, DateNumbers, DateOrder, Doubts, Fields,
-    Form, Identity, MAIL_SURROUNDINGS, MailFile, MailOrigin, Options, Place, ProposedSchema, Provenance,
-    Reader, Source, Spelling, Texts, Thousands, UntidyCell, parquet_being_decoded, parse_boolean,
-    parse_integer, parse_time_zone, profile, read_text,
+    Form, FromLines, Identity, MAIL_SURROUNDINGS, MailFile, MailOrigin, Options, Place, ProposedSchema,
+    Provenance, Reader, Source, Spelling, Texts, Thousands, UntidyCell, bare_subject, parquet_being_decoded,
+    parse_boolean, parse_integer, parse_time_zone, profile, read_text,
 };
 pub use write::{Columns, ExportedRow, SafeCsv, Writer, Written, read_export, refuse_other_texts};
 

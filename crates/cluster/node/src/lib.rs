@@ -9,6 +9,7 @@ mod late;
 mod load;
 mod places;
 mod preconditions;
+mod purged_ids;
 mod retention;
 mod scope_chains;
 mod signer;

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use mail_parser::parsers::fields::thread::thread_name;
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
 use tideline_model::{AttributeKind, Digest};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
+use super::identity::Identity;
 use super::mail_date::{Sent, Zones};
 use super::mime::{self, Content, Part};
-use super::threads::{Replies, digest_of_words, spelt};
 use super::{Record, calendar, charset, html, mail_date, transfer};
 
 /// Each member takes over a kilobyte here, however few bytes it has in the message.
@@ -21,11 +22,14 @@ const MAX_DEPTH: usize = 100;
 /// What an encoded attached message counts for in that depth, since each one is held as a copy.
 const ENCODED_DEPTH: usize = 20;
 const MAX_QUOTED_CHARACTERS: usize = 100;
+/// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
+const MAX_THREAD_BYTES: usize = 998;
+/// With these 128 bits, no two bodies share a digest by chance.
+const DIGEST_DIGITS: usize = 32;
 
 /// The attribute that copies of a message or of an attachment share.
 pub const BODY_DIGEST: &str = "body_digest";
-/// The attributes that only group messages, or say where one lies. They depend on other messages too, so a message that
-/// has other values for them is still the same.
+/// The attributes that only group messages, or say where one lies. A message that has other values for them is still the same.
 pub const MAIL_SURROUNDINGS: [&str; 3] = ["thread", BODY_DIGEST, "source"];
 
 /// Every attribute that a member of a family can have.
@@ -53,11 +57,11 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
 /// With them comes a remark on each of their Date headers that gives no date.
 pub fn records(
     raw: &[u8],
-    id: &str,
+    identity: &Identity,
     source: &str,
-    replies: &Replies,
     zones: &Zones,
 ) -> Result<(Vec<Record>, Vec<String>)> {
+    let id = identity.id().to_string();
     let part = Part::parse(raw);
     let message = part.headers();
     ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
@@ -66,17 +70,37 @@ pub fn records(
     let shared = fields(json!({
         "family": id,
         "family_date": sent(&message, zones)?,
-        "thread": replies.thread_of(&message).as_deref().unwrap_or(id),
+        "thread": thread(&message).unwrap_or(Identity::stem_of(&id).unwrap_or(&id)),
         "source": source,
     }));
     let unread_dates = family.unread_dates;
     let mut family: Vec<Record> = family.members.into_iter().chain(family.uuencoded).collect();
     for (place, member) in family.iter_mut().enumerate() {
-        let id = if place == 0 { id.to_owned() } else { format!("{id}.{place:04}") };
+        let id = if place == 0 { id.clone() } else { format!("{id}.{place:04}") };
         member.extend(fields(json!({"id": id, "is_attachment": place > 0})));
         member.extend(shared.clone());
     }
     Ok((family, unread_dates))
+}
+
+/// The earliest message that it names, or else its own Message-ID. See journal/mail-depends-on-itself.md.
+fn thread<'a>(message: &'a Message) -> Option<&'a str> {
+    let people = ADDRESS_HEADERS.into_iter().flat_map(|name| message.header_values(name));
+    let people = BTreeSet::from_iter(parsed_addresses(people.filter_map(HeaderValue::as_address)));
+    let is_id = |id: &&str| !id.trim().is_empty() && id.len() <= MAX_THREAD_BYTES;
+    // Older programs write `Message from Bob <bob@x> of "Friday" <id@x>`, or only such words. Those name no message.
+    let names_message =
+        |id: &&str| is_id(id) && !id.contains(char::is_whitespace) && !people.contains(&id.to_lowercase());
+    let ids = |header: &'a HeaderValue| {
+        header.as_text_list().into_iter().flatten().map(AsRef::as_ref).filter(names_message)
+    };
+    let cited = ids(message.references()).next().or_else(|| ids(message.in_reply_to()).next_back());
+    cited.or(message.message_id().filter(is_id))
+}
+
+/// The subject without prefixes such as `RE:` and `Fwd:`.
+pub fn bare_subject(subject: &str) -> &str {
+    thread_name(subject)
 }
 
 pub fn is_mail(message: &Message) -> bool {
@@ -448,6 +472,17 @@ fn sent(message: &Message, zones: &Zones) -> Result<Option<String>> {
     let Some(written) = message.header_raw("Date") else { return Ok(None) };
     let Sent::At(date) = mail_date::parse(written, zones)? else { return Ok(None) };
     Ok(Some(date.to_string()))
+}
+
+/// A digest that is the same for texts which differ only in their blanks and line breaks. A blank text has none.
+fn digest_of_words(text: &str) -> Option<Digest> {
+    let words = Vec::from_iter(text.split_whitespace()).join(" ");
+    (!words.is_empty()).then(|| Digest::of(words.as_bytes()))
+}
+
+/// The digest as an attribute has it.
+fn spelt(digest: Digest) -> String {
+    digest.to_string()[..DIGEST_DIGITS].to_owned()
 }
 
 fn fields(object: Value) -> Record {

@@ -1,11 +1,12 @@
-//! Gives each message its id, and lists the other ids under which a collection may have the same copy of it.
+//! Gives each message its id, and lists the older ids under which a collection may have the same copy of it.
 //!
-//! An id is a hash of three fields: the message, the name of its file and the values of `--set`. A copy in another
-//! file or of another custodian gets another id, since who had a copy is evidence too. Whatever a mail program
-//! changes in a mailbox or a maildir is left out: a message's place, the line ends after it, and its flags.
+//! An id begins with its *stem*, a hash of the message alone. A purge leaves the id, so the stem shows any other copy
+//! to be of purged mail. The rest is a hash of the file's name and the values of `--set` too, since who had a copy is
+//! evidence. Whatever a mail program changes in a mailbox or a maildir is left out: a message's place, the line ends
+//! after it, and its flags.
 //!
-//! Stored collections also have *numbered* ids. Those are hashes of a message's exact bytes and of its whole `source`,
-//! with its number in the mailbox. They are shorter, and are only looked for.
+//! Stored collections also have ids without a stem, which are only looked for. *Whole* ids are one hash of those three
+//! fields. *Numbered* ids are of a message's exact bytes and of its `source`, with its number in the mailbox.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -16,13 +17,15 @@ use tideline_model::DocId;
 use super::mime;
 use super::transfer::lines;
 
-/// How the id of every message and attachment begins.
-const PREFIX: &str = "M-";
-/// How many hex digits an id has. With these 96 bits, the chance that any two of a billion messages get the same id
-/// is below 10^-11.
-const DIGITS: usize = 24;
-/// A message of a mailbox has more, which tells its id from a numbered one.
-const MAILBOX_DIGITS: usize = 32;
+/// The hex digits of a stem, of the hash with `--set` that follows it, and of the hash with the file's name too. Only
+/// the copies of one message must differ in the last.
+const STEM_DIGITS: usize = 16;
+const SET_DIGITS: usize = 4;
+const FILE_DIGITS: usize = 16;
+/// Those of a numbered id, and of the whole id of a message that has its file to itself.
+const OLDER_DIGITS: usize = 24;
+/// Those of the whole id of a message in a mailbox.
+const OLDER_MAILBOX_DIGITS: usize = 32;
 /// How the names of the headers begin in which mail programs note what has been done with a message.
 const BOOKKEEPING: [&str; 14] = [
     "status",
@@ -69,7 +72,8 @@ impl Hashed {
 pub struct MailFile {
     /// Its path from the folder that was given, and then from each other folder that could have been.
     pub names: Vec<String>,
-    is_in_maildir: bool,
+    /// Whether it lies in a folder named `new` or `cur`.
+    pub is_in_maildir: bool,
     constants: String,
 }
 
@@ -84,15 +88,13 @@ impl MailFile {
         }
     }
 
-    /// Its name, or that of its maildir.
-    pub fn mailbox(&self) -> String {
-        let maildir = Path::new(&self.names[0]).ancestors().nth(2).filter(|_| self.is_in_maildir);
-        maildir.map_or(self.names[0].clone(), |folder| folder.display().to_string())
+    fn digits(&self, message: &Hashed, name: &str, count: usize) -> String {
+        let digest = message.clone().and(name.as_bytes()).and(self.constants.as_bytes()).0.finalize();
+        digest.to_hex()[..count].to_owned()
     }
 
-    fn id(&self, message: &Hashed, name: &str, digits: usize) -> DocId {
-        let digest = message.clone().and(name.as_bytes()).and(self.constants.as_bytes()).0.finalize();
-        format!("{PREFIX}{}", &digest.to_hex()[..digits]).as_str().into()
+    fn older_id(&self, message: &Hashed, name: &str, count: usize) -> DocId {
+        format!("{}{}", Identity::PREFIX, self.digits(message, name, count)).into()
     }
 }
 
@@ -102,9 +104,10 @@ pub struct Identity {
     pub file: Arc<MailFile>,
     /// `None` for a message that has its file to itself.
     pub place: Option<Place>,
-    /// The message as a file of its own, and as one of a mailbox, if it can be that.
+    message: Hashed,
+    /// The message as the whole id of a file of its own has it.
     alone: Option<Hashed>,
-    among_others: Option<Hashed>,
+    has_envelope: bool,
     /// Its exact bytes, and then those that it may have had with other neighbours or flags.
     exact: Vec<Hashed>,
     /// The messages within it that stored collections have as documents of their own.
@@ -131,13 +134,17 @@ impl Place {
 }
 
 impl Identity {
+    /// How the id of every message and attachment begins.
+    pub const PREFIX: &str = "M-";
+
     pub(super) fn of_file(file: Arc<MailFile>, message: &[u8], has_envelope: bool) -> Self {
         let kept = if file.is_in_maildir { &without_bookkeeping(message) } else { message };
         Self {
             file,
             place: None,
             alone: Some(Hashed::of(kept)),
-            among_others: has_envelope.then(|| Hashed::of(&without_layout(message))),
+            message: Hashed::of(&without_layout(message)),
+            has_envelope,
             exact: with_earlier_flags(message).map(|form| Hashed::of(&form)).collect(),
             split_off: Vec::new(),
             copy: 0,
@@ -164,7 +171,8 @@ impl Identity {
             file,
             place: Some(place),
             alone: None,
-            among_others: Some(Hashed::of(&without_layout(message))),
+            message: Hashed::of(&without_layout(message)),
+            has_envelope: true,
             exact: with_earlier_flags(exact).flat_map(with_each_end).collect(),
             split_off: Vec::new(),
             copy: 0,
@@ -178,30 +186,72 @@ impl Identity {
     }
 
     pub fn id(&self) -> DocId {
-        self.ids_by(&self.file.names[0]).next().expect("a message is alone or among others")
+        self.id_by(&self.file.names[0])
     }
 
-    /// The id that its exact bytes have where they are.
-    pub(super) fn exact_id(&self) -> DocId {
+    /// The id that it has if its file has this name.
+    pub fn id_by(&self, name: &str) -> DocId {
+        let name = format!("{}#{}", self.lasting_name(name), self.copy);
+        let stem = &self.message.0.finalize().to_hex()[..STEM_DIGITS];
+        let [set, file] =
+            [("", SET_DIGITS), (&name, FILE_DIGITS)].map(|it| self.file.digits(&self.message, it.0, it.1));
+        format!("{}{stem}{set}{file}", Self::PREFIX).into()
+    }
+
+    /// Whether two ids with one stem were made with the same values of `--set`.
+    pub fn have_same_set(one: &DocId, other: &DocId) -> bool {
+        let length = Self::PREFIX.len() + STEM_DIGITS + SET_DIGITS;
+        one.as_str().get(..length) == other.as_str().get(..length)
+    }
+
+    /// The name of its mailbox, its maildir or its own file.
+    pub fn mailbox(&self) -> String {
         let name = &self.file.names[0];
-        self.file.id(&self.exact[0], &self.place.map_or(name.clone(), |place| place.source(name)), DIGITS)
+        let maildir =
+            Path::new(name).ancestors().nth(2).filter(|_| self.file.is_in_maildir && self.place.is_none());
+        maildir.map_or(name.clone(), |folder| folder.display().to_string())
     }
 
-    /// The ids that it has if its file has this name.
-    pub fn ids_by(&self, name: &str) -> impl Iterator<Item = DocId> {
+    /// The beginning of a message's id that all its copies share. An older id has none.
+    pub fn stem_of(id: &str) -> Option<&str> {
+        (count_digits(id)? == STEM_DIGITS + SET_DIGITS + FILE_DIGITS)
+            .then(|| &id[..Self::PREFIX.len() + STEM_DIGITS])
+    }
+
+    /// Whether this is a message's id that has no stem.
+    pub fn is_older(id: &str) -> bool {
+        matches!(count_digits(id), Some(OLDER_DIGITS | OLDER_MAILBOX_DIGITS))
+    }
+
+    /// The pattern for `like` that numbered ids fit.
+    pub fn numbered_pattern() -> String {
+        Self::PREFIX.to_owned() + &"?".repeat(OLDER_DIGITS)
+    }
+
+    /// A message of a maildir moves from `new` to `cur`, and has its flags in its name.
+    fn lasting_name(&self, name: &str) -> String {
+        if self.file.is_in_maildir && self.place.is_none() {
+            in_maildir(name, "new", "")
+        } else {
+            name.to_owned()
+        }
+    }
+
+    /// The whole ids that it may have got if its file had this name.
+    pub fn whole_ids(&self, name: &str) -> impl Iterator<Item = DocId> {
         let alone = self.alone.as_ref().map(|message| {
-            let name = if self.file.is_in_maildir { in_maildir(name, "new", "") } else { name.to_owned() };
+            let name = self.lasting_name(name);
             let name = if self.copy > 0 { format!("{name}#copy{}", self.copy) } else { name };
-            self.file.id(message, &name, DIGITS)
+            self.file.older_id(message, &name, OLDER_DIGITS)
         });
         let in_mailbox =
-            |message| self.file.id(message, &format!("{name}#copy{}", self.copy), MAILBOX_DIGITS);
-        alone.into_iter().chain(self.among_others.as_ref().map(in_mailbox))
+            || self.file.older_id(&self.message, &format!("{name}#copy{}", self.copy), OLDER_MAILBOX_DIGITS);
+        alone.into_iter().chain(self.has_envelope.then(in_mailbox))
     }
 
     /// The numbered ids that it may have got with this `source`.
     pub fn numbered_ids(&self, source: &str) -> Vec<DocId> {
-        self.exact.iter().map(|message| self.file.id(message, source, DIGITS)).collect()
+        self.exact.iter().map(|message| self.file.older_id(message, source, OLDER_DIGITS)).collect()
     }
 
     /// The `source` that it has if its file has this name, and those that it had with other flags.
@@ -216,11 +266,11 @@ impl Identity {
         }
         sources
     }
+}
 
-    /// Whether a mailbox's message that has this id got it from its number.
-    pub fn is_numbered(id: &DocId) -> bool {
-        id.as_str().strip_prefix(PREFIX).is_some_and(|digits| digits.len() == DIGITS)
-    }
+fn count_digits(id: &str) -> Option<usize> {
+    let digits = id.strip_prefix(Identity::PREFIX)?;
+    digits.bytes().all(|byte| byte.is_ascii_hexdigit()).then_some(digits.len())
 }
 
 pub(super) fn is_in_new_or_cur(path: &Path) -> bool {

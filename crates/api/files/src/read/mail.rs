@@ -16,9 +16,8 @@ use walkdir::WalkDir;
 use super::identity::{Identity, MailFile, Place, is_in_new_or_cur};
 use super::line_ends::with_line_feeds;
 use super::mail_date::Zones;
-use super::mailbox::{self, ContentLengths, Mailbox, Message};
+use super::mailbox::{self, ContentLengths, FromLines, Mailbox, Message};
 use super::mime::{self, Part};
-use super::threads::Replies;
 use super::{MailOrigin, Options, Record, Records, family};
 
 /// Attachments make a message far larger than the text that is taken from it.
@@ -38,15 +37,13 @@ pub struct Messages {
     /// The last of those.
     file: Arc<MailFile>,
     mailbox: Option<Mailbox>,
-    /// The id of the whole mailbox, if older versions took that for one message.
-    former_id: Option<DocId>,
+    /// That of the open mailbox as one message, if its name doesn't show it to be a mailbox.
+    whole_file: Option<Arc<Identity>>,
     /// That of the last message.
     identity: Option<Arc<Identity>>,
     /// How many further copies each message has had so far.
     copies: HashMap<DocId, u32>,
-    /// The ids of the last message that had its envelope on a line of its own, if others are joined to it.
-    joined_ids: Vec<DocId>,
-    /// Those others that have yet to be read.
+    /// The messages that are joined to the last one with an envelope on a line of its own, and have yet to be read.
     joined: VecDeque<Identified>,
     /// Their envelopes and headers as text, until they have been read.
     joined_headers: VecDeque<String>,
@@ -58,13 +55,13 @@ pub struct Messages {
     family: VecDeque<Record>,
     unread_dates: Arc<[String]>,
     constants: String,
-    replies: Arc<Replies>,
     zones: Zones,
     content_lengths: Option<ContentLengths>,
+    from_lines: Option<FromLines>,
 }
 
 impl Messages {
-    pub fn open(path: &Path, options: &Options, replies: Arc<Replies>) -> Result<Self> {
+    pub fn open(path: &Path, options: &Options) -> Result<Self> {
         let path = path.canonicalize()?;
         let (mut files, sent) = (Vec::new(), options.fields.attribute_of("sent"));
         for entry in WalkDir::new(&path).sort_by_file_name() {
@@ -76,10 +73,9 @@ impl Messages {
             files_begun: 0,
             file: Arc::default(),
             mailbox: None,
-            former_id: None,
+            whole_file: None,
             identity: None,
             copies: HashMap::new(),
-            joined_ids: Vec::new(),
             joined: VecDeque::new(),
             joined_headers: VecDeque::new(),
             is_joined: false,
@@ -89,15 +85,8 @@ impl Messages {
             constants: serde_json::to_string(&options.fields.constants)?,
             zones: Zones::new(sent, options.fields.read_as.get(sent), options.spelling.time_zone.clone())?,
             content_lengths: options.content_lengths,
-            replies,
+            from_lines: options.from_lines,
         })
-    }
-
-    /// Reads only the headers of all messages. What is wrong with any is reported once its records are read.
-    pub fn note_replies(mut self, replies: &mut Replies) {
-        while let Ok(Some(message)) = self.next_message() {
-            message.iter().for_each(|(_, bytes)| replies.observe(&Part::parse(bytes).headers()));
-        }
     }
 
     fn next_message(&mut self) -> Result<Option<Result<Identified>>> {
@@ -106,7 +95,6 @@ impl Messages {
             self.source = identity.place.expect("it is in a mailbox").source(self.file_name());
             return Ok(Some(Ok((identity, bytes))));
         }
-        self.joined_ids.clear();
         loop {
             if let Some(mailbox) = &mut self.mailbox
                 && let Some(message) = mailbox.next_message()?
@@ -114,7 +102,7 @@ impl Messages {
                 return Ok(Some(self.identify(message)));
             }
             self.mailbox = None;
-            self.former_id = None;
+            self.whole_file = None;
             let Some(path) = self.files.get(self.files_begun).cloned() else { return Ok(None) };
             self.files_begun += 1;
             self.file = Arc::new(MailFile::new(&path, &self.base, &self.constants));
@@ -135,11 +123,10 @@ impl Messages {
                  --content-lengths right if the line is its own, or --content-lengths stale if not"
             );
         }
-        if let Some(line) = message.doubtful_line {
+        if let Some((line, _)) = message.doubtful_line {
             bail!(
-                "its line {line:?} may begin another message. If it does, end it with a date such as \
-                 \"Fri Dec  7 13:14:00 2001\" and, if it follows anything in its line, put a full stop right \
-                 before it. If not, put an empty line after it"
+                "its line {line:?} may begin another message. Give --from-lines text if all such lines are their \
+                 messages' own, or --from-lines envelopes if each begins another"
             );
         }
         let identify = |piece, bytes, exact| {
@@ -154,10 +141,7 @@ impl Messages {
         }));
         let later = message.pieces().zip(1..).skip(1);
         self.joined = later.map(|(bytes, piece)| (identify(piece, bytes, bytes), bytes.to_vec())).collect();
-        if !self.joined.is_empty() {
-            self.joined_headers = message.joined_headers().collect();
-            self.joined_ids = vec![identity.id(), identity.exact_id()];
-        }
+        self.joined_headers = message.joined_headers().collect();
         message.bytes.truncate(length);
         Ok((identity, message.bytes))
     }
@@ -171,7 +155,7 @@ impl Messages {
         let is_unnamed_mailbox = begins_as_mailbox && path.extension().is_none() && !is_in_new_or_cur;
         if path.extension().is_some_and(|it| it.eq_ignore_ascii_case("mbox")) || is_unnamed_mailbox {
             ensure!(begins_as_mailbox || file.fill_buf()?.is_empty(), "a mailbox must begin with \"From \"");
-            self.mailbox = Some(Mailbox::new(file, self.content_lengths)?);
+            self.mailbox = Some(Mailbox::new(file, self.content_lengths, self.from_lines)?);
             return Ok(None);
         }
         let start = file.fill_buf()?;
@@ -183,9 +167,12 @@ impl Messages {
         let identity = self.identity_of_file(path)?;
         // A single message may also begin with "From ", so only a second message shows a mailbox.
         let is_in_maildir = is_in_new_or_cur && is_maildir(path.parent().and_then(Path::parent));
-        if begins_as_mailbox && !is_in_maildir && mailbox::has_several_messages(open_lines(path)?)? {
-            self.mailbox = Some(Mailbox::new(file, self.content_lengths)?);
-            self.former_id = identity.map(|it| it.exact_id());
+        if begins_as_mailbox
+            && !is_in_maildir
+            && mailbox::has_several_messages(open_lines(path)?, self.from_lines)?
+        {
+            self.mailbox = Some(Mailbox::new(file, self.content_lengths, self.from_lines)?);
+            self.whole_file = identity.map(Arc::new);
             return Ok(None);
         }
         let is_named_a_message = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("eml"));
@@ -222,8 +209,7 @@ impl Messages {
 
     fn read_family(&mut self, (identity, bytes): Identified) -> Result<Vec<Record>> {
         let identity = self.identity.insert(Arc::new(identity.counted(&mut self.copies)));
-        let (records, unread_dates) =
-            family::records(&bytes, identity.id().as_str(), &self.source, &self.replies, &self.zones)?;
+        let (records, unread_dates) = family::records(&bytes, identity, &self.source, &self.zones)?;
         self.unread_dates = unread_dates.into();
         Ok(records)
     }
@@ -278,15 +264,8 @@ impl Records for Messages {
     }
 
     fn mail_origin(&self) -> Option<MailOrigin> {
-        let identity = self.identity.clone()?;
-        let is_first = identity.place.is_some_and(|place| place.number == 1 && place.piece == 1);
-        Some(MailOrigin {
-            identity,
-            unread_dates: self.unread_dates.clone(),
-            former_file: self.former_id.clone().filter(|_| is_first),
-            former_source: self.former_id.as_ref().map(|_| self.file_name().to_owned()),
-            former_hosts: self.former_id.iter().chain(&self.joined_ids).cloned().collect(),
-        })
+        let (identity, unread_dates) = (self.identity.clone()?, self.unread_dates.clone());
+        Some(MailOrigin { identity, unread_dates, whole_file: self.whole_file.clone() })
     }
 
     fn place(&self) -> String {

@@ -5,8 +5,9 @@
 //! it has the form of an envelope, or if the headers after it are those of mail that was delivered. Where it may be
 //! either, the message is not read, since one document must never get the text of another.
 //!
-//! If mailboxes are put together and one lacks its last line feed, an envelope lies at the end of another line.
-//! That line may be a mere `>`, so even an escaped envelope is in doubt, unless the message plainly goes on after it.
+//! If mailboxes are put together and one lacks its last line feed, an envelope lies at the end of another line, which
+//! may be a mere `>`. So every "From " that the headers of a message follow is in doubt, unless it is plainly an
+//! envelope or the message plainly goes on after it. [`FromLines`] settles all of those.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{BufRead, Read, Result};
@@ -17,7 +18,6 @@ use serde::Deserialize;
 use super::{charset, mail_date, mime};
 
 const ENVELOPE_START: &[u8] = b"From ";
-const COLON: &[u8] = b": ";
 /// How many lines after a possible envelope are searched for headers.
 const MAX_HEADER_LINES: usize = 200;
 /// How far past a possible envelope the end that its message has announced is looked for.
@@ -28,13 +28,20 @@ const VISIBLE_HEADERS: [&str; 5] = ["from", "to", "cc", "date", "subject"];
 /// A message has each of these only once.
 const SINGLE_HEADERS: [&str; 5] = ["from", "to", "date", "subject", "message-id"];
 
-/// What a line that begins with "From " is.
+/// What a "From " is.
+#[derive(Clone, Copy)]
 enum FromLine {
     Envelope,
     Text,
     Doubtful,
-    /// It is text if something shows that the message goes on after it, and otherwise doubtful.
-    Quoted,
+}
+
+/// What the user says of each "From " that may or may not begin another message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FromLines {
+    Text,
+    Envelopes,
 }
 
 /// What the user says of a `Content-Length` that reaches past an envelope, and ends right before a later one.
@@ -66,6 +73,7 @@ pub struct Mailbox {
     /// Whether every message so far has announced its true length.
     has_lengths: bool,
     content_lengths: Option<ContentLengths>,
+    doubtful_lines: Option<FromLines>,
 }
 
 /// Its number counts every line that begins with "From ", and a numbered id is of its bytes up to the first such line.
@@ -76,8 +84,8 @@ pub struct Message {
     pub id_length: usize,
     /// Whether the file ends with it.
     pub is_last: bool,
-    /// The first of its lines that may be the envelope of another message.
-    pub doubtful_line: Option<String>,
+    /// The first of its lines that may be the envelope of another message, and where that lies in its bytes.
+    pub doubtful_line: Option<(String, usize)>,
     /// The first envelope that is its own only if its length is right.
     pub spanned_line: Option<String>,
     /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
@@ -107,7 +115,11 @@ impl Message {
 
 impl Mailbox {
     /// The first line is taken for an envelope.
-    pub fn new(lines: Box<dyn BufRead + Send>, content_lengths: Option<ContentLengths>) -> Result<Self> {
+    pub fn new(
+        lines: Box<dyn BufRead + Send>,
+        content_lengths: Option<ContentLengths>,
+        doubtful_lines: Option<FromLines>,
+    ) -> Result<Self> {
         let mut mailbox = Self {
             lines,
             next_line: Vec::new(),
@@ -116,6 +128,7 @@ impl Mailbox {
             has_dates: true,
             has_lengths: true,
             content_lengths,
+            doubtful_lines,
         };
         mailbox.read_line()?;
         mailbox.has_dates = is_dated(&mailbox.read_line()?);
@@ -123,23 +136,14 @@ impl Mailbox {
     }
 
     pub fn next_message(&mut self) -> Result<Option<Message>> {
-        if self.next_line.is_empty() {
-            return Ok(None);
-        }
-        let mut message = self.read_message()?;
-        let Message { bytes, doubtful_line, joints, .. } = &mut message;
-        // A colon may announce mail that is pasted after it, but a mailbox can end in one too.
-        if let Some(joint) = joints.iter().find(|joint| bytes[..joint.start].ends_with(COLON)) {
-            doubtful_line.get_or_insert_with(|| excerpt(&bytes[joint.clone()]));
-        }
-        Ok(Some(message))
+        (!self.next_line.is_empty()).then(|| self.read_message()).transpose()
     }
 
     fn read_message(&mut self) -> Result<Message> {
         let (number, mut own_envelopes) = (self.from_lines, Vec::new());
         let (mut bytes, mut id_length, mut doubtful_line) = (Vec::new(), None, None);
         let (mut joints, mut is_in_body) = (Vec::new(), false);
-        let (mut quoted, mut own_headers, mut body_length) = (Vec::new(), BTreeSet::new(), 0);
+        let (mut inner_doubt, mut own_headers, mut body_length) = (None, BTreeSet::new(), 0);
         // Where the headers say that the message goes on, this many lines from the last one on are known to be its own.
         let (mut own_lines, mut spanned_line) = (0_usize, None);
         while !self.next_line.is_empty() {
@@ -171,14 +175,16 @@ impl Mailbox {
                 }
             }
             let end = bytes.len() + text.len();
-            match verdicts {
+            let doubt_at = |start: usize| (excerpt(&text[start..]), end - text.len() + start);
+            let (of_line, (of_end, start)) = verdicts;
+            match (self.settled(of_line), (self.settled(of_end), start)) {
                 (FromLine::Envelope, _) if own_lines > 0 => own_envelopes.push((self.from_lines, end)),
                 _ if own_lines > 0 => {}
                 // The last line of a mailbox may itself begin with "From ", and its words must not be lost.
                 (FromLine::Envelope, (_, start)) if start > ENVELOPE_START.len() => {
                     // After a space, they may as well be the start of the next sender's name.
-                    if text[..start].ends_with(b" ") {
-                        doubtful_line.get_or_insert_with(|| excerpt(&text[start..]));
+                    if text[..start].ends_with(b" ") && self.doubtful_lines.is_none() {
+                        doubtful_line.get_or_insert_with(|| doubt_at(start));
                     }
                     bytes.extend(&text[..start]);
                     break;
@@ -189,21 +195,26 @@ impl Mailbox {
                     is_in_body = false;
                     own_headers.clear();
                 }
-                (FromLine::Text, (FromLine::Quoted, start)) => quoted.push(bytes.len() + start..end),
                 (FromLine::Text, (FromLine::Text, _)) => {}
-                _ if doubtful_line.is_some() => {}
-                (_, (_, start)) => doubtful_line = Some(excerpt(&text[start..])),
+                (FromLine::Text, (_, start)) => _ = inner_doubt.get_or_insert_with(|| doubt_at(start)),
+                (_, (_, start)) => _ = doubtful_line.get_or_insert_with(|| doubt_at(start)),
             }
             bytes.extend(text);
             body_length += length_in_body;
         }
-        drop_joints_within_parts(&bytes, &mut joints);
-        drop_joints_within_parts(&bytes, &mut quoted);
-        let unexplained = quoted.first().filter(|it| !ends_as_announced(&bytes, it.start, body_length));
-        let doubtful_line = doubtful_line.or_else(|| unexplained.map(|it| excerpt(&bytes[it.clone()])));
-        self.has_lengths = self.has_lengths && has_true_length(&mime::Part::parse(&bytes), body_length);
+        let is_as_long_as_announced = has_true_length(&mime::Part::parse(&bytes), body_length);
+        let doubtful_line = doubtful_line.or(inner_doubt.filter(|_| !is_as_long_as_announced));
+        self.has_lengths &= is_as_long_as_announced;
         let (id_length, is_last) = (id_length.unwrap_or(bytes.len()), self.next_line.is_empty());
         Ok(Message { number, id_length, is_last, bytes, doubtful_line, spanned_line, joints, own_envelopes })
+    }
+
+    fn settled(&self, verdict: FromLine) -> FromLine {
+        match (verdict, self.doubtful_lines) {
+            (FromLine::Doubtful, Some(FromLines::Text)) => FromLine::Text,
+            (FromLine::Doubtful, Some(FromLines::Envelopes)) => FromLine::Envelope,
+            _ => verdict,
+        }
     }
 
     /// How many of the next lines belong to the message that begins with `bytes`, if its headers show that it goes
@@ -311,54 +322,30 @@ impl Mailbox {
         let start = may_be_followed.then(|| windows.rposition(|it| it == ENVELOPE_START)).flatten();
         let Some(start) = start else { return Ok(TEXT) };
         let (before, end) = line.split_at(start);
-        // An envelope may be quoted, or be the value of a header such as X-Mailbox-Line.
-        let is_quoted = before.iter().all(|byte| b">| \t".contains(byte));
-        let is_header = |name: String| !is_in_body || name.contains('-') || !has_usual_form(end);
-        let is_value =
-            before.trim_ascii_end().ends_with(b":") && mime::header_name(before).is_some_and(is_header);
-        let is_like_envelope = has_usual_form(end) || is_dated(end) || is_sender_alone(end);
-        if !is_like_envelope && !is_one_word(end) && before.is_empty() {
-            return Ok(TEXT);
-        }
         let names = self.headers_at(0)?;
-        // A subject may end in any words, also a forwarded one. But then no second subject follows it.
-        let own_name = mime::header_name(before);
-        let is_repeated =
-            own_name.as_ref().is_some_and(|it| SINGLE_HEADERS.contains(&&**it) && names.contains(it));
-        let is_of_header =
-            (own_name.is_some() && !is_repeated) || before.first().is_some_and(u8::is_ascii_whitespace);
-        if !is_like_envelope && !is_one_word(end) && is_of_header && is_in_body {
-            return Ok(TEXT);
-        }
-        // Among the headers, only one that comes twice gives another message away.
+        // Among the headers, only an envelope's form or a header that comes twice gives another message away. Some
+        // servers leave an escaped envelope there.
         let is_past_headers = is_in_body || names.iter().any(|name| own_headers.contains(name));
-        if !is_past_headers && (is_quoted || is_value || !has_usual_form(end)) {
+        let is_among_own = !is_past_headers && (before.is_empty() || !has_usual_form(end));
+        // "From : Ken" is itself a header.
+        if is_among_own || mime::header_name(end).is_some() {
             return Ok(TEXT);
         }
         let count = |wanted: &[&str]| wanted.iter().filter(|name| names.iter().any(|it| it == *name)).count();
-        let is_delivered = count(&DELIVERY_HEADERS) > 0;
-        let is_glued = !before.ends_with(b" ");
         let has_author = count(&["from", "message-id"]) > 0 || count(&VISIBLE_HEADERS) > 1;
-        let may_be_mail = has_author || (is_delivered && is_glued);
-        // Whether it lies within a part, and so is text, shows only at the end of the message.
-        let is_announced = is_in_body && before.ends_with(COLON);
-        let quote = if is_in_body { FromLine::Quoted } else { FromLine::Doubtful };
-        Ok(match has_usual_form(end) {
-            _ if has_author && (is_quoted || is_value) => (quote, start),
-            _ if has_author
-                && !is_like_envelope
-                && (is_glued || is_delivered || is_announced || is_repeated) =>
-            {
-                (quote, start)
-            }
-            _ if is_quoted || is_value || !is_like_envelope || !may_be_mail => TEXT,
-            is_usual if is_announced && (is_usual || is_delivered) => (FromLine::Envelope, start),
-            true if is_glued || is_delivered => (FromLine::Envelope, start),
-            false if is_glued && is_delivered => (FromLine::Envelope, start),
-            true => (FromLine::Doubtful, start),
-            false if is_glued || is_delivered => (FromLine::Doubtful, start),
-            false if is_announced || has_address(end) => (quote, start),
-            _ => TEXT,
+        let (is_delivered, is_glued) = (count(&DELIVERY_HEADERS) > 0, !before.ends_with(b" "));
+        // An envelope may be quoted, pasted after a colon, or the value of a header such as X-Mailbox-Line.
+        let is_announced = before.iter().all(|byte| b">| \t".contains(byte))
+            || before.ends_with(b": ")
+            || (before.ends_with(b":") && mime::header_name(before).is_some_and(|it| it.contains('-')));
+        let is_plain = match has_usual_form(end) {
+            true => (is_glued && is_delivered) || (has_author && (is_glued || is_delivered)),
+            false => is_glued && is_delivered && (is_dated(end) || is_sender_alone(end)),
+        };
+        Ok(match is_plain && !is_announced {
+            true => (FromLine::Envelope, start),
+            false if has_author => (FromLine::Doubtful, start),
+            false => TEXT,
         })
     }
 
@@ -384,30 +371,22 @@ impl Mailbox {
 }
 
 /// Whether a file that begins with an envelope has more than one message, or may have.
-pub fn has_several_messages(lines: Box<dyn BufRead + Send>) -> Result<bool> {
-    let first = Mailbox::new(lines, None)?.next_message()?;
-    Ok(first.is_some_and(|first| {
-        !first.is_last || !first.joints.is_empty() || first.doubtful_line.or(first.spanned_line).is_some()
+pub fn has_several_messages(
+    lines: Box<dyn BufRead + Send>,
+    doubtful_lines: Option<FromLines>,
+) -> Result<bool> {
+    let first = Mailbox::new(lines, None, doubtful_lines)?.next_message()?;
+    Ok(first.is_some_and(|Message { bytes, is_last, joints, doubtful_line, spanned_line, .. }| {
+        let is_in_doubt = doubtful_line.is_some_and(|(_, place)| !ends_in_its_footer(&bytes, place));
+        !is_last || !joints.is_empty() || is_in_doubt || spanned_line.is_some()
     }))
 }
 
 /// Whether another message plainly begins within a file that has no envelope at its start.
 pub fn has_later_envelope(lines: Box<dyn BufRead + Send>) -> Result<bool> {
-    let first =
-        Mailbox::new(Box::new(b"From - Thu Jan  1 00:00:00 1970\n".chain(lines)), None)?.next_message()?;
+    let first = Mailbox::new(Box::new(b"From - Thu Jan  1 00:00:00 1970\n".chain(lines)), None, None)?
+        .next_message()?;
     Ok(first.is_some_and(|first| !first.is_last || first.spanned_line.is_some()))
-}
-
-/// An envelope before the line that closes the message's parts has been pasted into one of those. A split there
-/// would cut the later attachments off.
-fn drop_joints_within_parts(bytes: &[u8], joints: &mut Vec<Range<usize>>) {
-    let Some(first) = joints.first() else { return };
-    let Some(end) = mime::Part::parse(&bytes[..first.start]).missing_end() else { return };
-    let line = format!("\n{end}");
-    let place = bytes.windows(line.len()).position(|it| it == line.as_bytes());
-    // Some programs give every message the same boundary, so the line may close the parts of a later one.
-    let place = place.filter(|&place| !bytes.get(first.end..place).is_some_and(|it| opens_parts(it, &end)));
-    joints.retain(|joint| place.is_none_or(|place| joint.start > place));
 }
 
 /// Whether the bytes name the boundary of which `end` is the closing line.
@@ -421,18 +400,17 @@ fn opens_parts(bytes: &[u8], end: &str) -> bool {
     boundaries.any(|boundary| format!("--{}--", boundary.trim()) == end)
 }
 
-/// Whether the bytes end where the headers at their start say, which shows that the envelope at `place` is text.
-/// Those may give the length of the body, or name a mailing list whose footer is the last line.
-fn ends_as_announced(bytes: &[u8], place: usize, body_length: usize) -> bool {
+/// Whether the headers before `place` name a mailing list whose footer is the last line. A file that nothing else shows
+/// to be a mailbox is then one message.
+fn ends_in_its_footer(bytes: &[u8], place: usize) -> bool {
     let part = mime::Part::parse(&bytes[..place]);
     let headers = part.headers();
-    let has_length = has_true_length(&part, body_length);
     let rest = String::from_utf8_lossy(&bytes[place..]);
     let footer = rest.trim_end().lines().next_back().filter(|line| line.starts_with("http"));
     let list = footer.and_then(|line| line.rfind("/listinfo/").map(|start| format!("{}>", &line[start..])));
     let own_list = headers.header_raw("List-Subscribe").unwrap_or_default();
     // A later message from the same list would name it too.
-    has_length || list.is_some_and(|list| own_list.contains(&list) && !rest.contains(&list))
+    list.is_some_and(|list| own_list.contains(&list) && !rest.contains(&list))
 }
 
 /// The blank line before the next envelope isn't counted.
@@ -446,10 +424,6 @@ fn announced_length(part: &mime::Part) -> Option<usize> {
 
 fn is_one_word(line: &[u8]) -> bool {
     !line[ENVELOPE_START.len()..].trim_ascii().contains(&b' ') && !line.contains(&b':')
-}
-
-fn has_address(line: &[u8]) -> bool {
-    line.split(|&byte| byte == b' ').nth(1).is_some_and(|it| it.contains(&b'@'))
 }
 
 fn excerpt(line: &[u8]) -> String {

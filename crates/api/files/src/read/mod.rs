@@ -26,7 +26,6 @@ mod profile;
 mod table;
 mod text;
 mod text_files;
-mod threads;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -41,17 +40,17 @@ pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
 pub use exports::Provenance;
-pub use family::MAIL_SURROUNDINGS;
+pub use family::{MAIL_SURROUNDINGS, bare_subject};
 pub use fields::{AsExported, Doubts, Fields, UntidyCell};
 pub use identity::{Identity, MailFile, Place};
-pub use mailbox::ContentLengths;
+pub use mailbox::{ContentLengths, FromLines};
 pub use profile::{ProposedSchema, profile};
 use serde::Serialize;
 pub use table::Form;
 pub use text::read_text;
 pub use text_files::Texts;
 use tideline_api::MAX_BODY_BYTES;
-use tideline_model::{AttributeKind, DocId, Document, Metric, Schema};
+use tideline_model::{AttributeKind, Document, Metric, Schema};
 
 use self::cells::Ambiguous;
 use self::family::BODY_DIGEST;
@@ -147,8 +146,6 @@ pub struct Source {
     spellings: BTreeMap<String, Spelling>,
     /// Whether at least half of its texts look like the paths of files.
     has_mostly_paths: bool,
-    /// The replies among the mail of all sources.
-    replies: Arc<threads::Replies>,
 }
 
 impl Source {
@@ -169,7 +166,6 @@ impl Source {
             provenance: Provenance::Unknown,
             spellings: BTreeMap::new(),
             has_mostly_paths: false,
-            replies: Arc::default(),
         };
         Ok(files.into_iter().map(source).collect())
     }
@@ -197,6 +193,7 @@ pub struct Options {
     /// Likewise for the text files that a load file names.
     pub text_encoding: Option<String>,
     pub content_lengths: Option<ContentLengths>,
+    pub from_lines: Option<FromLines>,
     /// For a DAT or CSV file that has no header: the names of its columns.
     pub columns: Vec<String>,
     /// The folder that the paths of text files start from, if not the load file's.
@@ -229,12 +226,8 @@ pub struct MailOrigin {
     pub identity: Arc<Identity>,
     /// A remark on each Date header in its family that gives no date.
     pub unread_dates: Arc<[String]>,
-    /// The id of its whole file as one message, if it is of the first message there.
-    pub former_file: Option<DocId>,
-    /// The `source` that its file had if that was once taken for one message.
-    pub former_source: Option<String>,
-    /// The ids of the documents in which older versions put its text together with that of other messages.
-    pub former_hosts: Vec<DocId>,
+    /// That of its mailbox as one message, if the file's name doesn't show it to be a mailbox.
+    pub whole_file: Option<Arc<Identity>>,
 }
 
 /// The documents of one source, each known to fit the collection.
@@ -484,7 +477,7 @@ fn open_records(
     let fields = options.fields.clone();
     let (records, fields): (Box<dyn Records>, _) = match format {
         Format::Mail => {
-            let messages = mail::Messages::open(path, options, source.replies.clone())?;
+            let messages = mail::Messages::open(path, options)?;
             return Ok((Box::new(messages), fields));
         }
         Format::Csv | Format::Dat => {

@@ -3,6 +3,7 @@
 mod batch;
 mod collection;
 mod condition;
+mod conversation;
 mod disclose;
 mod explain;
 mod export;
@@ -22,7 +23,7 @@ use tideline_api::{
     VersionsRequest, VersionsResponse,
 };
 use tideline_client::{CollectionBody, Failover};
-use tideline_model::{DocId, Document, ErrorCode, Schema, Snapshot, vocabulary};
+use tideline_model::{DocId, ErrorCode, Schema, Snapshot, vocabulary};
 
 use crate::connection::ConnectionArguments;
 
@@ -106,11 +107,8 @@ impl Remote {
         self.nodes.with_retries(|node| async move { node.load(&self.name, request).await }).await
     }
 
-    async fn document(&self, id: &DocId, at: Option<Snapshot>) -> tideline_client::Result<Option<Document>> {
-        match self.nodes.with_retries(|node| async move { node.document(&self.name, id, at).await }).await {
-            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(None),
-            found => found.map(Some),
-        }
+    async fn versions(&self, request: &VersionsRequest) -> tideline_client::Result<VersionsResponse> {
+        self.nodes.with_retries(|node| async move { node.versions(&self.name, request).await }).await
     }
 
     /// The versions of those documents that have been deleted or replaced since a snapshot, in lists that each
@@ -123,12 +121,8 @@ impl Remote {
         let mut lists = Vec::new();
         let mut groups = Vec::from_iter(ids.chunks(VersionsRequest::MAX_IDS));
         while let Some(ids) = groups.pop() {
-            let request = &VersionsRequest { ids: ids.to_vec(), since, deleted: None };
-            match self
-                .nodes
-                .with_retries(|node| async move { node.versions(&self.name, request).await })
-                .await
-            {
+            let request = &VersionsRequest { ids: ids.to_vec(), since, ..Default::default() };
+            match self.versions(request).await {
                 Err(failure) if failure.code() == Some(ErrorCode::NotFound) => return Ok(None),
                 Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && ids.len() > 1 => {
                     groups.extend(ids.chunks(ids.len().div_ceil(2)));

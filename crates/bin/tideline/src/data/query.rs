@@ -12,6 +12,7 @@ use tideline_model::{
 };
 
 use super::condition::{Condition, all_of, attribute, refuse_contradiction};
+use super::conversation::conversation_of;
 use super::families::Families;
 use super::values::{Absent, Values};
 use super::{Remote, term_list};
@@ -50,6 +51,9 @@ pub struct FilterArguments {
     /// Only documents that were added or replaced after this snapshot. Tags don't count
     #[arg(long, value_name = "SNAPSHOT", value_parser = clap::value_parser!(i64).range(0..))]
     new_since: Option<i64>,
+    /// Only the conversation of this imported message: all mail that reply headers lead to, or subjects where those are missing
+    #[arg(long, value_name = "ID")]
+    conversation: Option<String>,
     /// Any filter, in the API's JSON
     #[arg(long, value_name = "JSON", value_parser = json::<FilterBody>)]
     filter: Option<FilterBody>,
@@ -140,6 +144,9 @@ impl FilterArguments {
             parts.push(condition.filter()?);
         }
         parts.extend(self.filter);
+        if let Some(id) = &self.conversation {
+            parts.push(conversation_of(id, values).await.with_context(|| format!("--conversation {id}"))?);
+        }
         if let Some((sentence, gte)) = self.similar.zip(self.at_least) {
             let vector = values.remote.embed(vec![sentence], TextRole::Query).await?.pop();
             parts.push(FilterBody::Similar(SimilarBody { vector, sentence: None, gte }));

@@ -5,7 +5,6 @@ mod kind;
 mod spelling;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tideline_model::{AttributeKind, Schema};
@@ -14,9 +13,7 @@ use self::kind::KindEvidence;
 use self::spelling::SpellingEvidence;
 use super::cells::addresses::AS_WRITTEN;
 use super::fields::{Raw, Untyped};
-use super::mail::Messages;
 use super::text_files::looks_like_path;
-use super::threads::Replies;
 use super::{Options, Provenance, Reader, Source, family};
 use crate::Format;
 use crate::load_file::TEXT_PATH;
@@ -61,7 +58,6 @@ pub fn profile(
             source.spellings.insert(name, spelling);
         }
     }
-    note_replies(sources, options)?;
     for (name, &kind) in &options.kinds {
         ensure!(
             known.attributes.get(name).is_none_or(|&it| it == kind),
@@ -81,17 +77,6 @@ pub fn profile(
     }
     proposal.attributes.retain(|name, _| !known.attributes.contains_key(name));
     Ok(proposal)
-}
-
-fn note_replies(sources: &mut [Source], options: &Options) -> Result<()> {
-    let mut replies = Replies::default();
-    for source in sources.iter().filter(|source| source.is_mail()) {
-        Messages::open(&source.path, options, Arc::default())?.note_replies(&mut replies);
-    }
-    replies.follow_parents();
-    let replies = Arc::new(replies);
-    sources.iter_mut().for_each(|source| source.replies = replies.clone());
-    Ok(())
 }
 
 /// Also says whether commas part the source's fields.

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tideline_files::{
-    Backslashes, ContentLengths, DateNumbers, DateOrder, Fields, Form, Options, Provenance, Source, Spelling,
-    Texts, Thousands, TimeZone, parse_time_zone,
+    Backslashes, ContentLengths, DateNumbers, DateOrder, Fields, Form, FromLines, Options, Provenance,
+    Source, Spelling, Texts, Thousands, TimeZone, parse_time_zone,
 };
 use tideline_model::AttributeKind;
 
@@ -104,6 +104,9 @@ pub struct Input {
     /// Whether a Content-Length that reaches past a mailbox's next "From " line is `right` or `stale`
     #[arg(long, value_name = "STATE", value_parser = choice::<ContentLengths>, help_heading = SETTLING)]
     content_lengths: Option<ContentLengths>,
+    /// Whether each "From " that may or may not begin another message is `text`, or they are `envelopes` and do
+    #[arg(long, value_name = "KIND", value_parser = choice::<FromLines>, help_heading = SETTLING)]
+    from_lines: Option<FromLines>,
     /// What stands between the fields of a table, such as `|` or `tab` [default: what its header has]
     #[arg(long, value_name = "CHARACTER", value_parser = character, help_heading = SETTLING)]
     separator: Option<char>,
@@ -182,6 +185,7 @@ impl Input {
             encoding: self.encoding.clone(),
             text_encoding: self.text_encoding.clone(),
             content_lengths: self.content_lengths,
+            from_lines: self.from_lines,
             columns: self.columns.clone(),
             text_root: self.text_root.clone(),
             has_no_text: self.no_text,

@@ -3,22 +3,21 @@
 //! The node skips a record whose id it has or had. So an import can be interrupted, repeated or run twice at once,
 //! and changes no document unless it is told to. See journal/import-only-inserts.md.
 
+mod copies;
 mod edits;
 mod history;
 mod input;
 mod mail;
+mod older_mail;
 mod progress;
 mod purged;
-mod recognition;
 mod records;
 mod rejects;
-mod relabelled;
 pub mod salvage;
 mod schema;
 mod send;
 mod standing;
 mod survey;
-mod threads;
 mod totals;
 
 use std::io::Write as _;
@@ -31,9 +30,8 @@ use tideline_model::Digest;
 
 use self::history::History;
 use self::input::Input;
-use self::mail::MailCheck;
+use self::mail::{MailCheck, names_custodian};
 use self::progress::{Job, Progress};
-use self::recognition::names_custodian;
 use self::records::Records;
 use self::rejects::Rejects;
 use self::send::Sender;
@@ -66,9 +64,9 @@ pub struct Arguments {
     /// it lacks
     #[arg(long)]
     repeat: bool,
-    // Gains: a mailbox with numbered ids can grow after a purge; there is nothing to measure. Off because a purged
-    // message with other flags looks new. Give it once you have checked the messages that a refusal names. See
-    // journal/bugs/import-and-export/bug-purged-mail-with-other-flags.md.
+    // Gains: mail can be added that the collection can't be shown to lack; there is nothing to measure. Off because it
+    // may be purged mail, or a copy without its tags. Give it once you have checked the messages that a refusal
+    // names. See journal/mail-depends-on-itself.md.
     /// The messages that the collection may have or have had under another id, as an error says, are new
     #[arg(long)]
     new_mail: bool,

@@ -36,7 +36,7 @@ pub struct Record {
 pub struct Held {
     pub id: DocId,
     /// The attribute `source` and its value, if the id was made from the number in that. The document keeps it, since
-    /// it shows later imports which numbers are taken.
+    /// later imports find the id by it.
     pub source: Option<(String, String)>,
 }
 
@@ -50,6 +50,10 @@ impl Record {
     /// The id of the message that a record of mail is, or is attached to.
     pub fn family(&self) -> DocId {
         family_of(&self.document.id).into()
+    }
+
+    pub fn origin(&self) -> &MailOrigin {
+        self.mail_origin.as_ref().expect("it is asked only of mail")
     }
 
     /// Gives a record of mail the id, and the attributes, that it has if its message is held so.

@@ -14,7 +14,6 @@ use super::Arguments;
 use super::edits::Edits;
 use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Verdict};
 use super::records::{Held, Record, Records};
-use super::threads::Threads;
 use super::totals::Totals;
 use crate::data::Remote;
 
@@ -31,7 +30,6 @@ pub struct Survey {
     held_ids: HashMap<DocId, Held>,
     /// The ids of mail that lacks some of its words, as its document did. Another tool may have supplied those since.
     kept_texts: HashSet<DocId>,
-    threads: Threads,
     edits: Edits,
 }
 
@@ -60,7 +58,6 @@ impl Survey {
             of_other_scopes: HashSet::new(),
             held_ids: HashMap::new(),
             kept_texts: HashSet::new(),
-            threads: Threads::new(&records.options.fields),
             edits: Edits::new(arguments.check, arguments.replace),
         };
         while let Some(record) = records.next()? {
@@ -95,20 +92,13 @@ impl Survey {
             }
             survey.add(&record, scope, sources, totals)?;
             survey.edits.add(sources[record.source].provenance, &mut record, remote).await?;
-            if let Some((mail, remote)) = mail.as_mut().zip(remote).filter(|_| record.mail_origin.is_some()) {
-                survey.threads.observe(&record, remote);
+            if let Some(mail) = mail.as_mut().filter(|_| record.mail_origin.is_some()) {
                 survey.hold_back(mail.add(record).await?, totals)?;
             }
         }
         survey.edits.judge_waiting(remote).await?;
-        if let Some((mail, remote)) = mail.zip(remote) {
+        if let Some(mail) = mail {
             survey.hold_back(mail.finish().await?, totals)?;
-            let held_ids = HashSet::<&DocId>::from_iter(survey.held_ids.values().map(|held| &held.id));
-            let is_of_input = |id: &DocId| held_ids.contains(id) || survey.last.contains_key(&short_hash(id));
-            survey.threads.look_up(remote, |id| !(arguments.replace && is_of_input(id))).await?;
-            if arguments.replace {
-                survey.threads.keep_whole();
-            }
         }
         totals.without_text = survey.last.values().filter(|last| last.is_blank).count() as u64;
         Ok(survey)
@@ -176,9 +166,6 @@ impl Survey {
     /// is the own id of another record.
     pub fn complete(&mut self, record: &mut Record) {
         self.edits.tidy(record);
-        if record.mail_origin.is_some() {
-            self.threads.rename(record);
-        }
         let held = record.mail_origin.as_ref().and_then(|_| self.held_ids.get(&record.family()));
         if let Some(held) = held.filter(|held| !self.last.contains_key(&short_hash(&held.id))) {
             record.move_to_family(held);

@@ -1,0 +1,107 @@
+//! Finds the conversation of an imported message, among the documents of one snapshot.
+//!
+//! A message's `thread` is the earliest message that it names, which may be only its parent. So a conversation is all
+//! that `thread` and `message_id` lead to. Some programs leave reply headers out. A reply that names no message is
+//! taken to answer every message of its subject that names none.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tideline_api::{Attribute, FilterBody, HitBody, SearchRequest};
+use tideline_files::{Identity, bare_subject};
+
+use super::values::Values;
+
+const ATTRIBUTES: [&str; 4] = ["thread", "message_id", "subject", "is_attachment"];
+const HITS_A_PAGE: u32 = 5000;
+
+struct Message {
+    thread: String,
+    message_id: Option<String>,
+    subject: String,
+}
+
+/// The filter for the conversation of this document, with all attachments.
+pub async fn conversation_of(id: &str, values: &Values<'_>) -> Result<FilterBody> {
+    for name in ATTRIBUTES {
+        ensure!(values.remote.schema.attributes.contains_key(name), "the collection has no attribute {name}");
+    }
+    let first = find(json!({"eq": {"_id": id}}), values).await?.pop().context("there is no such mail")?;
+    let (mut threads, mut subjects) = (BTreeSet::new(), BTreeSet::new());
+    let mut next = BTreeSet::from([first.thread]);
+    while !next.is_empty() {
+        let is_linked = json!({"or": [{"in": {"thread": next}}, {"in": {"message_id": next}}]});
+        let mut found = find_messages(is_linked, values).await?;
+        threads.append(&mut next);
+        let unlinked = found.iter().filter(|it| it.names_none()).map(Message::topic);
+        for topic in Vec::from_iter(unlinked.filter(|it| subjects.insert(it.clone()))) {
+            found.extend(linked_by_subject(&topic, values).await?);
+        }
+        let ids = found.into_iter().flat_map(|it| it.message_id.into_iter().chain([it.thread]));
+        next.extend(ids.filter(|id| !threads.contains(id)));
+    }
+    Ok(serde_json::from_value(json!({"in": {"thread": threads}}))?)
+}
+
+/// The messages with this topic that name no other, if one of them is a reply or a forward.
+async fn linked_by_subject(topic: &str, values: &Values<'_>) -> Result<Vec<Message>> {
+    if !topic.contains(char::is_alphanumeric) {
+        return Ok(Vec::new());
+    }
+    let words = topic.split(|it: char| (it.is_ascii() && !it.is_alphanumeric()) || "“”„".contains(it));
+    let words = words.filter(|it| it.contains(char::is_alphanumeric));
+    let all = Vec::from_iter(words.map(|it| json!({"match": format!("subject:\"{it}\"")})));
+    let mut found = find_messages(json!({"and": all}), values).await?;
+    found.retain(|it| it.names_none() && it.topic() == topic);
+    let has_reply = found.iter().any(|it| bare_subject(&it.subject) != it.subject.trim());
+    Ok(if has_reply { found } else { Vec::new() })
+}
+
+/// An attached message has the thread of the one that carries it, so it is left out.
+async fn find_messages(filter: serde_json::Value, values: &Values<'_>) -> Result<Vec<Message>> {
+    find(json!({"and": [filter, {"eq": {"is_attachment": false}}]}), values).await
+}
+
+async fn find(filter: serde_json::Value, values: &Values<'_>) -> Result<Vec<Message>> {
+    let mut request = SearchRequest {
+        filter: Some(serde_json::from_value(filter)?),
+        scope: values.scope.clone(),
+        snapshot: values.snapshot,
+        attributes: Some(ATTRIBUTES.map(str::to_owned).into()),
+        k: Some(HITS_A_PAGE),
+        ..Default::default()
+    };
+    let mut found = Vec::new();
+    loop {
+        let page = values.remote.search(&request).await?;
+        found.extend(page.hits.iter().filter_map(Message::of));
+        let Some(last) = page.hits.get(HITS_A_PAGE as usize - 1) else { return Ok(found) };
+        (request.snapshot, request.after) = (Some(page.snapshot), Some(last.after()));
+    }
+}
+
+impl Message {
+    fn of(hit: &HitBody) -> Option<Self> {
+        let value = |name| match hit.attributes.as_ref()?.get(name)? {
+            Attribute::Keyword(value) => Some(value.clone()),
+            _ => None,
+        };
+        let subject = value("subject").unwrap_or_default();
+        Some(Self { thread: value("thread")?, message_id: value("message_id"), subject })
+    }
+
+    /// Release 0.8.0 named the threads of such replies after their subjects.
+    fn names_none(&self) -> bool {
+        self.thread.starts_with("subject-")
+            || self
+                .message_id
+                .as_ref()
+                .map_or(self.thread.starts_with(Identity::PREFIX), |id| *id == self.thread)
+    }
+
+    /// The subject without its prefixes, its case and its layout.
+    fn topic(&self) -> String {
+        Vec::from_iter(bare_subject(&self.subject).split_whitespace()).join(" ").to_lowercase()
+    }
+}

@@ -1,0 +1,53 @@
+# A message's fields depend on that message alone
+
+An import no longer asks the collection or the other messages what a new document should hold. An id begins with a hash of the message, so a purge shows in every copy.
+A conversation is worked out when it is asked for, and one flag settles every `From ` that may begin another message.
+
+## The problem
+
+Release 0.8.0 had five open bugs in mail, after three rounds of special cases. Threads differed with the order of imports, and two imports at once parted copies.
+Purged mail came back under another file name or `--set`, although the import tried up to 100 former names and 300 numbers. Unrelated mail with one subject became
+one thread, which `collapse` then hid. Some joints of two mailboxes were read as one message.
+
+## Purged copies
+
+| option | result |
+|---|---|
+| Try more names | A purge leaves no name. A mailbox that was purged whole can't be found by any number of tries. |
+| An id of the message alone | Two custodians' copies would be one document. |
+| Number the copies of a message | The ids would depend on the order of imports. |
+| Ask the node for each batch's stems | The shards keep purges by id and not by prefix, so each batch would read all of them. |
+| **A stem in the id, and one list of the purged ids for each import** | Chosen. `versions` lists them in pages of 50,000. |
+
+The first build had 16 digits of stem and 12 for the copy, and made every purged copy a bad record. That refused a renamed mailbox of the same custodian, which 0.8.0 had taken,
+leaving out its purged mail. Four more digits, a hash with `--set`, tell that case from another custodian's copy. The file then needs 16 of its own: with 10, a million messages of
+100 copies each would have a collision once in 200 collections.
+
+The costs: ids show which documents are copies, also withheld and purged ones. A purged id of an earlier release has no stem, so beside one all unknown mail needs `--new-mail`.
+A key with a filter may not list purged ids, since a purged document can't be tried against its filter. Any answer that depended on the data would let it find them by bisection.
+
+Mail that is given by another of its folders used to keep its id if a custodian was set. That merged `Inbox` with `old/Inbox` in one order of imports and not in the other, so it is now refused.
+
+## Threads
+
+| option | result |
+|---|---|
+| Store all cited ids, and have `related` follow them to their closure | It needs rounds in the protocol, the reference and `verify`. Not built. |
+| Store a digest of the subject, for `--families` | Any `keyword` can be collapsed, and that hides unrelated mail again. |
+| **Store the earliest id that a message names, and follow the links in the client** | Chosen. `--conversation` ends in a plain filter on `thread`, so receipts need nothing new. It needs no new attribute, and works on stored collections. |
+
+The tutorial's 6,046 messages have 4,788 threads where they had 4,267. One of the old ones was `claw@kanga.nu`, with 23 messages: an address in `In-Reply-To: Message from X <address>` had been taken for an id.
+The last id of that header now counts, unless it is one of the message's own addresses. A link that only the middle of `References` shows is not followed, as before.
+
+## Joints
+
+[An earlier try](bugs/import-and-export/bug-b-joint-reads-as-ordinary-mail.md) at doubting every `From ` before headers failed because each message had to be edited by hand. With `--from-lines` that cost is gone.
+Of the tutorial's 5,453 files that begin with an envelope, one has such a line: list mail that quotes raw mail. So a list's footer still shows a lone file to be one message, and counts for nothing in a mailbox.
+Among a message's own headers only an envelope's usual form or a repeated header raises a doubt, or `Subject: News From Ken` would.
+
+Pasted mail with an unescaped envelope stays split. Take any two plain messages in a mailbox, without lengths: the same bytes are one message whose author pasted the second. So whatever refuses or keeps the one does so for every mailbox.
+
+## Words and dates
+
+Comments and `alt` and `title` texts change the text of 453 of the tutorial's 6,244 documents, and add 1.4% to all text. They go at the end, since spam puts comments inside words.
+99 of its messages have a time without a zone. Making those bad records, as for `IST`, would stop ordinary mail, so they are named and get no date unless `--time-zone` is given.
