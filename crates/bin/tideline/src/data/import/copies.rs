@@ -10,7 +10,6 @@ use tideline_api::{Attribute, HitBody};
 use tideline_files::{Fields, Identity};
 use tideline_model::{AttributeKind, DocId, Value};
 
-use super::mail::{name_and_number, names_custodian};
 use super::records::{Record, family_of};
 use super::standing::documents_passing;
 use crate::data::Remote;
@@ -59,6 +58,16 @@ pub async fn copies_of(remote: &Remote, fields: &Fields, mut messages: Vec<&Reco
         }
     }
     Ok(copies)
+}
+
+pub fn names_custodian(attribute: &str) -> bool {
+    attribute.to_lowercase().contains("custodian")
+}
+
+/// The file and the number in the `source` of a mailbox's message.
+pub fn name_and_number(source: &str) -> Option<(&str, u64)> {
+    let (name, place) = source.rsplit_once('#')?;
+    Some((name, place.split('.').next()?.parse().ok()?))
 }
 
 /// Another custodian or matter has its own copy of a mailbox.

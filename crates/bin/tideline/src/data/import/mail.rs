@@ -13,7 +13,7 @@ use tideline_api::{DocumentBody, LoadRequest, Removal};
 use tideline_files::{Fields, Identity};
 use tideline_model::{AttributeKind, DocId, Value};
 
-use super::copies::copies_of;
+use super::copies::{copies_of, names_custodian};
 use super::older_mail::{self, OlderId, READ_ANEW, ids_in_place, numbered_ids};
 use super::purged::PurgedMail;
 use super::records::{BATCH_BYTES, Held, Record, family_of};
@@ -377,16 +377,6 @@ impl Candidates {
     fn ids(&self) -> impl Iterator<Item = &DocId> {
         self.in_place.iter().map(|it| &it.id).chain(&self.whole_file).chain(&self.by_other_folders)
     }
-}
-
-pub fn names_custodian(attribute: &str) -> bool {
-    attribute.to_lowercase().contains("custodian")
-}
-
-/// The file and the number in the `source` of a mailbox's message.
-pub fn name_and_number(source: &str) -> Option<(&str, u64)> {
-    let (name, place) = source.rsplit_once('#')?;
-    Some((name, place.split('.').next()?.parse().ok()?))
 }
 
 fn is_same_family(one: &Record, other: &Record) -> bool {

@@ -28,9 +28,10 @@ use anyhow::{Result, bail};
 use tideline_api::{LoadRequest, Removal};
 use tideline_model::Digest;
 
+use self::copies::names_custodian;
 use self::history::History;
 use self::input::Input;
-use self::mail::{MailCheck, names_custodian};
+use self::mail::MailCheck;
 use self::progress::{Job, Progress};
 use self::records::Records;
 use self::rejects::Rejects;

@@ -6,7 +6,7 @@ use tideline_api::{Attribute, DocumentBody, LoadRequest, Removal, VersionsReques
 use tideline_files::{Fields, Identity};
 use tideline_model::{DocId, Value};
 
-use super::mail::{name_and_number, names_custodian};
+use super::copies::{name_and_number, names_custodian};
 use super::records::{Held, Record, family_of};
 use super::standing::{Standing, documents_passing, outline, standings};
 use crate::data::Remote;
