@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Url};
 use serde_json::json;
+use tideline_api::{LATE_HEADER, POSITION_HEADER};
 use tideline_client::{Client, Secret};
 use tideline_model::ErrorCode;
 use tokio::sync::mpsc;
@@ -171,8 +172,15 @@ impl RecordingClient {
     }
 }
 
+/// A request has no date, which would hide a node that lags, unless a node asks for one. That refusal has no effect,
+/// so both tries count as one exchange.
 async fn send(request: RequestBuilder) -> reqwest::Result<ApiReply> {
-    let response = request.send().await?;
+    let copy = request.try_clone();
+    let mut response = request.send().await?;
+    let position = response.headers().get(LATE_HEADER).and(response.headers().get(POSITION_HEADER));
+    if let Some((copy, position)) = copy.zip(position.cloned()) {
+        response = copy.header(POSITION_HEADER, position).send().await?;
+    }
     let status = response.status().as_u16();
     let has_retry_after = response.headers().contains_key(RETRY_AFTER);
     Ok(ApiReply::Answered { status, has_retry_after, body: response.text().await? })
