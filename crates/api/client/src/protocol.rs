@@ -2,7 +2,7 @@
 //! so a burst of them needs no new handshakes.
 //!
 //! Over TLS, the handshake negotiates the protocol. Without TLS there is no negotiation, and a
-//! proxy or an old node may not speak HTTP/2. So requests use HTTP/1.1 until a probe in the
+//! proxy may not speak HTTP/2. So requests use HTTP/1.1 until a probe in the
 //! background has been answered in HTTP/2.
 
 use std::sync::Arc;

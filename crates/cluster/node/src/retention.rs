@@ -133,11 +133,6 @@ impl Node {
         let Dated(spec, sent) = spec.into();
         spec.schema.check()?;
         let has_scopes = spec.schema.scoped_by().is_some();
-        if scope_chains.is_some() && has_scopes {
-            self.log.require_version(Version::V5, "an archive with hash chains for its scopes").await?;
-        } else if scope_chains.is_some() {
-            self.log.require_version(Version::V6, "an archive with a secret for its receipts").await?;
-        }
         if origin.vague_through.is_some() {
             self.log.require_version(Version::V7, "an archive that goes back to release 0.6.0").await?;
         }
@@ -155,8 +150,7 @@ impl Node {
         // The restore then counts every number that its source may have given out since the backup as lost.
         let is_apart = cluster_state.has_drawn() && cluster_state.position() > origin.through;
         // A draw beyond the room could pass the limit on restored numbers.
-        let can_draw =
-            cluster_state.version() >= Version::V6 && origin.through < ClusterState::DRAWN_POSITIONS.end;
+        let can_draw = origin.through < ClusterState::DRAWN_POSITIONS.end;
         if is_new && can_draw && !is_apart && !cluster_state.has_made(&origin) {
             let unused = position_beyond(origin.through.max(cluster_state.position()), 1, self.env.random());
             self.commit(Command::SkipPast(unused)).await?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Dated, Result, Snapshot, Version};
+use tideline_model::{CollectionId, Dated, Result, Snapshot};
 use tideline_state::{Collection, Command, Refusal, SplitStep};
 
 use crate::Node;
@@ -21,10 +21,9 @@ impl Node {
             sent.require_current(Some(collection.splits.changed_at), false, SPLIT_CHANGE)?;
         }
         if is_new {
-            self.log.require_version(Version::V5, "a split").await?;
             let room = self.replication.spare_room_everywhere().await;
             self.commit(Command::Split(cluster_state.plan_split(collection, shards, room)?)).await?;
-        } else if collection.splitting_into().is_some() && cluster_state.version() >= Version::V6 {
+        } else if collection.splitting_into().is_some() {
             // This only voids the cancellations that are on their way, so it places nothing.
             let (seen, placements) = (cluster_state.position(), vec![Vec::new(); shards as usize]);
             self.commit(Command::Split(SplitStep::Begin { collection: collection.id, seen, placements }))
@@ -45,8 +44,7 @@ impl Node {
             )
         };
         require_current(collection)?;
-        let is_needed = collection.splitting_into().is_some() || cluster_state.version() >= Version::V6;
-        if is_needed && !self.cancel_as_of(collection.id, cluster_state.position()).await? {
+        if !self.cancel_as_of(collection.id, cluster_state.position()).await? {
             // What came first has voided the earlier requests too, but may have been one of them. If this is overtaken
             // again, that split has ended, and any other was asked for later.
             let cluster_state = self.log.read_index().await?;

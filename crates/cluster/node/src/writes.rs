@@ -6,7 +6,7 @@
 use futures::{FutureExt, TryFutureExt};
 use tideline_model::{
     AccessFilter, Author, Change, CollectionId, Dated, Digest, DocId, Error, ErrorCode, Grant, GroupGrant,
-    LeftOut, Patch, PatchByFilter, Result, Search, Sent, Snapshot, Version, Write,
+    LeftOut, Patch, PatchByFilter, Result, Search, Sent, Snapshot, Write,
 };
 use tideline_replication::{Conditions, IdempotencyKey};
 use tideline_runtime::{Charge, Purpose};
@@ -117,7 +117,6 @@ impl Node {
         let target = WriteTarget { sent, ..target };
         if since.is_some() {
             require_few_ids("if_unchanged_since", write.changes.len())?;
-            self.log.require_version(Version::V5, "if_unchanged_since").await?;
         }
         if !has_patches_by_id && (since.is_none() || name.is_none()) {
             return self.commit_write(target, write, name.as_deref().map(IdempotencyKey::new), demands).await;

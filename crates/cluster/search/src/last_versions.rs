@@ -1,10 +1,10 @@
 //! Fetches the last version of each of many ids, at both ends. A load compares its records with them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tideline_index::View;
-use tideline_model::{DocId, LastVersion, Pacer, PastQuery, Result, ShardId, Version};
+use tideline_model::{DocId, LastVersion, Pacer, PastQuery, Result, ShardId};
 use tideline_protocol::Task;
 use tideline_state::ClusterState;
 use tideline_transport::encode;
@@ -61,10 +61,7 @@ impl LastVersions<'_> {
         let parts = Vec::from_iter(self.wanted.iter().map(|(&shard, places)| {
             (shard, places.iter().rev().take(IDS_A_SHARD_AND_ROUND).map(|&it| ids[it].clone()).collect())
         }));
-        let task = match cluster_state.version() >= Version::V6 {
-            true => Task::LastVersionsWith(self.past.clone().map(Box::new)),
-            false => Task::LastVersions,
-        };
+        let task = Task::LastVersionsWith(self.past.clone().map(Box::new));
         let trace = Trace::default();
         let work = async {
             let coordinator =
@@ -77,44 +74,23 @@ impl LastVersions<'_> {
             found.extend(places.drain(places.len().saturating_sub(page.len())..).rev().zip(page));
         }
         self.wanted.retain(|_, places| !places.is_empty());
-        if let (Task::LastVersions, Some(query)) = (task, &self.past) {
-            sum_up(&mut found, query, &mut Pacer::within(&searcher.env.memory.room_for_searches())).await?;
-        }
         Ok(Some(found))
     }
-}
-
-/// Does here what shards do from version 6 on.
-async fn sum_up(found: &mut [(usize, LastVersion)], query: &PastQuery, pace: &mut Pacer) -> Result<()> {
-    for (_, version) in found {
-        let LastVersion::Kept(kept) = version else { continue };
-        let earlier = std::mem::take(&mut kept.earlier);
-        let mut patched = BTreeSet::from_iter(kept.patched.0.keys().cloned());
-        patched.extend(earlier.iter().flat_map(|it| it.patched.0.keys().cloned()));
-        kept.past = query.sum_up(&kept.upserted, patched, earlier.into_iter().map(Ok), pace).await?;
-    }
-    Ok(())
 }
 
 /// The encoded last versions of the first of `ids`: at least one, and about `bytes` at most.
 pub(crate) async fn page(
     view: View,
-    task: Task,
+    past: Option<Box<PastQuery>>,
     ids: Vec<DocId>,
     bytes: usize,
     mut pace: Pacer,
 ) -> Result<Bytes> {
-    let (mut page, mut size, mut held) = (Vec::new(), 0, pace.room.held());
+    let (mut page, mut size) = (Vec::new(), 0);
     for id in &ids {
         let mut version = view.last_version(id)?;
-        match (&mut version, &task) {
-            (LastVersion::Kept(kept), Task::LastVersionsWith(Some(query))) => {
-                kept.past = view.past_of(&kept.upserted, query, &mut pace).await?;
-            }
-            (LastVersion::Kept(kept), Task::LastVersions) => {
-                kept.earlier = view.earlier_versions(id, &mut held, &mut pace).await?;
-            }
-            _ => {}
+        if let (LastVersion::Kept(kept), Some(query)) = (&mut version, &past) {
+            kept.past = view.past_of(&kept.upserted, query, &mut pace).await?;
         }
         size += version.bytes();
         pace.spend(ID_EFFORT + version.bytes()).await;

@@ -35,8 +35,7 @@ pub enum LastVersion {
 pub struct KeptVersion {
     pub upserted: Document,
     pub patched: Patches,
-    /// Below version 6, a shard sends this in place of `past`: the versions before this one since the id's last purge,
-    /// oldest first. They are left out if neither they nor this one have been patched.
+    /// Shards leave this empty, but release 0.8.0 requires the field.
     pub earlier: Vec<EarlierVersion>,
     #[serde(default)]
     pub past: Past,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    Decision, DocId, Document, EarlierVersion, ErasedScope, Filter, Held, KeptVersion, LastVersion, Lives,
+    Decision, DocId, Document, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Lives,
     LivesQuery, Past, PastQuery, Patches, Protections, Result, Snapshot, Standing, Value,
 };
 use tideline_postings::{DocSet, Pacer};
@@ -16,8 +16,6 @@ use crate::purge::ChangeRef;
 use crate::segment::Kind;
 use crate::{View, purge};
 
-/// An earlier version is held as it was read and in a growing message, and each of its strings is rounded up.
-const COPIES_OF_A_VERSION: usize = 3;
 /// The effort of looking for a mark of privilege in one byte, in the units of [`Pacer::spend`].
 const JUDGING_EFFORT: usize = 500;
 
@@ -173,24 +171,6 @@ impl View {
             past.was_hidden = self.was_patched_out_of(&filter.validate(schema)?, &last.id, pace).await?;
         }
         Ok(past)
-    }
-
-    /// The same versions whole, for a cluster below version 6. None is read unless one of them has been patched, or
-    /// the last has.
-    pub async fn earlier_versions(
-        &self,
-        id: &DocId,
-        held: &mut Held,
-        pace: &mut Pacer,
-    ) -> Result<Vec<EarlierVersion>> {
-        let (Predecessors { versions, patched }, mut earlier) = (self.predecessors(id)?, Vec::new());
-        for found in versions.into_iter().filter(|_| !patched.is_empty()) {
-            let version = self.earlier_version(found)?;
-            held.add(COPIES_OF_A_VERSION * version.bytes())?;
-            pace.spend(version.bytes()).await;
-            earlier.push(version);
-        }
-        Ok(earlier)
     }
 
     fn earlier_version(&self, (place, ordinal): (u32, u32)) -> Result<EarlierVersion> {

@@ -350,7 +350,6 @@ impl<'a> Loader<'a> {
                 .map(|(load, by_id)| (if has_key { load.digest() } else { Digest::default() }, load, by_id))
         };
         let (request, load, by_id) = node.env.compute(bytes, validate).await?;
-        node.log.require_version(Version::V5, "a load").await?;
         Ok(Self { node, target, collection, load, by_id, request, plans: 0, contention: None })
     }
 

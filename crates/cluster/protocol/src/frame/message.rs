@@ -37,7 +37,7 @@ pub enum Order {
     Ask(NodeRequest),
     /// Advises that hits which rank after this key are unlikely to be served.
     Cutoff(RankKey),
-    /// Like `Cutoff`, and says that no other will follow, so a scan need wait no longer. It needs version 5.
+    /// Like `Cutoff`, and says that no other will follow, so a scan need wait no longer.
     LastCutoff(Option<RankKey>),
     /// Asks for [`Reply::Running`].
     Probe,
@@ -60,7 +60,7 @@ pub struct NodeRequest {
     #[serde(rename = "parts")]
     pub shard_requests: Vec<ShardRequest>,
     pub client: Requester,
-    /// Replaces the statistics in the task of a text scan. It needs version 5.
+    /// Replaces the statistics in the task of a text scan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring: Option<Scoring>,
     /// The coordinator has yet to learn its snapshot, which is `snapshot` or a later one. So the node scans
@@ -127,29 +127,26 @@ pub enum Task {
     /// Answered with whether this access filter hides, at the request's snapshot, a document that it showed at
     /// this earlier one.
     HidesAnyOf(Snapshot, Filter),
-    /// Like `HidesAnyOf`, but answered with the ids of those documents that were in the scope. It needs version 5.
+    /// Like `HidesAnyOf`, but answered with the ids of those documents that were in the scope.
     HiddenSince(Snapshot, Filter, Option<Scope>),
-    /// Answered with an `Option<Revisions>` for each requested id. It needs version 5.
+    /// Answered with an `Option<Revisions>` for each requested id.
     Revisions(Box<RevisionQuery>),
-    /// Answered, for each requested id, with the scopes of the versions that a purge would erase. It needs version 5.
+    /// Answered, for each requested id, with the scopes of the versions that a purge would erase.
     ScopesToErase,
-    /// Answered with a `bool` for each requested id. It needs version 5.
+    /// Answered with a `bool` for each requested id.
     SelfAdmitted(Box<SelfAdmissionQuery>),
     /// Answered with whether a document that passed the first filter may have been deleted, as far as a key with
     /// the second may be told.
     MayHaveDeleted(Filter, Filter),
     /// Answered, for each requested id, with its `Standing` since this snapshot, for a key with this access filter.
-    /// It needs version 5.
     Standings(Snapshot, Option<Filter>),
     /// Answered with a `LastVersion` for each of the requested ids. A shard may answer for only the first few, but
-    /// for at least one. It needs version 5, and each answer has the earlier versions whole.
-    LastVersions,
-    /// Like `LastVersions`, with a summary of the earlier versions if one is asked for. It needs version 6.
+    /// for at least one. Each has a summary of the earlier versions, if one is asked for.
     LastVersionsWith(Option<Box<PastQuery>>),
     /// Answered with the `Lives` of each requested id. It needs version 7.
     Lives(Box<LivesQuery>),
     /// Answered with an `Option<String>` for each of the requested ids: its value of this keyword attribute. A shard
-    /// may answer for only the first few, but for at least one. It needs version 5.
+    /// may answer for only the first few, but for at least one.
     Groups(String),
     /// Like `Groups`, with an `Option<BestPassage>` for this vector.
     BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
@@ -180,8 +177,7 @@ impl Task {
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersionsWith(_)
-            | Task::Lives(_)
-            | Task::LastVersions => [None, None],
+            | Task::Lives(_) => [None, None],
         };
         let after = match self {
             Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => query.after.as_ref(),
@@ -212,7 +208,7 @@ pub enum Pruning {
         cutoff: Option<RankKey>,
         shards: u32,
         /// More cutoffs are to come, until an [`Order::LastCutoff`]. Only then does a scan report its progress, and
-        /// follow the cutoffs that it is sent. It needs version 5.
+        /// follow the cutoffs that it is sent.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_streamed: bool,
     },

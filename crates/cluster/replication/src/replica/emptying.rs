@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
+use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_state::{Command, Emptying, ShardRef, can_move_to_erase};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -94,8 +94,7 @@ impl Replication {
         }
         let (state, me) = (self.log.cluster_state(), self.me());
         let Some(shard) = state.shard(replica.shard_ref) else { return false };
-        state.version() >= Version::V5
-            && shard.trimmed.number >= purge
+        shard.trimmed.number >= purge
             && state.may_empty(replica.shard_ref, me, purge)
             && shard.is_saved_without(me, purge, |peer| self.log.seems_alive(peer))
     }

@@ -152,9 +152,6 @@ impl Replication {
         key: Option<IdempotencyKey<'_>>,
         conditions: &Conditions<'_>,
     ) -> Result<Snapshot> {
-        if write.has_passages() {
-            self.log.require_version(Version::V5, "passages").await?;
-        }
         let bytes = write.total_bytes() as u64;
         let is_small = bytes < self.settings.small_write_bytes;
         // The state must be up to date. Otherwise the write could be validated against the schema of a

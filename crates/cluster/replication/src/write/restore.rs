@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Version, Write,
+    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write,
 };
 use tideline_runtime::Charge;
 use tideline_scheduler::Lane;
@@ -167,12 +167,6 @@ impl Replication {
         if writes.is_empty() {
             return Ok(None);
         }
-        if writes.iter().any(|(_, write)| write.has_passages()) {
-            self.log.require_version(Version::V5, "passages").await?;
-        }
-        if writes.iter().any(|(_, write)| write.author.is_some()) {
-            self.log.require_version(Version::V5, "the authors of writes").await?;
-        }
         let memory =
             self.reserve_to_split(writes.iter().map(|(_, write)| memory_to_split(collection, write)).sum())?;
         let (salt, is_last, restored) = (self.salt(), chain == origin.chain, collection.clone());
@@ -211,7 +205,6 @@ impl Replication {
             shares.into_iter().fold(collection.shards[shard.index() as usize].head(), extend)
         };
         let shard_heads = Vec::from_iter(shares.into_iter().map(new_head));
-        let last_purge = last_purge.filter(|_| self.log.cluster_state().version() >= Version::V6);
         Ok(move |commit| {
             Command::Restore(RestoreBatch {
                 commit,

@@ -5,9 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{
-    Change, Digest, DocId, Document, Error, NodeId, Snapshot, Version, VersionRange, Write,
-};
+use tideline_model::{Change, Digest, DocId, Document, Error, NodeId, Snapshot, Write};
 use tideline_replication::{Check, Conditions, Settings};
 use tideline_runtime::MemoryDisk;
 use tideline_state::Command;
@@ -104,9 +102,9 @@ async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_nee
 }
 
 /// Node 3 has no room to erase a purge, and no node can take its replica. Returns the purged shard too.
-async fn purge_beside_a_full_disk(versions: VersionRange, replicas: u32) -> (Cluster, u32) {
+async fn purge_beside_a_full_disk(replicas: u32) -> (Cluster, u32) {
     let settings = Settings { index: Default::default(), reserve_bytes: 100_000, ..Settings::small() };
-    let mut cluster = Cluster::of_versions(versions, settings, replicas).await;
+    let mut cluster = Cluster::with(settings, replicas).await;
     cluster.try_write(Write::new((0..40).flat_map(|id| upsert(id).changes).collect()), None).await.unwrap();
     cluster.await_collection_of_parts().await;
     let shard_of = |id| purge(id).changes[0].id().shard(2);
@@ -144,7 +142,7 @@ async fn assert_has_every_write(cluster: &Cluster, node: u32, shard: u32) {
 #[tokio::test(start_paused = true)]
 async fn later_purges_put_off_no_emptying() {
     for pause in [1, 4, 40].map(Duration::from_secs) {
-        let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+        let (mut cluster, shard) = purge_beside_a_full_disk(3).await;
         let mut later = (100..).map(purge).filter(|it| it.changes[0].id().shard(2).0 == shard);
         let (began, disk) = (tokio::time::Instant::now(), cluster.node(3).disk.clone());
         let folder = format!("shards/{}-{shard}/", cluster.collection("cases").id);
@@ -162,7 +160,7 @@ async fn later_purges_put_off_no_emptying() {
 
 #[tokio::test(start_paused = true)]
 async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_when_it_has_room() {
-    let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let (mut cluster, shard) = purge_beside_a_full_disk(3).await;
     await_erasure(&cluster).await;
     assert!(!has_files(&cluster, 3, shard) && has_files(&cluster, 3, 1 - shard));
     assert!(!cluster.node(3).replication.is_ready());
@@ -189,7 +187,7 @@ async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_whe
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_is_emptied_although_writes_keep_coming() {
-    let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let (mut cluster, shard) = purge_beside_a_full_disk(3).await;
     for _ in 0..300 {
         cluster.try_write(delete_from(shard), None).await.unwrap();
         sleep(Duration::from_millis(300)).await;
@@ -210,7 +208,7 @@ fn a_power_cut_or_a_lost_disk_during_or_after_an_emptying_loses_no_write() {
 }
 
 async fn fail_during_emptying(victim: u32, loses_disk: bool, writes_before_fault: u32) {
-    let (mut cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let (mut cluster, shard) = purge_beside_a_full_disk(3).await;
     cluster.await_phase(3, |phase| !phase.takes_searches()).await;
     for write in 0..writes_before_fault {
         cluster.lose_stores_for((write < 16).then_some(2));
@@ -230,7 +228,7 @@ async fn fail_during_emptying(victim: u32, loses_disk: bool, writes_before_fault
 
 #[tokio::test(start_paused = true)]
 async fn no_replica_is_emptied_while_the_others_are_damaged_or_one_is_down() {
-    let (cluster, shard) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let (cluster, shard) = purge_beside_a_full_disk(3).await;
     cluster.spoil_chunks(true);
     sleep(Duration::from_secs(110)).await;
     assert!(cluster.copied_bytes() > 0, "no copy was read");
@@ -246,21 +244,18 @@ async fn no_replica_is_emptied_while_the_others_are_damaged_or_one_is_down() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_replica_is_emptied_if_a_majority_needs_it_or_during_an_upgrade() {
-    let older = VersionRange { newest: Version::V4, ..VersionRange::SUPPORTED };
-    for (versions, replicas) in [(VersionRange::SUPPORTED, 2), (older, 3)] {
-        let (cluster, shard) = purge_beside_a_full_disk(versions, replicas).await;
-        sleep(Duration::from_secs(150)).await;
-        assert!(cluster.collection("cases").erasing().contains(&NodeId(3)));
-        assert_has_every_write(&cluster, 3, shard).await;
-    }
+async fn no_replica_is_emptied_if_a_majority_needs_it() {
+    let (cluster, shard) = purge_beside_a_full_disk(2).await;
+    sleep(Duration::from_secs(150)).await;
+    assert!(cluster.collection("cases").erasing().contains(&NodeId(3)));
+    assert_has_every_write(&cluster, 3, shard).await;
 }
 
 /// A known issue: see docs/known-issues.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the erasure waited for room")]
 async fn a_purge_ends_although_most_of_a_shards_disks_are_full() {
-    let (cluster, _) = purge_beside_a_full_disk(VersionRange::SUPPORTED, 3).await;
+    let (cluster, _) = purge_beside_a_full_disk(3).await;
     let disk = cluster.node(2).disk.clone();
     disk.set_capacity(Some(disk.used_bytes() + 110_000));
     sleep(Duration::from_secs(150)).await;

@@ -41,7 +41,7 @@ impl LeafTask {
                 };
                 worker.env.compute(0, lifetimes).await?
             }
-            Task::Presence(_) | Task::Standings(..) | Task::LastVersions | Task::LastVersionsWith(_) => {
+            Task::Presence(_) | Task::Standings(..) | Task::LastVersionsWith(_) => {
                 self.look_up(view, part, task).await?
             }
             Task::Lives(_) => self.look_back(view, part, task).await?,
@@ -116,10 +116,10 @@ impl LeafTask {
                 let look_up = async move { view.standings(&ids, since, filter.as_ref(), &mut pace).await };
                 encode(&in_turns(&worker.env, look_up).await?)
             }
-            Task::LastVersions | Task::LastVersionsWith(_) => {
+            Task::LastVersionsWith(past) => {
                 let (ids, bytes, pace) =
                     (part.ids.clone(), worker.settings.fetch_bytes, Pacer::within(&self.room));
-                in_turns(&worker.env, last_versions::page(view, task.clone(), ids, bytes, pace)).await?
+                in_turns(&worker.env, last_versions::page(view, past.clone(), ids, bytes, pace)).await?
             }
             _ => unreachable!("no write asks this"),
         })

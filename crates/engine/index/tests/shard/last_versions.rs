@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tideline_index::View;
 use tideline_model::{
-    AccessFilter, Change, DocId, EarlierVersion, ErasedScope, Filter, Held, KeptVersion, LastVersion, Past,
+    AccessFilter, Change, DocId, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Past,
     PastQuery, Patches, Snapshot, Standing, Write,
 };
 use tideline_postings::{Pacer, run_steps};
@@ -72,13 +72,7 @@ fn check_last_version(view: &View, id: &DocId, mut expected: LastVersion, query:
     if let LastVersion::Kept(kept) = &mut expected {
         let (past, pace) = (past_of(kept), &mut Pacer::default());
         kept.past = Past::default();
-        let mut earlier = std::mem::take(&mut kept.earlier);
-        earlier.retain(|_| !past.upserted.is_empty());
-        assert_eq!(
-            run_steps(view.earlier_versions(id, &mut Held::default(), pace), &|| false),
-            Ok(earlier),
-            "{id}"
-        );
+        kept.earlier.clear();
         assert_eq!(run_steps(view.past_of(&kept.upserted, query, pace), &|| false), Ok(past), "{id}");
     }
     assert_eq!(view.last_version(id), Ok(expected), "{id}");
