@@ -6,7 +6,7 @@ use anyhow::Result;
 use tideline_cli::Login;
 use tideline_client::Failover;
 
-use crate::records::backups_made::state_folder;
+use crate::state_folder::state_folder;
 
 pub const DEFAULT_PORT: u16 = 7700;
 /// A node allows a search 30 seconds by default, so a node that is silent for longer than this has

@@ -17,6 +17,7 @@ mod process;
 mod receipts;
 mod records;
 mod serve;
+mod state_folder;
 mod table;
 mod tuning;
 

@@ -15,10 +15,13 @@ use serde::Deserialize;
 use tideline_api::{ErrorBody, LATE_HEADER};
 use tideline_model::{Error, Result, Sent, Snapshot};
 
-use super::place::StatedPosition;
 use super::refuse;
 use crate::App;
 use crate::reply::json;
+
+/// The position in this cluster's log that the client had seen. A request that states none lacks this extension.
+#[derive(Clone, Copy)]
+pub struct StatedPosition(pub Snapshot);
 
 /// Stands in for the header, which a gateway may drop.
 #[derive(Deserialize)]

@@ -11,17 +11,13 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use tideline_api::POSITION_HEADER;
-use tideline_model::{Place, Snapshot};
+use tideline_model::Place;
 
-use super::late::run_unless_late;
+use super::late::{StatedPosition, run_unless_late};
 use super::permissions::{is_search, needs_no_quorum};
 use super::refuse;
 use crate::App;
 use crate::reply::ErrorResponse;
-
-/// The position in this cluster's log that the client had seen. A request that states none lacks this extension.
-#[derive(Clone, Copy)]
-pub struct StatedPosition(pub Snapshot);
 
 /// Runs a routed request, and gives its answer the header. Thousands of searches may wait in here, so the future
 /// holds no copy of the request, as that of an `async fn` would.

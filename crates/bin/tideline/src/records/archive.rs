@@ -13,6 +13,7 @@ use tideline_model::ErrorCode;
 
 use super::{backups_made, progress};
 use crate::connection::ConnectionArguments;
+use crate::state_folder::state_folder;
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -99,7 +100,7 @@ pub async fn backup(Backup { mut collections, archive, recipients, mend, connect
             recipients: recipients.clone(),
             is_one_of_all,
             mends: mend,
-            own_keys: backups_made::state_folder().map(|folder| folder.join("unfinished-backups")),
+            own_keys: state_folder().map(|folder| folder.join("unfinished-backups")),
             progress: progress::shown_as(&name),
         };
         match tideline_archive::backup(&nodes, &name, &archive, options).await {

@@ -1,16 +1,13 @@
 //! Remembers the signature of each backup that this user has made, so that `restore` knows those archives again.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
-use std::{env, fs};
 
 use anyhow::{Context, Result};
 
-pub fn state_folder() -> Option<PathBuf> {
-    let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
-    Some(given.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("tideline"))
-}
+use crate::state_folder::state_folder;
 
 fn path() -> Option<PathBuf> {
     Some(state_folder()?.join("backups"))

@@ -2,7 +2,7 @@
 //! legal holds. `docs/guides/reruns.md` and `backups-and-purges.md` explain them.
 
 mod archive;
-pub mod backups_made;
+mod backups_made;
 mod progress;
 mod receipt;
 mod retention;
