@@ -104,6 +104,11 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
 - [Cluster version 5](cluster-version-5.md): the facts that the log now records, and the rules for all of them.
 - [Cluster version 7](cluster-version-7.md): one version for the log, segments, archives and receipts of 0.9.0.
+- [Late requests](late-requests.md): a request is dated or it isn't, and what counts as a protection.
+- [A number names its history](a-number-names-its-history.md): a client as the witness of a rollback, skips without a clock, and old seals.
+- [Explicit founding](explicit-founding.md): why no file lets a seed found a cluster, and why one node stays one. It replaces setup ids.
+- [A command that is too large for a link](a-command-too-large-for-a-link.md): a follower falls back on the state in pieces.
+- [A load's first answer](a-loads-first-answer.md): the voters keep it with the idempotency key.
 - [Founding with an id](founding-with-an-id.md): a random id in the first log entries, and no more comparing of logs.
 - [Setup ids](setup-ids.md): a random text beside the configuration lets a node refuse both folders of another cluster.
 - [Unproven marks](unproven-marks.md): a lone voter waits unless its configuration, another node or an operator vouches for its folders.
@@ -149,6 +154,9 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Two grants across two requests](self-admission.md): the second step is refused, by the document's history.
 - [A second snapshot for paging and reruns](second-snapshot.md): hidden ids become a filter, and four traps on the way.
 - [A document's history, and the authors of writes](authors-of-writes.md): replayed from its changes; and holds on one matter.
+- [Room for scopes' hash chains](room-for-chains.md): a higher limit, a refusal, and mending the scopes that were given up.
+- [Drops in archives](dropped-in-archives.md): a signed file beside the manifest.
+- [Marks reach families](marks-reach-families.md): a marked relative stops an export, and receipts that tell of withheld documents.
 
 ## What users touch
 
@@ -178,6 +186,10 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [A token rule that folds accents](second-token-rule.md): it folds the first rule's tokens.
 - [A load cuts long texts into passages](splitting-at-import.md): estimated tokens, and never only some of a text.
 - [Threads from subjects](threads-from-subjects.md): why an import reads all headers first.
+- [Mail depends on itself](mail-depends-on-itself.md): ids with a stem, and conversations found at search time. It replaces threads from subjects.
+- [A third token rule](third-token-rule.md): one frozen table from Unicode's foldings.
+- [Requests that mean what was written](requests-as-written.md): null bounds, unknown connectors, and names behind a proxy.
+- [The console keeps its word](console-keeps-its-word.md): unsaved changes, number keys, and a form that describes its hits.
 - [One Python client, blocking and asynchronous](python-from-many-tasks.md): coroutines that are stepped once, and faster loads.
 - [Excerpts, chosen attributes and packed vectors](smaller-hits.md): what users waited for, through each interface.
 
@@ -196,6 +208,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Old and new names](names.md): the words that we coined, and those that replaced them.
 - [Conditional writes while nodes fail](conditional-writes-under-faults.md): racing writers on real processes.
 - [Quicker checks, and a smaller program](quicker-checks.md): stages side by side, and a profile that lost speed.
+- [A quick CI](a-quick-ci.md): all stages side by side, and the timed tests on cores of their own.
 
 ## Measuring
 
