@@ -4,6 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from support import ROOT, Cluster
 from test_archives import Case
 
@@ -38,6 +40,17 @@ def test_two_restores_at_the_same_time_by_their_clocks_share_no_number(tmp_path,
         for later in range(20):
             copy.write(f"later{later}")
         assert copy.found(number) == "snapshot_purged"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_filter_for_what_was_written_since_a_lost_number_misses_no_document(tmp_path):
+    with Cluster(tmp_path / "first", nodes=1) as first, Cluster(tmp_path / "second", nodes=1) as second:
+        cases = [restore(cluster, OLD / "archive") for cluster in (first, second)]
+        # The draws have no order, so either cluster may be the one that was lost.
+        by_number = {case.write("new"): case for case in cases}
+        since = {"filter": {"range": {"_written": {"gt": max(by_number)}}}}
+        answer = by_number[min(by_number)].send("POST", "/search", since)
+        assert answer.is_client_error or [hit["id"] for hit in answer.json()["hits"]] == ["new"]
 
 
 def test_a_seal_from_before_version_4_answers_only_the_numbers_of_its_writes(tmp_path):

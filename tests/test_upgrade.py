@@ -160,6 +160,7 @@ def check_passages_groups_and_conditions(cases):
     assert len(cases.search(text="price", collapse="custodian").hits) == 3
     assert [hit.id for hit in cases.search(text="price rare", filter=new)] == ["long"]
     assert [hit.id for hit in cases.search_all([{"filter": similar}])[0]] == ["long"]
+    assert cases.terms(["price", "rare"], filter=new).total.hits == 1
     assert cases.patch(similar, set={"privileged": True}).count == 1
     with pytest.raises(tideline.Conflict, match="long"):
         cases.write(delete=["long"], if_unchanged_since=before)
@@ -222,10 +223,10 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         node["command"][0] = previous
         cluster.start(2)
         log = Path(node["log"])
-        # That program calls no peer if it finds a command in its log that it doesn't know.
-        refusals = ["the caller supports versions 4-6, and the node it called 7-7"]
-        refusals += ["a later version of Tideline wrote it"] * (disk != "empty")
-        eventually("the refusal", lambda: any(it in log.read_text() for it in refusals))
+        # That program calls no peer if its log has a command that it doesn't know, such as token rule 3.
+        by_peers = "the caller supports versions 4-6, and the node it called 7-7"
+        refusal = "a later version of Tideline wrote it" if disk == "kept" else by_peers
+        eventually("the refusal", lambda: refusal in log.read_text())
         cases.write([{"id": "meanwhile"}])
         assert not cluster.answers(2, "/readyz")
         assert digests_of_files(node).items() >= files.items()
@@ -234,6 +235,19 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         cluster.stop(0)
         assert cluster.client(cluster.urls[2]).rerun(answer.receipt).hits == answer.hits
         assert cases.ranking().count == 301
+
+
+def test_the_old_program_ends_on_a_lone_node_although_it_knows_every_command(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        cases = cluster.client().create_collection("cases", token_rule=2, **SCHEMA)
+        fill(cases, 30)
+        answer = cases.search(text="price")
+        cluster.stop(0)
+        command = [previous, *cluster.nodes[0]["command"][1:]]
+        old = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert old.returncode and f"the cluster is at version {NEW_VERSION}" in old.stderr
+        cluster.start(0)
+        assert cluster.client().rerun(answer.receipt).hits == answer.hits
 
 
 def test_the_lab_upgrades_from_a_program_of_the_same_cluster_version(tmp_path):
@@ -314,7 +328,7 @@ def test_the_backup_of_a_program_that_names_no_release_is_refused(cluster):
 
 
 @pytest.mark.parametrize("is_node_older", [True, False])
-def test_a_backup_by_the_other_release_restores_or_is_refused_unchanged(previous, is_node_older, tmp_path):
+def test_a_backup_by_the_other_release_restores(previous, is_node_older, tmp_path):
     def run(program, verb):
         words = [program, verb, "--archive=archive"]
         return subprocess.run(words, env=os.environ | cluster.env, timeout=TIMEOUT_S).returncode
@@ -324,9 +338,7 @@ def test_a_backup_by_the_other_release_restores_or_is_refused_unchanged(previous
         cases = cluster.client().create_collection("cases", token_rule=2, **SCHEMA)
         fill(cases, 30)
         answer = cases.search(text="price")
-        if refused := run(other, "backup"):
-            assert refused == 1 and not list(Path("archive").rglob("*.json"))
-            assert run(own, "backup") == 0
+        assert run(other, "backup") == 0
         cluster.http.delete(f"{cluster.urls[0]}/v1/collections/cases").raise_for_status()
         assert run(PROGRAM, "restore") == 0
         assert cluster.client().rerun(answer.receipt).hits == answer.hits
