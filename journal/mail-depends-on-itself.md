@@ -28,6 +28,12 @@ A key with a filter may not list purged ids, since a purged document can't be tr
 
 Mail that is given by another of its folders used to keep its id if a custodian was set. That merged `Inbox` with `old/Inbox` in one order of imports and not in the other, so it is now refused.
 
+The first stem was the hash that 0.8.0's ids use, of a lone file's raw bytes. A byte order mark, lone returns or a kept `>From ` then gave a purged message another stem. It is now of the bytes as they are read,
+without any `>` before `From `, and the older hash is kept beside it to find stored ids.
+
+`--new-mail` at first overrode every doubt, and so brought back purged mail from a renamed mailbox, which 0.8.0 had kept out. Refusing the flag would leave a key with a filter no way to add mail after any purge.
+So with that flag, the ids are also tried under the names of the custodian's mailboxes that share a message with the file. A mailbox that shares none, a renamed folder, and a numbered message that has moved stay open.
+
 ## Threads
 
 | option | result |

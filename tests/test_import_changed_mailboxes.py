@@ -393,3 +393,14 @@ def test_purged_mail_stays_out_if_a_value_is_left_out_and_a_part_came_first(clus
         save("Inbox.mbox", mailbox(content))
         cluster.run(*words)
     assert not texts(mail, text="clawback")
+
+
+@pytest.mark.parametrize(
+    "reviewed, is_filtered", [("numbered ids", False), ("own ids", True)], indirect=["reviewed"]
+)
+def test_new_mail_in_a_renamed_mailbox_brings_no_purged_mail_with_it(cluster, reviewed, is_filtered):
+    held = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
+    flags = [LAY, ASIDE, "--new-mail", *[new_key(cluster, filter=UNMARKED)] * is_filtered]
+    cluster.run("import", held.name, save("Old.mbox", mailbox(b"golf advice clawback lunch")), *flags)
+    assert not texts(held, text="clawback")
+    assert texts(held, text="golf")

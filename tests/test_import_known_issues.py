@@ -34,8 +34,8 @@ def test_a_mailbox_that_was_cut_off_mixes_no_messages(cluster, cases, joint):  #
 @pytest.mark.parametrize(
     "reviewed, is_filtered", [("numbered ids", False), ("own ids", True)], indirect=["reviewed"]
 )
-def test_new_mail_in_a_renamed_mailbox_brings_no_purged_mail_with_it(cluster, reviewed, is_filtered):  # noqa: F811
+def test_new_mail_brings_no_purged_mail_from_a_mailbox_without_a_trace(cluster, reviewed, is_filtered):  # noqa: F811
     held = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
     flags = [LAY, ASIDE, "--new-mail", *[new_key(cluster, filter=UNMARKED)] * is_filtered]
-    cluster.run("import", held.name, save("Old.mbox", mailbox(b"golf advice clawback lunch")), *flags)
+    cluster.run("import", held.name, save("Old.mbox", mailbox(b"golf clawback")), *flags)
     assert not texts(held, text="clawback")

@@ -1,15 +1,17 @@
 """Purged mail stays out under any name and `--set`, and mail that release 0.8.0 stored keeps its ids."""
 
 import os
+import uuid
 
 import pytest
 
+from support import TIMEOUT_S
 from test_import_again import new_key
 from test_import_changed_mailboxes import ASIDE, mailbox, message
 from test_import_keeps_tags import mail, marked, texts  # noqa: F401
 from test_import_ordinary_files import Importer, save
 from test_import_removed_mail import LAY, UNMARKED
-from test_load_files import rejects
+from test_load_files import documents, rejects
 
 
 @pytest.mark.parametrize(
@@ -106,3 +108,45 @@ def test_a_collection_of_release_0_8_takes_its_mail_again(cluster, mail):  # noq
     assert "Inbox.mbox#4" in cluster.refuse(*words) and texts(mail) == before
     cluster.run(*words, "--new-mail")
     assert texts(mail).keys() - before.keys() == texts(mail, text="dinner").keys() != set()
+
+
+PLAIN = "From: a@x.com\nSubject: Deal\nMessage-ID: <a@x>\n\nAdvice\n"
+ESCAPED = f"From a@x.com Fri Dec  7 10:00:00 2001\n{PLAIN}>From now on, call\n>>From here\n\n"
+
+
+@pytest.mark.parametrize(
+    "first, again",
+    [
+        (("a.eml", PLAIN), ("a.eml", "\ufeff" + PLAIN)),
+        (("a.eml", PLAIN), ("b.eml", PLAIN.replace("\n", "\r"))),
+        (("a.mbox", ESCAPED), ("a.eml", ESCAPED)),
+        (("a.mbox", ESCAPED), ("a.eml", "\ufeff" + ESCAPED)),
+    ],
+    ids=["byte order mark", "lone returns", "escaped lines", "mark before an envelope"],
+)
+def test_purged_mail_stays_out_however_its_file_is_saved(cluster, first, again):
+    into = Importer(cluster)
+    cluster.run("purge", into.name, *into.read(*first), "--yes")
+    cluster.spawn("import", into.name, save(*again)).communicate(timeout=TIMEOUT_S)
+    assert not documents(cluster, into.name)
+
+
+@pytest.mark.parametrize(
+    "file, content, ids",
+    [
+        (
+            "a.mbox",
+            ESCAPED + ESCAPED.replace(">>", ">"),
+            ["M-d6f23e5721bbd6d26b6d2d5c41dc3f00", "M-dbb03ac29e8df6d004da9c89f4b61416"],
+        ),
+        ("a.eml", ESCAPED, ["M-617839825cd53a73a6e9a5aa"]),
+        ("a.eml", "\ufeff" + PLAIN, ["M-8f83243b09ba6d438b4841ed"]),
+    ],
+    ids=["mailbox", "escaped lines", "byte order mark"],
+)
+def test_mail_with_a_mark_or_an_escaped_line_keeps_its_older_id(cluster, file, content, ids):
+    """Release 0.8.0 gave these ids."""
+    older = cluster.client().create_collection(uuid.uuid4().hex)
+    older.write([{"id": id} for id in ids])
+    cluster.run("import", older.name, save(file, content), "--create", "--replace")
+    assert sorted(documents(cluster, older.name)) == sorted(ids)

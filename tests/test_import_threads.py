@@ -162,3 +162,15 @@ def test_imports_that_run_at_the_same_time_give_copies_one_thread(into):
     with Proxy(into.cluster, overtake) as proxy:
         found = read_each(into, "c", "--url", proxy.url).values()
     assert not rivals and [it["thread"] for it in found if it.get("message_id") == "c@x"] == ["b@x"] * 2
+
+
+@pytest.mark.parametrize(
+    "subject, expected",
+    [("[Zeta] Report", ["a", "b"]), ("[Acme] Re: Report", ["ab"]), ("Re: [Acme] Report", ["ab"])],
+)
+def test_a_tag_in_a_subject_makes_no_reply(into, subject, expected):
+    assert conversations_after(into, {"a": "[Acme] Report", "b": subject}) == expected
+
+
+def test_a_conversation_is_found_although_a_word_of_its_subject_is_no_token(into):
+    assert conversations_after(into, {"a": "عقد ـ بيع", "b": "Re: عقد ـ بيع", "c": "ـ"}) == ["ab", "c"]

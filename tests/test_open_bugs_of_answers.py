@@ -7,8 +7,7 @@ import pytest
 
 import tideline
 from support import PROGRAM, TIMEOUT_S, Cluster
-from test_import_ordinary_files import Importer, save
-from test_load_files import documents
+from test_import_ordinary_files import Importer
 from test_upgrade import install
 
 pytestmark = pytest.mark.xfail(
@@ -26,24 +25,6 @@ def mailbox(*messages):
     return "".join(f"{ENVELOPE}{it}\n" for it in messages)
 
 
-ESCAPED = mailbox(message("a", body="Advice\n>From now on, call"))
-
-
-@pytest.mark.parametrize(
-    "first, again",
-    [
-        (("a.eml", message("a")), ("a.eml", "\ufeff" + message("a"))),
-        (("a.mbox", ESCAPED), ("a.eml", ESCAPED)),
-    ],
-    ids=["with a byte order mark", "renamed, with an escaped line"],
-)
-def test_purged_mail_stays_out_however_its_file_is_saved(cluster, first, again):
-    into = Importer(cluster)
-    cluster.run("purge", into.name, *into.read(*first), "--yes")
-    cluster.spawn("import", into.name, save(*again)).communicate(timeout=TIMEOUT_S)
-    assert not documents(cluster, into.name)
-
-
 def conversation_of_b(cluster, *messages):
     into = Importer(cluster)
     ids = {it["message_id"]: id for id, it in into.read("in.mbox", mailbox(*messages)).items()}
@@ -56,15 +37,6 @@ def test_a_conversation_has_the_parent_of_a_reply_whose_references_are_trimmed(c
     parent = message("a", "Re: Deal", "References: <root@x> <absent@x>\n")
     reply = message("b", "Re: Deal", "References: <absent@x> <a@x>\nIn-Reply-To: <a@x>\n")
     assert conversation_of_b(cluster, parent, reply) == ["a@x", "b@x"]
-
-
-def test_a_tag_in_a_subject_makes_no_reply(cluster):
-    assert conversation_of_b(cluster, message("a", "[Acme] Report"), message("b", "[Zeta] Report")) == ["b@x"]
-
-
-def test_a_conversation_is_found_although_a_word_of_its_subject_is_no_token(cluster):
-    messages = message("a", "عقد ـ بيع"), message("b", "Re: عقد ـ بيع")
-    assert conversation_of_b(cluster, *messages) == ["a@x", "b@x"]
 
 
 @pytest.mark.parametrize("field", ["filter", "collections"])

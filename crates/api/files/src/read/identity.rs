@@ -3,7 +3,7 @@
 //! An id begins with its *stem*, a hash of the message alone. A purge leaves the id, so the stem shows any other copy
 //! to be of purged mail. The rest is a hash of the file's name and the values of `--set` too, since who had a copy is
 //! evidence. Whatever a mail program changes in a mailbox or a maildir is left out: a message's place, the line ends
-//! after it, and its flags.
+//! after it, its flags, and the `>` that escapes a line.
 //!
 //! Stored collections also have ids without a stem, which are only looked for. *Whole* ids are one hash of those three
 //! fields. *Numbered* ids are of a message's exact bytes and of its `source`, with its number in the mailbox.
@@ -105,6 +105,8 @@ pub struct Identity {
     /// `None` for a message that has its file to itself.
     pub place: Option<Place>,
     message: Hashed,
+    /// The message as a whole id in a mailbox has it.
+    older_message: Hashed,
     /// The message as the whole id of a file of its own has it.
     alone: Option<Hashed>,
     has_envelope: bool,
@@ -114,6 +116,8 @@ pub struct Identity {
     pub split_off: Vec<Identity>,
     /// How many messages before it would have had the same id.
     copy: u32,
+    /// Likewise for its whole ids.
+    older_copy: u32,
 }
 
 /// Where a message is in its mailbox.
@@ -137,13 +141,16 @@ impl Identity {
     /// How the id of every message and attachment begins.
     pub const PREFIX: &str = "M-";
 
-    pub(super) fn of_file(file: Arc<MailFile>, message: &[u8], has_envelope: bool) -> Self {
+    /// Older ids are of `message`, the bytes as they are saved. `read` has no byte order mark, and has line feeds.
+    pub(super) fn of_file(file: Arc<MailFile>, message: &[u8], read: &[u8], has_envelope: bool) -> Self {
         let kept = if file.is_in_maildir { &without_bookkeeping(message) } else { message };
         Self {
             file,
             place: None,
             alone: Some(Hashed::of(kept)),
-            message: Hashed::of(&without_layout(message)),
+            message: Hashed::of(&without_layout(&without_escapes(read))),
+            older_message: Hashed::of(&without_layout(message)),
+            older_copy: 0,
             has_envelope,
             exact: with_earlier_flags(message).map(|form| Hashed::of(&form)).collect(),
             split_off: Vec::new(),
@@ -171,7 +178,9 @@ impl Identity {
             file,
             place: Some(place),
             alone: None,
-            message: Hashed::of(&without_layout(message)),
+            message: Hashed::of(&without_layout(&without_escapes(message))),
+            older_message: Hashed::of(&without_layout(message)),
+            older_copy: 0,
             has_envelope: true,
             exact: with_earlier_flags(exact).flat_map(with_each_end).collect(),
             split_off: Vec::new(),
@@ -181,8 +190,10 @@ impl Identity {
 
     /// Equal messages of one mailbox are counted, so that each stays a document.
     pub(super) fn counted(self, copies: &mut HashMap<DocId, u32>) -> Self {
-        let copy = *copies.entry(self.id()).and_modify(|copy| *copy += 1).or_default();
-        Self { copy, ..self }
+        let name = self.lasting_name(&self.file.names[0]);
+        let ids = [self.id(), self.file.older_id(&self.older_message, &name, OLDER_MAILBOX_DIGITS)];
+        let [copy, older_copy] = ids.map(|id| *copies.entry(id).and_modify(|copy| *copy += 1).or_default());
+        Self { copy, older_copy, ..self }
     }
 
     pub fn id(&self) -> DocId {
@@ -239,13 +250,14 @@ impl Identity {
 
     /// The whole ids that it may have got if its file had this name.
     pub fn whole_ids(&self, name: &str) -> impl Iterator<Item = DocId> {
+        let copy = self.older_copy;
         let alone = self.alone.as_ref().map(|message| {
             let name = self.lasting_name(name);
-            let name = if self.copy > 0 { format!("{name}#copy{}", self.copy) } else { name };
+            let name = if copy > 0 { format!("{name}#copy{copy}") } else { name };
             self.file.older_id(message, &name, OLDER_DIGITS)
         });
         let in_mailbox =
-            || self.file.older_id(&self.message, &format!("{name}#copy{}", self.copy), OLDER_MAILBOX_DIGITS);
+            || self.file.older_id(&self.older_message, &format!("{name}#copy{copy}"), OLDER_MAILBOX_DIGITS);
         alone.into_iter().chain(self.has_envelope.then(in_mailbox))
     }
 
@@ -313,6 +325,16 @@ fn without_bookkeeping(message: &[u8]) -> Vec<u8> {
         length += line.len();
     }
     kept.extend(&message[length..]);
+    kept
+}
+
+/// A mailbox adds a `>` to a line that begins with "From ", and a message that is saved from it may keep that.
+fn without_escapes(message: &[u8]) -> Vec<u8> {
+    let mut kept = Vec::with_capacity(message.len());
+    for line in message.split_inclusive(|&byte| byte == b'\n') {
+        let bare = &line[line.iter().take_while(|&&byte| byte == b'>').count()..];
+        kept.extend_from_slice(if bare.starts_with(b"From ") { bare } else { line });
+    }
     kept
 }
 

@@ -191,16 +191,16 @@ impl Messages {
         Ok(Some((identity, message)))
     }
 
-    /// That of a file as one message, from its bytes as they are. `None` if it is too large for one.
+    /// That of a file as one message. `None` if it is too large for one.
     fn identity_of_file(&self, path: &Path) -> Result<Option<Identity>> {
         if path.metadata()?.len() >= MAX_MESSAGE_BYTES {
             return Ok(None);
         }
-        let bytes = std::fs::read(path)?;
-        let envelope_end =
-            bytes.iter().position(|&byte| byte == b'\n').filter(|_| bytes.starts_with(b"From "));
-        let message = &bytes[envelope_end.map_or(0, |end| end + 1)..];
-        Ok(Some(Identity::of_file(self.file.clone(), message, envelope_end.is_some())))
+        let (saved, mut read) = (std::fs::read(path)?, Vec::new());
+        open_lines(path)?.read_to_end(&mut read)?;
+        let message = without_envelope(&saved);
+        let has_envelope = message.len() < saved.len();
+        Ok(Some(Identity::of_file(self.file.clone(), message, without_envelope(&read), has_envelope)))
     }
 
     fn file_name(&self) -> &str {
@@ -213,6 +213,11 @@ impl Messages {
         self.unread_dates = unread_dates.into();
         Ok(records)
     }
+}
+
+fn without_envelope(bytes: &[u8]) -> &[u8] {
+    let end = bytes.iter().position(|&byte| byte == b'\n').filter(|_| bytes.starts_with(b"From "));
+    &bytes[end.map_or(0, |end| end + 1)..]
 }
 
 /// Opens a file of mail, without its byte order mark and with a line feed at the end of each line.

@@ -46,16 +46,28 @@ pub async fn conversation_of(id: &str, values: &Values<'_>) -> Result<FilterBody
 
 /// The messages with this topic that name no other, if one of them is a reply or a forward.
 async fn linked_by_subject(topic: &str, values: &Values<'_>) -> Result<Vec<Message>> {
-    if !topic.contains(char::is_alphanumeric) {
+    let rule = values.remote.schema.token_rule;
+    let words = topic.split(|it: char| (it.is_ascii() && !it.is_alphanumeric()) || "“”„".contains(it));
+    let words = words.filter(|it| it.contains(char::is_alphanumeric) && !rule.tokens(it).is_empty());
+    let all = Vec::from_iter(words.map(|it| json!({"match": format!("subject:\"{it}\"")})));
+    if all.is_empty() {
         return Ok(Vec::new());
     }
-    let words = topic.split(|it: char| (it.is_ascii() && !it.is_alphanumeric()) || "“”„".contains(it));
-    let words = words.filter(|it| it.contains(char::is_alphanumeric));
-    let all = Vec::from_iter(words.map(|it| json!({"match": format!("subject:\"{it}\"")})));
     let mut found = find_messages(json!({"and": all}), values).await?;
     found.retain(|it| it.names_none() && it.topic() == topic);
-    let has_reply = found.iter().any(|it| bare_subject(&it.subject) != it.subject.trim());
+    let has_reply = found.iter().any(|it| is_reply(&it.subject));
     Ok(if has_reply { found } else { Vec::new() })
+}
+
+/// Whether a subject has a mark of a reply or a forward. A list's `[tag]` is none.
+fn is_reply(subject: &str) -> bool {
+    let (bare, mut rest) = (bare_subject(subject), subject.trim());
+    while let Some((_, after)) = rest.strip_prefix('[').and_then(|it| it.split_once(']'))
+        && after.contains(bare)
+    {
+        rest = after.trim_start();
+    }
+    rest != bare
 }
 
 /// An attached message has the thread of the one that carries it, so it is left out.

@@ -20,7 +20,17 @@ const KEYS: [&str; 2] = ["message_id", "body_digest"];
 /// The ids and the `source` of such documents, by the id of the message.
 pub type Copies = HashMap<DocId, Vec<(DocId, String)>>;
 
-pub async fn copies_of(remote: &Remote, fields: &Fields, mut messages: Vec<&Record>) -> Result<Copies> {
+pub async fn copies_of(remote: &Remote, fields: &Fields, messages: Vec<&Record>) -> Result<Copies> {
+    copies_where(remote, fields, messages, may_be).await
+}
+
+/// The copies of the same custodian and matter that pass a test of the message, the copy's id and its `source`.
+pub async fn copies_where(
+    remote: &Remote,
+    fields: &Fields,
+    mut messages: Vec<&Record>,
+    passes: fn(&Record, &DocId, &str) -> bool,
+) -> Result<Copies> {
     let (schema, source) = (&remote.schema, fields.attribute_of("source"));
     let is_keyword = |name: &str| schema.attributes.get(name) == Some(&AttributeKind::Keyword);
     let mut copies = Copies::new();
@@ -51,7 +61,7 @@ pub async fn copies_of(remote: &Remote, fields: &Fields, mut messages: Vec<&Reco
                 && !is_anothers
                 && family_of(&id) == id.as_str()
             {
-                for message in sought.get(key).into_iter().flatten().filter(|it| may_be(it, &id, source)) {
+                for message in sought.get(key).into_iter().flatten().filter(|it| passes(it, &id, source)) {
                     copies.entry(message.document.id.clone()).or_default().push((id.clone(), source.clone()));
                 }
             }

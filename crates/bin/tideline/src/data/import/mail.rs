@@ -17,6 +17,7 @@ use super::copies::{copies_of, names_custodian};
 use super::older_mail::{self, OlderId, READ_ANEW, ids_in_place, numbered_ids};
 use super::purged::PurgedMail;
 use super::records::{BATCH_BYTES, Held, Record, family_of};
+use super::renamed::{FormerNames, RENAMED};
 use super::standing::{RECORDS_A_LOOKUP, Standing, documents_passing, outline, standings};
 use crate::data::Remote;
 
@@ -55,6 +56,7 @@ pub struct MailCheck<'a> {
     is_new_mail: bool,
     /// It is listed when the first records are judged.
     purged: Option<PurgedMail>,
+    former_names: FormerNames,
     /// The records that have yet to be looked up, and their size.
     waiting: (Vec<Record>, usize),
     /// The first message that the collection has or had.
@@ -92,6 +94,7 @@ impl<'a> MailCheck<'a> {
             bring_back,
             is_new_mail,
             purged,
+            former_names: FormerNames::default(),
             waiting,
             first_known,
             claimed,
@@ -158,11 +161,17 @@ impl<'a> MailCheck<'a> {
         let asked = records.iter().map(|it| (it, it.document.id.clone())).collect();
         let standings = standings(self.remote, asked, &self.bring_back).await?;
         findings.kept_texts = self.kept_texts(&records, &standings).await?;
+        let renamed = self.purged_by_former_names(&records, &standings).await?;
         let mut records = records.into_iter();
         for (own_ids, Traces { whole_file, copies, .. }) in families {
             let family = Vec::from_iter(records.by_ref().take(own_ids.len()));
             let standings = Vec::from_iter(family.iter().map(|it| standings[&it.document.id]));
             let mut verdicts = self.judge_family(&family, &own_ids, &standings, whole_file.is_some()).await?;
+            for (record, verdict) in family.iter().zip(&mut verdicts) {
+                if renamed.contains(&record.document.id) || renamed.contains(&family[0].document.id) {
+                    verdict.get_or_insert_with(|| Verdict::Doubtful(RENAMED.into()));
+                }
+            }
             let is_stranger =
                 standings[0] == Standing::New && family[0].document.id == own_ids[0] && !self.is_new_mail;
             if is_stranger && verdicts[0].is_none() && self.may_have_been_deleted(&family[0]).await? {
@@ -179,6 +188,21 @@ impl<'a> MailCheck<'a> {
             self.strangers.extend((!strangers.is_empty()).then_some(Stranger { family: strangers, copies }));
         }
         Ok(findings)
+    }
+
+    /// `--new-mail` settles a doubt about purges, but not for mail whose purge can still be shown.
+    async fn purged_by_former_names(
+        &mut self,
+        records: &[Record],
+        standings: &BTreeMap<DocId, Standing>,
+    ) -> Result<BTreeSet<DocId>> {
+        if !self.is_new_mail || self.purged.as_ref().is_none_or(|it| it.doubt.is_none()) {
+            return Ok(BTreeSet::new());
+        }
+        let messages = Vec::from_iter(records.chunk_by(is_same_family).map(|family| &family[0]));
+        self.former_names.learn(self.remote, self.fields, &messages).await?;
+        let new = Vec::from_iter(records.iter().filter(|it| standings[&it.document.id] == Standing::New));
+        self.former_names.purged_of(self.remote, new).await
     }
 
     async fn may_have_been_deleted(&mut self, message: &Record) -> Result<bool> {

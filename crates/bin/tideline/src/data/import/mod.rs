@@ -13,6 +13,7 @@ mod progress;
 mod purged;
 mod records;
 mod rejects;
+mod renamed;
 pub mod salvage;
 mod schema;
 mod send;
