@@ -650,3 +650,12 @@ def test_a_dated_write_undoes_no_purge_behind_a_million_changes(own_cluster):
         others.write(delete=[str(number) for number in range(100_000)])
     url = f"{own_cluster.urls[0]}/v1/collections/cases/write"
     assert own_cluster.http.post(url, json={"upsert": [{"id": "a"}]}, headers=headers).status_code == 429
+
+
+def test_a_position_in_the_query_that_is_ahead_of_the_log_undoes_no_purge(cluster, empty):
+    empty.write([{"id": "a"}])
+    cluster.run("purge", empty.name, "a", "--yes")
+    url = f"{cluster.urls[0]}/v1/collections/{empty.name}/write?position={2**53}"
+    answer = cluster.http.post(url, json={"upsert": [{"id": "a"}]}, auth=None)
+    assert answer.json()["error"]["code"] == "conflict"
+    assert not empty.search().hits

@@ -45,14 +45,6 @@ def test_null_makes_no_unconfined_key(cluster, field):
     assert answer.status_code == 400
 
 
-def test_a_position_in_the_query_that_is_ahead_of_the_log_undoes_no_purge(cluster, empty):
-    empty.write([{"id": "a"}])
-    cluster.run("purge", empty.name, "a", "--yes")
-    url = f"{cluster.urls[0]}/v1/collections/{empty.name}/write?position={2**53}"
-    cluster.http.post(url, json={"upsert": [{"id": "a"}]}, auth=None)
-    assert not empty.search().hits
-
-
 @pytest.mark.parametrize("connector", ["w5", "n5"])
 def test_a_short_connector_without_its_slash_is_no_word_of_a_phrase(cluster, empty, connector):
     child = cluster.spawn("explain", empty.name, f"price {connector} fixing", "--syntax=dtsearch")

@@ -215,6 +215,16 @@ mod tests {
         assert_eq!(locate(ClusterState::default(), 0), None, "a node that has yet to read the log");
     }
 
+    /// A known issue: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "the client is served")]
+    fn a_place_is_lacked_by_a_leader_that_was_resumed_from_its_memory() {
+        let [mut lost, mut resumed] = [history([(2, 1)]), history([(2, 1)])];
+        lost.apply(Snapshot(3), &Command::Tick(1)).unwrap();
+        resumed.apply(Snapshot(4), &Command::Tick(1)).unwrap();
+        assert!(resumed.locate(Lineage(0), place_in(lost, 0)).is_none(), "the client is served");
+    }
+
     #[test]
     fn a_place_is_bare_before_version_7_and_then_shows_no_election() {
         let state = history([(2, 1)]);

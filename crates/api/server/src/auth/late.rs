@@ -5,17 +5,15 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Query, Request};
+use axum::extract::Request;
 use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use serde::Deserialize;
 use tideline_api::{ErrorBody, LATE_HEADER};
-use tideline_model::{Error, Result, Sent, Snapshot};
+use tideline_model::{Error, Sent, Snapshot};
 
-use super::refuse;
 use crate::App;
 use crate::reply::json;
 
@@ -23,30 +21,13 @@ use crate::reply::json;
 #[derive(Clone, Copy)]
 pub struct StatedPosition(pub Snapshot);
 
-/// Stands in for the header, which a gateway may drop.
-#[derive(Deserialize)]
-struct PositionParameter {
-    position: Option<u64>,
-}
-
 /// Runs a routed request. Thousands of searches may wait in here, so the future holds no copy of the request, as an
 /// `async fn` or a layer of its own would.
 pub fn run_unless_late(app: &Arc<App>, mut request: Request, next: Next) -> BoxFuture<'static, Response> {
-    match sent(&request) {
-        Ok(sent) => _ = request.extensions_mut().insert(sent),
-        Err(error) => return refuse(request, error).boxed(),
-    }
+    let sent = request.extensions().get().map_or(Sent::Undated, |&StatedPosition(it)| Sent::After(it));
+    request.extensions_mut().insert(sent);
     let app = app.clone();
     next.run(request).map(move |response| with_advice(&app, response)).boxed()
-}
-
-fn sent(request: &Request) -> Result<Sent> {
-    if let Some(&StatedPosition(position)) = request.extensions().get() {
-        return Ok(Sent::After(position));
-    }
-    let Query(PositionParameter { position }) = Query::try_from_uri(request.uri())
-        .map_err(|_| Error::invalid("position: must be the number that a refusal has in `position`"))?;
-    Ok(position.map_or(Sent::Undated, |position| Sent::After(Snapshot(position))))
 }
 
 fn with_advice(app: &App, mut response: Response) -> Response {

@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Request};
+use axum::extract::{MatchedPath, Query, Request};
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
+use serde::Deserialize;
 use tideline_api::POSITION_HEADER;
-use tideline_model::Place;
+use tideline_model::{Error, Place, Result, Snapshot};
 
 use super::late::{StatedPosition, run_unless_late};
 use super::permissions::{is_search, needs_no_quorum};
@@ -28,8 +29,7 @@ pub fn run_at_place(app: &Arc<App>, mut request: Request, next: Next) -> impl Fu
     // An operator must be able to see and mend the very cluster that has gone back.
     let is_exempt = needs_no_quorum(route) || route.starts_with("/v1/cluster/");
     let is_search = is_search(route);
-    let stated = request.headers().get(POSITION_HEADER).filter(|_| has_header);
-    let stated = stated.map(|it| it.to_str().unwrap_or_default().parse::<Place>()).transpose();
+    let stated = if has_header { stated_place(&request) } else { Ok(None) };
     let place = stated.clone().ok().flatten();
     let located = place.and_then(|place| app.node.locate(place));
     let served = match stated {
@@ -63,6 +63,21 @@ pub fn run_at_place(app: &Arc<App>, mut request: Request, next: Next) -> impl Fu
         }
         response
     }
+}
+
+/// Stands in for the header, which a gateway may drop.
+#[derive(Deserialize)]
+struct PositionParameter {
+    position: Option<u64>,
+}
+
+fn stated_place(request: &Request) -> Result<Option<Place>> {
+    if let Some(header) = request.headers().get(POSITION_HEADER) {
+        return header.to_str().unwrap_or_default().parse().map(Some);
+    }
+    let Query(PositionParameter { position }) = Query::try_from_uri(request.uri())
+        .map_err(|_| Error::invalid("position: must be the number that a refusal has in `position`"))?;
+    Ok(position.map(|it| Place::bare(Snapshot(it))))
 }
 
 async fn run_once_caught_up(app: Arc<App>, place: Place, mut request: Request, next: Next) -> Response {

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
@@ -17,9 +18,12 @@ use crate::recovery::{Founding, Recovery, VoterReports};
 use crate::store::JournalRecord;
 use crate::types::{Entry, LogId, NOBODY, Vote};
 
+/// If a lone seed's cluster exists, its other nodes call the seed within this time of its start.
+const LISTENING_IF_NEW: Duration = Duration::from_secs(2);
+
 /// What decides whether this process may found a cluster.
-#[derive(Default)]
 pub(super) struct Founder {
+    started: Instant,
     /// An operator has asked this node to found a cluster, and waits for the answer until this time.
     asked_until: Option<Instant>,
     /// The last node that took this one for a voter of a cluster that exists.
@@ -27,6 +31,18 @@ pub(super) struct Founder {
     has_founded: bool,
     /// Whether an operator has been told so. Any later request is a repeat.
     has_said_so: bool,
+}
+
+impl Default for Founder {
+    fn default() -> Self {
+        Self {
+            started: Instant::now(),
+            asked_until: None,
+            caller: None,
+            has_founded: false,
+            has_said_so: false,
+        }
+    }
 }
 
 impl Voter {
@@ -62,13 +78,19 @@ impl Voter {
 
     pub(super) fn is_asked_to_found(&self) -> bool {
         let is_awaited = self.founder.lock().asked_until.is_some_and(|until| Instant::now() < until);
-        (self.context.config.is_asked_to_found || is_awaited) && self.objector().is_none()
+        let is_listening = self.heeds_callers() && self.founder.lock().started.elapsed() < LISTENING_IF_NEW;
+        (self.context.config.is_asked_to_found || is_awaited) && !is_listening && self.objector().is_none()
     }
 
-    /// A node that has shown a lone seed that its cluster exists. Several seeds would hear that from each other.
-    fn objector(&self) -> Option<NodeId> {
+    /// Only a caller can show a lone seed that its cluster exists. Several seeds would hear that from each other.
+    fn heeds_callers(&self) -> bool {
         let config = &self.context.config;
-        let heeds_callers = config.seeds.len() == 1 && config.voters > 1 && !self.progress.lock().is_forced;
+        config.seeds.len() == 1 && config.voters > 1 && !self.progress.lock().is_forced
+    }
+
+    /// A node that has shown a lone seed that its cluster exists.
+    fn objector(&self) -> Option<NodeId> {
+        let heeds_callers = self.heeds_callers();
         self.founder.lock().caller.filter(|_| heeds_callers)
     }
 

@@ -804,7 +804,6 @@ async fn a_replaced_lone_seed_that_knows_of_no_peer_founds_nothing_while_one_cal
     cluster.voters = 3;
     cluster.replace(1);
     cluster.start(1);
-    sleep(MARKING).await;
     assert!(cluster.log(1).found().await.is_err(), "an operator's mistake founds a second cluster");
     cluster.expect_all_or_nothing(1, 1).await;
     cluster.expect_refusal([1], "node 2 takes it for a voter").await;
