@@ -20,9 +20,11 @@ no other, and a node takes part only in the cluster that its `cluster-id` names.
 | Only `cluster found` | Safe. But it adds a step to every trial and test on one machine, where nothing needs it. |
 | `cluster init` leaves a process that sends the request | It would call hosts for an hour after the command has ended, and could found a later cluster at the same address. |
 | A permit in the cluster's folder, outside the nodes' | That folder is backed up and copied whole. |
-| **`cluster found`, or a request that `cluster init` leaves in shared memory** | Chosen. It is in no copy of a folder or a disk, and the first seed's first start takes it. |
+| **`cluster found`, or a request that `cluster init` leaves in shared memory** | Chosen. It is in no copy of a folder or a disk, and the first seed deletes it as it joins the cluster. |
 
 The request is named by the seed's certificate, and counts only if the node's own user left it. On a machine that never runs the seed, an empty object stays until the next reboot.
+At first the seed deleted it at its first start. One that was killed before the other seeds had answered then waited for an operator, which `test_a_node_that_restarts_early_behind_a_proxy_answers_its_peers` met on a busy machine.
+The price is a moment in which the other seeds may know the cluster and the request is still there.
 An image of a running machine's memory has the request, as it would have one from `cluster found`.
 
 Instructions must not depend on where the seed runs. So `cluster found` succeeds once on the process that has founded, whichever request made it. Only drawing the id needs a request: the other seeds copy it.

@@ -53,6 +53,15 @@ def test_seeds_that_all_go_back_to_before_their_first_start_wait_for_an_operator
         cluster.wait_until_ready()
 
 
+def test_a_first_seed_that_is_killed_before_the_others_start_still_founds_the_cluster(tmp_path):
+    with ZonedCluster(tmp_path / "cluster", "abc") as cluster:
+        cluster.start(0)
+        eventually("the first seed", lambda: cluster.answers(0, "/livez"))
+        cluster.stop(0)
+        cluster.start_zones("abc")
+        assert len(cluster.state()["nodes"]) == 3
+
+
 def test_an_emptied_seed_founds_nothing_while_its_configuration_names_a_cluster(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=1) as cluster:
         home = cluster.folder / "n1"

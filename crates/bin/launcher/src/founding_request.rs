@@ -1,7 +1,7 @@
 //! The request to found a cluster that `cluster init` leaves for a first seed which runs on the same machine.
 //!
-//! It is an empty object in shared memory, so no copy of a folder or a disk contains it. The seed's first start takes it.
-//! On any other machine the operator sends the request, with `tideline cluster found`.
+//! It is an empty object in shared memory, so no copy of a folder or a disk contains it. The seed withdraws it as it
+//! joins a cluster. On any other machine the operator sends the request, with `tideline cluster found`.
 
 use anyhow::Result;
 use rustix::fs::{Mode, fstat};
@@ -27,9 +27,13 @@ impl FoundingRequest {
         _ = shm::open(&self.name, OFlags::CREATE | OFlags::EXCL | OFlags::RDONLY, Mode::RUSR);
     }
 
-    /// Returns true once at most, and only if this process's own user has left the request.
-    pub fn take(&self) -> bool {
+    /// Whether this process's own user has left the request.
+    pub fn is_pending(&self) -> bool {
         let found = shm::open(&self.name, OFlags::RDONLY, Mode::empty()).and_then(fstat);
-        found.is_ok_and(|it| it.st_uid == geteuid().as_raw()) && shm::unlink(&self.name).is_ok()
+        found.is_ok_and(|it| it.st_uid == geteuid().as_raw())
+    }
+
+    pub fn withdraw(&self) {
+        _ = shm::unlink(&self.name);
     }
 }

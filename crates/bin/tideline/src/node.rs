@@ -57,7 +57,10 @@ async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, credentials).await;
     let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
 
-    let is_asked_to_found = FoundingRequest::to(&file)?.take();
+    let record = RecordInFile { file: ClusterIdFile::beside(config), request: FoundingRequest::to(&file)? };
+    if record.read().is_some() {
+        record.request.withdraw();
+    }
     let Member { id, name, url, peer_address, machine, zone } = file.node;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, url, data = %file.data.display(), "starting");
     let config = Config {
@@ -65,8 +68,8 @@ async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags
         voters: file.seeds.len().max(SAFE_VOTERS),
         seeds: file.seeds.into_iter().map(|seed| (seed.id, seed.peer_address)).collect(),
         peers: read_peers(home)?.into_iter().map(|peer| (peer.id, peer.peer_address)).collect(),
-        is_asked_to_found,
-        cluster_record: Some(Arc::new(RecordInFile(ClusterIdFile::beside(config)))),
+        is_asked_to_found: record.request.is_pending(),
+        cluster_record: Some(Arc::new(record)),
         bootstrap_disk: marks,
         engine: tuning.engine(),
         settings: tuning.settings(),
@@ -78,20 +81,25 @@ async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags
     Ok(())
 }
 
-struct RecordInFile(ClusterIdFile);
+struct RecordInFile {
+    file: ClusterIdFile,
+    /// It lasts until there is a cluster, so that a seed which is killed earlier still founds one.
+    request: FoundingRequest,
+}
 
 impl ClusterRecord for RecordInFile {
     fn read(&self) -> Option<ClusterId> {
-        self.0.read()
+        self.file.read()
     }
 
     fn write(&self, cluster: ClusterId) -> io::Result<()> {
-        self.0.write(cluster).map_err(|error| io::Error::other(format!("{error:#}")))
+        self.request.withdraw();
+        self.file.write(cluster).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 }
 
 impl fmt::Display for RecordInFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.path.display().fmt(f)
+        self.file.path.display().fmt(f)
     }
 }
