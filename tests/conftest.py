@@ -9,7 +9,14 @@ from playwright.sync_api import sync_playwright
 from support import ROOT, SCHEMA, Cluster, corpus
 
 #: The tests in these files race a real clock, or measure a node under a burst. scripts/test keeps them apart.
-TIMED = {"test_freed_memory", "test_hang_ups", "test_slow_links", "test_strangers_and_audit", "test_upgrade"}
+TIMED = {
+    "test_freed_memory",
+    "test_hang_ups",
+    "test_slow_links",
+    "test_strangers_and_audit",
+    "test_tutorial",
+    "test_upgrade",
+}
 #: The tests that take longest, as scripts/test prints them. A name that is missing here costs only time.
 LONGEST = (ROOT / "tests/longest.txt").read_text().split()
 #: The status with which scripts/build-previous says that the repository lacks its commit.

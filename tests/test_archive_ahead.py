@@ -152,11 +152,11 @@ def test_a_backup_erases_no_hold_that_a_restore_from_an_older_archive_lacked(cas
 
 
 def restore_all_but_the_writes(cluster):
-    def request(method, url, content):
+    def request(method, url, content, auth):
         if content[:1] not in b"{":
             command.kill()
             return cluster.http.get(f"{cluster.urls[0]}/v1/cluster")
-        return cluster.http.request(method, url, content=content)
+        return cluster.http.request(method, url, content=content, auth=auth)
 
     link = SimpleNamespace(urls=cluster.urls, http=SimpleNamespace(request=request))
     with Proxy(link, lambda path, request, answer: answer) as proxy:

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
+import tideline
 from support import TIMEOUT_S, Proxy, eventually
 from test_import_again import new_key
 from test_review import exported
@@ -127,14 +128,20 @@ def ask_versions(cluster, cases, key, ids):
 
 
 @pytest.mark.parametrize("grant", [{"scopes": ["acme"]}, {"filter": {"eq": {"matter": "acme"}}}])
-def test_a_key_learns_nothing_of_an_ids_hidden_past_by_writing_it(cluster, cases, grant):
+def test_a_key_learns_only_that_an_id_with_a_hidden_past_is_taken(cluster, cases, grant):
     ids = ["hidden", "purged", "unused"]
     cases.write([{"id": "hidden", "matter": "vault"}, {"id": "purged", "matter": "vault"}])
     cases.write(delete=["hidden"])
     cluster.run("purge", cases.name, "purged", "--yes")
     key = new_key(cluster, **grant)
     own = cluster.client(key=key.removeprefix("--key=")).collection(cases.name)
-    own.write([{"id": id, "matter": "acme"} for id in ids])
+    refusals = set()
+    for id in ["hidden", "purged"]:
+        with pytest.raises(tideline.Forbidden) as refusal:
+            own.write([{"id": id, "matter": "acme"}])
+        refusals.add(str(refusal.value).replace(f'"{id}"', ""))
+    assert len(refusals) == 1
+    cases.write([{"id": id, "matter": "acme"} for id in ids])
     assert ask_versions(cluster, cases, key, ids).json()["versions"] == {}
     own.write(delete=ids)
     hidden, purged, unused = ask_versions(cluster, cases, key, ids).json()["versions"].values()

@@ -10,7 +10,7 @@ deleted and purged in other matters. A key that only reads could tell which of i
 **Fix.** The list ends at the newest version that is hidden or purged. Such a version also closes the export's snapshot to the key, so the command and the console search
 that once more after they have asked for the versions.
 
-**Tests.** `test_a_key_learns_nothing_of_an_ids_hidden_past_by_writing_it`. `test_an_export_says_so_if_a_document_is_replaced_out_of_its_keys_sight_at_its_end` keeps the export's refusal,
+**Tests.** `test_a_key_learns_only_that_an_id_with_a_hidden_past_is_taken`. `test_an_export_says_so_if_a_document_is_replaced_out_of_its_keys_sight_at_its_end` keeps the export's refusal,
 and `test_nothing_is_exported_if_a_document_is_replaced_out_of_the_keys_sight_at_the_end` the console's.
 
 **Cost.** For such a key the node fetches each version that it lists, and not only the last. A hidden version takes one fetch too, so time can still tell it from none.
