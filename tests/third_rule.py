@@ -96,7 +96,8 @@ def folded(token):
     result = ""
     for character in unicodedata.normalize("NFD", token):
         is_dropped = kind(character) == "M" and (not result or DROPPED_MARK.match(character))
-        if (result[-1:], character) == ("и", "\u0306") or not (is_dropped or character == "\u0640"):
+        base = next((it for it in reversed(result) if it == "\u0306" or kind(it) != "M"), "")
+        if (base, character) == ("и", "\u0306") or not (is_dropped or character == "\u0640"):
             result += str(int(character)) if character.isdecimal() else PLAIN.get(character, character)
     return unicodedata.normalize("NFC", result)
 

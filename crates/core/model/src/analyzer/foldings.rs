@@ -36,7 +36,8 @@ pub fn fold(token: &str) -> String {
     for c in token.nfd() {
         match c {
             _ if c.is_ascii() => folded.push(c),
-            BREVE if folded.ends_with('и') => folded.push(c),
+            // Decomposing can sort another mark in between.
+            BREVE if folded.trim_end_matches(|c| c != BREVE && is_mark(c)).ends_with('и') => folded.push(c),
             _ if is_dropped(c) => {}
             // A mark that stood on a leading tatweel has no letter left.
             _ if folded.is_empty() && is_mark(c) => {}

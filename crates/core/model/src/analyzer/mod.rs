@@ -251,6 +251,12 @@ mod tests {
     const PRINTED: &str =
         "[aBи٣ \n\r\t.¬¨\u{ad}\u{a0}\u{2028}\u{200b}\u{306}\u{640}\u{fe70}ʼŉıæⓐ№㍿⾦⻄™カ゛]{0,24}";
 
+    #[test]
+    fn a_short_i_keeps_its_breve_beside_a_mark_that_sorts_before_it() {
+        assert_eq!(foldings::fold("й\u{3099}"), "й\u{3099}");
+        assert_eq!(TokenRule::V3.tokens("и\u{306}゛ и\u{306}゛\u{301}"), ["й\u{3099}"; 2]);
+    }
+
     proptest! {
             #[test]
             fn the_third_rule_folds_each_token_of_the_respelled_text(
