@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, Late, ShardId};
+use crate::{DocId, ShardId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -70,6 +70,22 @@ pub struct Error {
     /// Why the request was refused as late, if it was. Only the node that took it finds that out.
     #[serde(skip)]
     pub late: Option<Late>,
+}
+
+/// Why a request was refused as late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Late {
+    /// It may be meant for a collection that has been dropped, and whose idempotency keys are forgotten.
+    Dropped,
+    Changed,
+}
+
+impl Late {
+    /// `renewal` names what the request may be older than.
+    pub fn refusal(self, renewal: &str) -> Error {
+        let message = format!("this request may be older than {renewal}, which it would undo");
+        Error { late: Some(self), ..Error::new(ErrorCode::Overloaded, message) }
+    }
 }
 
 impl Error {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Decision, Error, ErrorCode, Protections, Result, Snapshot};
+use crate::{Decision, Late, Protections, Result, Snapshot};
 
 /// What a request says about when it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,14 +17,6 @@ pub enum Sent {
 /// What a request names, and when it was sent. A bare name is one that is sent [`Sent::Now`].
 #[derive(Clone, Copy, Debug)]
 pub struct Dated<T>(pub T, pub Sent);
-
-/// Why a request was refused as late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Late {
-    /// It may be meant for a collection that has been dropped, and whose idempotency keys are forgotten.
-    Dropped,
-    Changed,
-}
 
 impl<T> From<T> for Dated<T> {
     fn from(named: T) -> Self {
@@ -53,14 +45,6 @@ impl Sent {
     ) -> Result<()> {
         let is_late = self.is_before(renewed_at) || self == Self::Undated && has_earlier_life;
         if is_late { Err(Late::Changed.refusal(renewal)) } else { Ok(()) }
-    }
-}
-
-impl Late {
-    /// `renewal` names what the request may be older than.
-    pub fn refusal(self, renewal: &str) -> Error {
-        let message = format!("this request may be older than {renewal}, which it would undo");
-        Error { late: Some(self), ..Error::new(ErrorCode::Overloaded, message) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::keys::ScopeKeys;
-use super::table::Table;
+use super::table::{self, Table};
 use super::{Chain, ChainId, ScopeId, attribute_digest, root, settings_digest};
 use crate::{Digest, Error, ErrorCode, Result, Salt, Schema, Snapshot, Value, Version};
 
@@ -43,7 +43,7 @@ pub struct ScopeChains {
 impl ScopeChains {
     /// A write that would give a collection more chains is refused. They take 49 MB.
     pub const MAX_CHAINS: usize = 500_000;
-    pub const MAX_CHAINS_OF_VERSION_6: usize = 1 << 17;
+    pub const MAX_CHAINS_OF_VERSION_6: usize = table::MAX_CHAINS_OF_VERSION_6;
     /// The most chains that one write may extend.
     pub const MAX_LINKS: usize = 1 << 17;
 

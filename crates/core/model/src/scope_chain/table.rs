@@ -5,11 +5,12 @@ use std::sync::Arc;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Chain, ChainId, ScopeChains, ScopeId};
+use super::{Chain, ChainId, ScopeId};
 use crate::Digest;
 
 /// Every command copies the cluster state. A copy shares all the buckets that the command leaves alone.
 const BUCKETS: usize = 128;
+pub(super) const MAX_CHAINS_OF_VERSION_6: usize = 1 << 17;
 
 type Entry = (ScopeId, ChainId, Chain);
 /// A scope's id, and each of its chains with its base, unless that is zero, and its head.
@@ -75,7 +76,7 @@ impl Table {
 
 impl Serialize for Table {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.count <= ScopeChains::MAX_CHAINS_OF_VERSION_6 {
+        if self.count <= MAX_CHAINS_OF_VERSION_6 {
             return Vec::from_iter(self.buckets.iter().flat_map(|bucket| bucket.iter()))
                 .serialize(serializer);
         }
