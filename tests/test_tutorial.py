@@ -185,7 +185,7 @@ def draw_the_sample(page):
     settled(page)
     page.get_by_role("button", name="Sample").click()
     page.fill("#sample-size", "400")
-    page.fill("#sample-seed", "order of 23 March")
+    page.fill("#sample-seed", "order of 11 May")
     page.get_by_role("button", name="Draw").click()
     expect(page.locator("#count")).to_have_text("A sample of 400 from 6,169 documents")
     page.click("#export")
