@@ -59,3 +59,8 @@ A rerun is exempt, since its receipt has the chain. The field is signed in later
 
 Refusing those numbers in *every* restored history would need no field, and would also cover what 0.3.0 to 0.8.0 have restored and sealed anew. But it breaks each program that searches just before a write, to mend a case that needs a restore under 0.2.0 or earlier.
 Listing the gaps in `lost` would take a range for each write.
+
+## Open: bounds on `_written`
+
+Drawn numbers have no order between histories, so a search for what was written since a lost number can miss later writes. `ad670a10` refused a lower bound that the cluster
+had skipped. The simulation's scenario `passages` then failed for seeds 0, 14 and 18, because it takes any bound for valid, also in a skipped stretch. That cure was taken out again.

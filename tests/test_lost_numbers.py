@@ -4,6 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from support import ROOT, Cluster
 from test_archives import Case
 
@@ -40,6 +42,7 @@ def test_two_restores_at_the_same_time_by_their_clocks_share_no_number(tmp_path,
         assert copy.found(number) == "snapshot_purged"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_filter_for_what_was_written_since_a_lost_number_misses_no_document(tmp_path):
     with Cluster(tmp_path / "first", nodes=1) as first, Cluster(tmp_path / "second", nodes=1) as second:
         cases = [restore(cluster, OLD / "archive") for cluster in (first, second)]

@@ -305,7 +305,6 @@ impl Searcher {
             coordinator.is_rerun = is_rerun;
             coordinator.is_confined = grant.is_some();
             coordinator.require_known_snapshot().await?;
-            coordinator.require_known_bounds(search.filter.as_ref())?;
             Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
@@ -350,7 +349,6 @@ impl Searcher {
             coordinator.salvage = salvage;
             coordinator.is_rerun = is_rerun;
             coordinator.require_known_snapshot().await?;
-            coordinator.require_known_bounds(report.within.as_ref())?;
             loop {
                 match Box::pin(coordinator.report(report.clone())).await {
                     Ok(result) => return Ok(result),

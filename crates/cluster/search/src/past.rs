@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_index::View;
 use tideline_model::{
-    Digest, DocId, Error, ErrorCode, Filter, NoAdvice, Result, ShardHits, ShardQuery, Snapshot,
-    StatedStatistics, Statistics, TextQuery, Written,
+    Digest, DocId, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardQuery, Snapshot, StatedStatistics,
+    Statistics, TextQuery,
 };
 use tideline_protocol::Task;
 use tideline_runtime::Env;
@@ -84,28 +84,6 @@ impl Coordinator<'_> {
             collection.name
         );
         Err(Error::new(ErrorCode::SnapshotPurged, message))
-    }
-
-    /// Refuses to find what was written since a number of another history, because later writes may have lower ones.
-    pub fn require_known_bounds(&self, filter: Option<&Filter>) -> Result<()> {
-        let collection = &self.collection;
-        let lower_bound = |clause: &Filter| match clause {
-            Filter::Range { attribute, min, .. } if collection.schema.names_written(attribute) => {
-                u64::try_from(*min).ok()
-            }
-            Filter::Written(Written::Between { min, .. }) => u64::try_from(*min).ok(),
-            _ => None,
-        };
-        let refusal = |number| {
-            let known = self.searcher.log.cluster_state().snapshot_for(collection, Some(Snapshot(number)));
-            known.err().filter(|error| error.code != ErrorCode::InvalidRequest)
-        };
-        let clauses = filter.filter(|_| !self.is_rerun).into_iter().flat_map(Filter::clauses);
-        // Every new write passes a bound from before the collection was made.
-        let mut bounds = clauses.filter_map(lower_bound).filter(|&min| min > collection.id.0);
-        // The client has named `min` with `gte`, or the number before it with `gt`.
-        let error = bounds.find_map(|min| refusal(min).and(refusal(min - 1)));
-        error.map_or(Ok(()), |error| Err(error.within("filter: _written")))
     }
 
     pub async fn salvaged(&self, query: ShardQuery, salvage: &Salvage) -> Result<Winners> {

@@ -65,7 +65,7 @@ impl Schema {
         }
     }
 
-    pub fn names_written(&self, name: &str) -> bool {
+    fn names_written(&self, name: &str) -> bool {
         name == Written::NAME && !self.attributes.contains_key(name)
     }
 
