@@ -74,7 +74,7 @@ impl Machine {
             .build()
             .expect("a runtime without IO needs nothing of the system");
         let mut settings = self.settings.clone();
-        // Half the processes search and write through relays, and half directly, as a small cluster does.
+        // Half the processes delegate searches and write through relays, and half do as a small cluster does.
         if seed.is_multiple_of(2) {
             settings.log.direct_nodes = usize::MAX;
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tideline_corpus::SeededRng;
 use tideline_model::{Digest, NodeId, RankKey, Score};
-use tideline_protocol::{Frame, Multicast, Order};
+use tideline_protocol::{Frame, Order};
 use tideline_transport::{Handler, NoReply, Service, decode, encode};
 
 use crate::machine::Machine;
@@ -104,9 +104,11 @@ impl SimulatedNetwork {
     /// Turns a cutoff or a probe into a cutoff that the coordinator never sent.
     fn forge(&mut self, frame: &mut Bytes) {
         let mut forged = decode(frame);
-        let Some(Frame::Order(_, order) | Frame::Multicast(Multicast { order, .. })) = &mut forged else {
-            return;
-        };
+        if let Some(Frame::Bundle(mut frames)) = forged {
+            frames.iter_mut().for_each(|frame| self.forge(frame));
+            return *frame = encode(&Frame::Bundle(frames));
+        }
+        let Some(Frame::Order(_, order)) = &mut forged else { return };
         if let Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe = order {
             let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
             let key = RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() };

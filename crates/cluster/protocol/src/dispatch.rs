@@ -265,11 +265,10 @@ impl Dispatch {
         self.has_long_timeouts = has_long_timeouts;
     }
 
-    /// Forgives the quiet of each attempt whose frames are known to be on their way. `is_delayed` is asked
-    /// with the attempt's node and number.
-    pub fn excuse(&mut self, is_delayed: impl Fn(NodeId, u32) -> bool) {
-        for (&number, attempt) in &mut self.attempts {
-            if attempt.probed_ticks().is_some() && is_delayed(attempt.node, number) {
+    /// Forgives the quiet of each attempt whose frames are known to be on their way.
+    pub fn excuse(&mut self, is_delayed: impl Fn(NodeId) -> bool) {
+        for attempt in self.attempts.values_mut() {
+            if attempt.probed_ticks().is_some() && is_delayed(attempt.node) {
                 attempt.quiet_ticks = 0;
             }
         }
@@ -299,11 +298,6 @@ impl Dispatch {
     pub fn open_shards(&self, node: NodeId, number: u32) -> Vec<ShardId> {
         let attempt = self.attempts.get(&number).filter(|attempt| attempt.node == node);
         attempt.into_iter().flat_map(|attempt| &attempt.open).copied().collect()
-    }
-
-    /// Says that the relay to `nodes` has failed. That is not their fault, so they may be asked again by another route.
-    pub fn relay_lost(&mut self, nodes: &[NodeId]) {
-        self.abandon(|attempt| nodes.contains(&attempt.node), &AttemptFault::Lost);
     }
 
     /// Moves the shards that are still waiting for their first replica to their second. That can't change the

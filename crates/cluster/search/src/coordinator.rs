@@ -18,10 +18,10 @@ use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection};
 use tideline_transport::encode;
 
-use crate::Searcher;
 use crate::choice::Strategy;
 use crate::trace::Trace;
 use crate::turns::decode_answers;
+use crate::{Asker, Searcher};
 
 /// Lists of versions take at most about this many times the bytes of their message.
 const LIFETIMES_GROWTH: usize = 8;
@@ -91,6 +91,30 @@ impl<'a> Coordinator<'a> {
         Self::in_cluster_state(searcher, trace, &cluster_state, name, snapshot)
     }
 
+    /// Begins a search, and checks that its asker may see the snapshot.
+    pub async fn begin_for(
+        searcher: &'a Searcher,
+        trace: &'a Trace,
+        name: &str,
+        search: &Search,
+        asker: &'a Asker,
+        salvage: Option<&'a Salvage>,
+    ) -> Result<Self> {
+        let access_filter = asker.grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
+        let mut coordinator = if salvage.is_none() {
+            Box::pin(Self::begin_search(searcher, trace, name, search, access_filter)).await?
+        } else {
+            Box::pin(Self::begin(searcher, trace, name, search.snapshot)).await?
+        };
+        coordinator.confine(asker.grant.as_ref(), asker.left_out.clone()).await?;
+        coordinator.salvage = salvage;
+        coordinator.access_filter = access_filter;
+        coordinator.is_rerun = asker.is_rerun;
+        coordinator.is_confined = asker.grant.is_some();
+        coordinator.require_known_snapshot().await?;
+        Ok(coordinator)
+    }
+
     /// For a caller that knows `cluster_state` to be fresh enough.
     pub fn in_cluster_state(
         searcher: &'a Searcher,
@@ -99,6 +123,7 @@ impl<'a> Coordinator<'a> {
         name: &str,
         snapshot: Option<Snapshot>,
     ) -> Result<Self> {
+        *trace.position.lock() = cluster_state.position();
         let collection = cluster_state.collection(name)?.clone();
         let snapshot = cluster_state.snapshot_for(&collection, snapshot)?;
         trace.profile().shards = collection.shard_count();

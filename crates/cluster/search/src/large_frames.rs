@@ -5,33 +5,30 @@
 
 use tideline_model::{Error, Held, NodeId};
 use tideline_protocol::{AttemptId, Frame, RoundId};
-use tideline_transport::{decode_first, encode};
+use tideline_transport::decode_first;
 
 use crate::Searcher;
-use crate::relay::Origin;
-use crate::routes::Route;
+use crate::ticks::Origin;
 
 /// A frame is held this many times: as it came, and decoded or passed on.
 const COPIES: usize = 2;
 
 /// What the start of a [`Frame`] says.
 #[derive(Debug, PartialEq)]
-enum Head {
+pub(crate) enum Head {
     Order(AttemptId),
     Replies(RoundId),
-    Multicast(RoundId),
 }
 
 impl Head {
     /// Serde reads only whole values. A frame is a map from its variant's name to a list or a map of its
     /// fields, and each of those begins with one byte.
-    fn read(start: &[u8]) -> Option<Self> {
+    pub fn read(start: &[u8]) -> Option<Self> {
         let (variant, rest) = decode_first::<String>(start.get(1..)?)?;
         let fields = rest.get(1..)?;
         match variant.as_str() {
             "Order" => Some(Self::Order(decode_first(fields)?.0)),
             "Reply" | "Batch" => Some(Self::Replies(decode_first::<AttemptId>(fields)?.0.round)),
-            "Spread" => Some(Self::Multicast(decode_first(decode_first::<String>(fields)?.1)?.0)),
             _ => None,
         }
     }
@@ -51,27 +48,12 @@ impl Searcher {
     }
 
     fn refuse(&self, peer: NodeId, start: &[u8], error: Error) {
-        let me = self.network.me();
-        let for_peer = error.clone().for_coordinator();
-        let (origin, to, head) = match Head::read(start) {
-            Some(head) => (Origin::direct(peer), me, Some(head)),
-            None => {
-                let Some((Frame::Relayed { from, to, .. }, rest)) = decode_first(start) else { return };
-                (Origin { node: from, route: Route::Via(peer), epoch_ms: 0 }, to, Head::read(rest))
-            }
-        };
-        match head {
-            Some(Head::Order(attempt)) => {
-                origin.reply(&self.epochs, &Frame::RequestRefused(attempt, for_peer))
-            }
-            Some(Head::Replies(round)) if to == me => self.rounds.no_room(round, error),
-            Some(Head::Replies(round)) => {
-                self.network.send(to, encode(&Frame::RoundRefused(round, for_peer)))
-            }
-            Some(Head::Multicast(round)) => {
-                self.network.send(peer, encode(&Frame::RoundRefused(round, for_peer)))
-            }
-            None => tracing::debug!(%peer, "dropped a malformed search frame"),
+        match Head::read(start) {
+            Some(Head::Order(attempt)) => self
+                .replies
+                .send(Origin::direct(peer), &Frame::RequestRefused(attempt, error.for_coordinator())),
+            Some(Head::Replies(round)) => self.rounds.no_room(round, error),
+            None => _ = self.refuse_relayed(peer, start, error.for_coordinator()),
         }
     }
 }
@@ -80,7 +62,8 @@ impl Searcher {
 mod tests {
     use bytes::Bytes;
     use tideline_model::ShardId;
-    use tideline_protocol::{Multicast, Order, Reply, ReplyBatch};
+    use tideline_protocol::{Order, Reply, ReplyBatch};
+    use tideline_transport::encode;
 
     use super::*;
 
@@ -89,13 +72,10 @@ mod tests {
         let round = RoundId { boot_id: u64::MAX, number: 300 };
         let attempt = AttemptId { round, number: 7 };
         let answer = Bytes::from(vec![0; 1000]);
-        let mut multicasts = Vec::new();
-        Multicast::add(&mut multicasts, NodeId(1), attempt, Order::Probe);
         for (frame, head) in [
             (Frame::Order(attempt, Order::Probe), Head::Order(attempt)),
             (Frame::Reply(attempt, Reply::Answer(ShardId(1), answer.clone())), Head::Replies(round)),
             (Frame::Batch(attempt, ReplyBatch::Answers(vec![(ShardId(1), answer)])), Head::Replies(round)),
-            (Frame::Multicast(multicasts.remove(0)), Head::Multicast(round)),
         ] {
             let bytes = encode(&frame);
             assert_eq!(Head::read(&bytes[..bytes.len() - 4]), Some(head));

@@ -1,9 +1,9 @@
 //! Runs searches across the cluster. The protocol is in `tideline-protocol`; this crate gives it a
 //! network, a clock, replicas and a scan engine.
 //!
-//! Every node has one [`Searcher`], which both coordinates the searches sent to the node
-//! (`coordinator`, over `rounds`) and works on its shards for any coordinator (`worker`). In a large
-//! cluster it also passes on the frames of others (`relay`, as `routes` chooses).
+//! Every node has one [`Searcher`], which both coordinates searches (`coordinator`, over `rounds`) and works on its
+//! shards for any coordinator (`worker`). In a large cluster a few nodes coordinate for all (`coordinators`,
+//! `delegation`), and their searches share packets (`ticks`).
 
 mod accounting;
 mod backups;
@@ -11,10 +11,11 @@ mod batch;
 mod choice;
 mod collapse;
 mod coordinator;
+mod coordinators;
 mod counters;
-mod crowding;
-mod epochs;
+mod delegation;
 mod fetch;
+mod from_version_6;
 mod guessing;
 mod health;
 mod hidden;
@@ -24,41 +25,41 @@ mod last_versions;
 mod left_out;
 mod lookups;
 mod one_round;
-mod outbox;
 mod past;
-mod relay;
 mod reply_channel;
 mod report;
 mod requests;
 mod retry_budget;
 mod rounds;
-mod routes;
 mod shelves;
 mod sorted;
 mod splits;
 mod stragglers;
 mod tally;
+mod ticks;
 mod trace;
 mod turns;
 mod weight;
 mod worker;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
+use serde::{Deserialize, Serialize};
 use tideline_consensus::Log;
 use tideline_model::{
     Answer, DocId, Document, Error, ErrorCode, Grant, LeftOut, NodeId, Report, ReportResult, Result, Search,
-    ShardId, Snapshot,
+    Snapshot,
 };
-use tideline_protocol::{Frame, Order, TallySizes, name_shards};
+use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
 use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::{Admission, Demand, RequestContext};
-use tideline_transport::{Network, decode, decode_first, encode};
+use tideline_transport::{Network, decode, encode};
 
 use accounting::Admitted;
 pub use batch::BatchedSearch;
@@ -66,15 +67,13 @@ use coordinator::Coordinator;
 pub use coordinator::Salvage;
 pub use counters::Counters;
 use counters::Totals;
-use epochs::Epochs;
 pub use last_versions::LastVersions;
 pub use left_out::OldSnapshot;
 pub use lookups::Arrival;
 pub use past::Lifetimes;
-use relay::{Origin, Relay};
 use requests::{Call, Registration, Requests};
 use rounds::Rounds;
-use routes::Route;
+use ticks::{Origin, Replies};
 use trace::Trace;
 use worker::Worker;
 
@@ -105,12 +104,11 @@ pub struct Settings {
     /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
     /// Looking up and scoring more of them again would cost more than the round that it saves.
     pub guessed_hits_a_node: usize,
-    /// In a cluster with relays, a vector scan that would give each node fewer rows than this asks as few nodes as
+    /// In a large cluster, a vector scan that would give each node fewer rows than this asks as few nodes as
     /// it can. Sharing a pass over so few rows saves less than the requests to the other nodes cost.
     pub rows_worth_a_request: u64,
-    /// In a cluster with relays whose searches overlap, a request waits at most this long for others to share
-    /// its packets, and its reply as long again.
-    pub longest_epoch: Duration,
+    /// In a large cluster whose searches overlap, an order waits at most this long for others to share its packet.
+    pub longest_tick: Duration,
     // Gains: a check that no answer depends on a cutoff. Off because cutoffs save CPU and most reads of
     // vectors. Turn it on only to test or measure that. See journal/early-cutoffs.md.
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
@@ -135,7 +133,7 @@ impl Default for Settings {
             nodes_per_backup: 20,
             guessed_hits_a_node: 128,
             rows_worth_a_request: 8192,
-            longest_epoch: Duration::from_millis(20),
+            longest_tick: Duration::from_millis(40),
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
@@ -203,6 +201,14 @@ impl Default for Options {
     }
 }
 
+/// The [`Options`] that decide what a search may see and be refused for.
+#[derive(Clone, Serialize, Deserialize)]
+struct Asker {
+    grant: Option<Grant>,
+    left_out: Option<LeftOut>,
+    is_rerun: bool,
+}
+
 pub struct Searcher {
     env: Env,
     network: Arc<dyn Network>,
@@ -212,8 +218,7 @@ pub struct Searcher {
     pub admission: Arc<Admission>,
     content_memory: fetch::ContentMemory,
     rounds: Arc<Rounds>,
-    epochs: Arc<Epochs>,
-    relay: Relay,
+    replies: Arc<Replies>,
     worker: Arc<Worker>,
     totals: Totals,
     guessed_hits_a_node: usize,
@@ -231,8 +236,8 @@ impl Searcher {
         engine: Engine,
         settings: Settings,
     ) -> Arc<Self> {
-        let epochs = Epochs::start(network.clone());
-        Arc::new(Self {
+        let replies = Replies::new(network.clone());
+        Arc::new_cyclic(|searcher| Self {
             content_memory: fetch::ContentMemory::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
@@ -241,12 +246,19 @@ impl Searcher {
                 network.clone(),
                 log.clone(),
                 settings.nodes_per_backup,
-                settings.longest_epoch,
+                settings.longest_tick,
             )),
-            relay: Relay::new(epochs.clone()),
-            worker: Worker::start(env.clone(), epochs.clone(), log.clone(), replication, engine, &settings),
+            worker: Worker::start(
+                env.clone(),
+                searcher.clone(),
+                replies.clone(),
+                log.clone(),
+                replication,
+                engine,
+                &settings,
+            ),
             env,
-            epochs,
+            replies,
             network,
             log,
             totals: Totals::default(),
@@ -286,32 +298,40 @@ impl Searcher {
     ) -> Result<Answer> {
         let tolerates_slow_nodes = self.admission.is_overloaded();
         let trace = Trace { is_watched: options.is_watched, tolerates_slow_nodes, ..Trace::default() };
-        let (grant, left_out) = (options.grant.take(), options.left_out.take());
-        let is_rerun = options.is_rerun;
+        let asker = Asker {
+            grant: options.grant.take(),
+            left_out: options.left_out.take(),
+            is_rerun: options.is_rerun,
+        };
         let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
             self.admission.set_cluster_size(self.log.router().grid().nodes().len());
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             // The large steps are boxed, since thousands of requests may wait before they come to them.
-            let access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
-            let mut coordinator = if salvage.is_none() {
-                Box::pin(Coordinator::begin_search(self, &trace, collection, &search, access_filter)).await?
-            } else {
-                Box::pin(Coordinator::begin(self, &trace, collection, search.snapshot)).await?
+            let answer = match salvage {
+                None => Box::pin(self.answer_anywhere(&trace, collection, search, &asker)).await,
+                Some(_) => Box::pin(self.answer_here(&trace, collection, search, &asker, salvage)).await,
             };
-            coordinator.confine(grant.as_ref(), left_out).await?;
-            coordinator.salvage = salvage;
-            coordinator.access_filter = access_filter;
-            coordinator.is_rerun = is_rerun;
-            coordinator.is_confined = grant.is_some();
-            coordinator.require_known_snapshot().await?;
-            Box::pin(coordinator.answer(search)).await.inspect(|_| admitted.is_served = true)
+            answer.inspect(|_| admitted.is_served = true)
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
         let answer = self.supervise(&trace, options, Box::pin(work)).await;
         let profile = trace.into_profile();
         self.totals.add(&profile);
         answer.map(|answer| Answer { profile, ..answer })
+    }
+
+    async fn answer_here(
+        &self,
+        trace: &Trace,
+        collection: &str,
+        search: Search,
+        asker: &Asker,
+        salvage: Option<&Salvage>,
+    ) -> Result<Answer> {
+        let mut coordinator =
+            Coordinator::begin_for(self, trace, collection, &search, asker, salvage).await?;
+        Box::pin(coordinator.answer(search)).await
     }
 
     /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.
@@ -429,48 +449,51 @@ impl Searcher {
     }
 
     pub fn frame(&self, peer: NodeId, encoded: Bytes) {
-        let direct = Origin::direct(peer);
-        let (bytes, length) = (&encoded[..], encoded.len());
+        let length = encoded.len();
         // The transport has reserved the frames of other nodes.
         let own_bytes = if peer == self.network.me() { length } else { 0 };
-        let Some(copy) = self.reserve_or_refuse(peer, bytes, own_bytes) else { return };
-        let (origin, frame) = match decode(bytes) {
-            Some(Frame::Relayed { from, to, epoch_ms, is_last })
-                if from == peer && to != self.network.me() =>
-            {
-                return self.relay.pass(from, to, bytes, epoch_ms, is_last);
-            }
-            Some(Frame::Relayed { from, to, epoch_ms, .. }) if to == self.network.me() => {
-                let frame = decode_first::<Frame>(bytes).and_then(|(_, rest)| decode(rest));
-                (Origin { node: from, route: Route::Via(peer), epoch_ms }, frame)
-            }
-            other => (direct, other),
-        };
+        let Some(copy) = self.reserve_or_refuse(peer, &encoded, own_bytes) else { return };
+        let frame = decode(&encoded);
+        if let Some(Frame::Relayed { from, to, .. }) = frame {
+            return self.take_relayed(peer, from, to, &encoded);
+        }
         drop((encoded, copy));
         match frame {
-            Some(Frame::Order(attempt, order)) => {
-                if matches!(order, Order::Ask(_)) && origin.node != self.network.me() {
-                    self.rounds.note_request();
-                }
-                self.worker.handle_order(origin, attempt, order)
-            }
-            Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(origin.node, attempt, reply, length),
-            Some(Frame::Batch(attempt, batch)) => {
-                self.rounds.deliver_batch(origin.node, attempt, batch, length)
-            }
-            Some(Frame::RequestRefused(attempt, error)) => {
-                self.rounds.request_refused(origin.node, attempt, error)
-            }
-            Some(Frame::RoundRefused(round, error)) => self.rounds.no_room(round, error),
-            Some(Frame::Multicast(multicast)) => self.relay.multicast(peer, multicast),
-            Some(Frame::Unreachable(node)) => self.rounds.unreachable(node, Route::Via(peer)),
-            Some(Frame::Relayed { .. }) | None => tracing::debug!(%peer, "dropped a malformed search frame"),
+            Some(Frame::Bundle(frames)) if peer != self.network.me() => self.take_bundle(peer, &frames),
+            frame => self.take_frame(Origin::direct(peer), frame, length),
+        }
+    }
+
+    fn take_bundle(&self, peer: NodeId, frames: &[Bytes]) {
+        let origin = Origin { is_bundled: true, ..Origin::direct(peer) };
+        let (_hold, mut has_orders) = (self.replies.hold(peer), false);
+        for encoded in frames {
+            let frame = decode(encoded);
+            has_orders |= matches!(frame, Some(Frame::Order(..)));
+            self.take_frame(origin, frame, encoded.len());
+        }
+        if has_orders {
+            self.replies.release(peer);
+        }
+    }
+
+    fn take_frame(&self, origin: Origin, frame: Option<Frame>, length: usize) {
+        let peer = origin.node;
+        match frame {
+            Some(Frame::Order(attempt, order)) => self.worker.handle_order(origin, attempt, order),
+            Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(peer, attempt, reply, length),
+            Some(Frame::Batch(attempt, batch)) => self.rounds.deliver_batch(peer, attempt, batch, length),
+            Some(Frame::RequestRefused(attempt, error)) => self.rounds.request_refused(peer, attempt, error),
+            Some(Frame::Multicast(multicast)) => self.pass_on(peer, multicast),
+            Some(
+                Frame::Bundle(_) | Frame::Relayed { .. } | Frame::Unreachable(_) | Frame::RoundRefused(..),
+            )
+            | None => tracing::debug!(%peer, "dropped a malformed search frame"),
         }
     }
 
     pub fn link_lost(&self, peer: NodeId) {
         self.rounds.link_lost(peer);
-        self.relay.link_lost(peer);
     }
 
     /// Runs `work` if there is room for it, until it ends, is cancelled or runs out of time.
@@ -501,14 +524,17 @@ impl Searcher {
             result = work => if registration.end() { "was cancelled" } else { return result },
             () = tokio::time::sleep(timeout) => "ran past its deadline",
         };
-        Err(self.incomplete(cause, trace.abandoned()))
+        Err(self.incomplete(cause, trace))
     }
 
-    fn incomplete(&self, cause: &str, shards: Vec<ShardId>) -> Error {
+    fn incomplete(&self, cause: &str, trace: &Trace) -> Error {
+        let shards = trace.abandoned();
         let message = if !shards.is_empty() {
             format!("the search {cause} while waiting for {}", name_shards(&shards))
         } else if let Some(reason) = self.log.waiting_for() {
             format!("the search {cause} while its node was waiting for {reason}")
+        } else if trace.is_delegated.load(Relaxed) {
+            format!("the search {cause} while another node was coordinating it")
         } else {
             format!("the search {cause} while no shard was at work")
         };

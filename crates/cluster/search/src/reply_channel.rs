@@ -12,9 +12,7 @@ use tideline_scheduler::{Phase, RequestContext};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::epochs::Epochs;
-use crate::relay::Origin;
-use crate::routes::Route;
+use crate::ticks::{Origin, Replies};
 
 /// A scan that was too short to report still waits for the last cutoff if it has this many vectors to read.
 const READS_WORTH_A_WAIT: usize = 8;
@@ -22,13 +20,14 @@ const READS_WORTH_A_WAIT: usize = 8;
 /// bounds. After that it reads the vectors that its latest cutoff calls for.
 const SHORTEST_WAIT: Duration = Duration::from_millis(20);
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// If its request came in a tick, the report and the cutoff each wait for one too.
+const WAIT_FOR_TICKS: Duration = Duration::from_millis(80);
 
 pub(crate) struct ReplyChannel {
-    epochs: Arc<Epochs>,
+    replies: Arc<Replies>,
     pub coordinator: Origin,
     pub attempt: AttemptId,
     pub scan: Mutex<NodeScan>,
-    opened: Instant,
     has_last_cutoff: Notify,
     cancelled: AtomicBool,
 }
@@ -47,13 +46,12 @@ pub(crate) struct ScanAdvisor {
 }
 
 impl ReplyChannel {
-    pub fn new(epochs: Arc<Epochs>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
+    pub fn new(replies: Arc<Replies>, coordinator: Origin, attempt: AttemptId, scan: NodeScan) -> Self {
         Self {
-            epochs,
+            replies,
             coordinator,
             attempt,
             scan: Mutex::new(scan),
-            opened: Instant::now(),
             has_last_cutoff: Notify::new(),
             cancelled: AtomicBool::new(false),
         }
@@ -78,8 +76,7 @@ impl ReplyChannel {
 
     /// Sends the replies in as few frames as `page` allows. See [`ReplyBatch::pack`].
     pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
-        let pack =
-            if self.coordinator.route == Route::Direct { ReplyBatch::pack } else { ReplyBatch::pack_all };
+        let pack = if self.coordinator.is_bundled { ReplyBatch::pack_all } else { ReplyBatch::pack };
         // Each is dropped once it is sent, since a coordinator on this node makes its own copy.
         pack(self.attempt, replies, page).into_iter().for_each(|frame| self.send_frame(&frame));
     }
@@ -87,7 +84,7 @@ impl ReplyChannel {
     fn send_frame(&self, frame: &Frame) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
-            self.coordinator.after(self.opened.elapsed()).reply(&self.epochs, frame);
+            self.replies.send(self.coordinator, frame);
         }
     }
 }
@@ -131,7 +128,8 @@ impl Advisor for ScanAdvisor {
         let report = self.channel.scan.lock().last_report(best)?;
         self.channel.send(report);
         let channel = self.channel.clone();
-        let wait = self.began.elapsed().clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        let for_ticks = if channel.coordinator.is_bundled { WAIT_FOR_TICKS } else { Duration::ZERO };
+        let wait = self.began.elapsed().clamp(SHORTEST_WAIT, LONGEST_WAIT) + for_ticks;
         Some(Box::pin(async move { _ = timeout(wait, channel.has_last_cutoff.notified()).await }))
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
+use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,25 +12,24 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_model::{CutoffChange, Error, ErrorCode, Held, NodeId, Result, Room};
 use tideline_protocol::{
-    AttemptFault, AttemptId, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan, ShardTarget,
-    Spent, TICK,
+    AttemptFault, AttemptId, Frame, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan,
+    ShardTarget, Spent, TICK,
 };
 use tideline_scheduler::{Phase, RequestContext};
 use tideline_state::Collection;
-use tideline_transport::Network;
+use tideline_transport::{Network, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::accounting::{client_of, explain_round};
 use crate::backups::Backups;
 use crate::choice::{Holders, Strategy};
-use crate::crowding::Crowding;
 use crate::health::Peers;
-use crate::outbox::Outbox;
 use crate::retry_budget::RetryBudget;
-use crate::routes::Route;
 use crate::stragglers::Stragglers;
+use crate::ticks::{Seat, Ticks};
 use crate::trace::Trace;
+use crate::{coordinators, from_version_6};
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
@@ -42,6 +42,11 @@ const LEAST_WAIT_FOR_LONE_NODE: Duration = Duration::from_secs(1);
 const REPLY_COPIES: usize = 2;
 /// What a hit takes beside its id while it is proved, fused and answered.
 const HIT_BYTES: usize = 128;
+/// A round goes in ticks if it asks more than one in this many of a large cluster's nodes. The few packets of another
+/// are not worth a wait.
+const NODES_PER_PROMPT_REQUEST: usize = 8;
+/// How many coordinators a search is offered to.
+const COORDINATORS_TRIED: usize = 3;
 
 enum Event {
     Reply {
@@ -56,9 +61,8 @@ enum Event {
         batch: ReplyBatch,
         bytes: usize,
     },
-    /// The last link of that route to the node broke.
-    Unreachable(NodeId, Route),
-    RelayLost(NodeId),
+    /// The link to the node broke.
+    Unreachable(NodeId),
     /// There was no memory for a reply.
     NoRoom(Error),
     /// The node had no memory for the attempt's request.
@@ -76,14 +80,14 @@ pub(crate) struct Rounds {
     boot_id: u64,
     begun: AtomicU64,
     me: NodeId,
-    outbox: Outbox,
+    network: Arc<dyn Network>,
+    ticks: Arc<Ticks>,
     log: Arc<Log>,
     peers: Peers,
     /// No scan begins early before this time.
     pub early_from: Mutex<Instant>,
     budget: RetryBudget,
     nodes_per_backup: usize,
-    crowding: Mutex<Crowding>,
     inboxes: Mutex<BTreeMap<RoundId, Inbox>>,
 }
 
@@ -93,14 +97,13 @@ struct Running<'a, R: Round> {
     trace: &'a Trace,
     stragglers: Stragglers<'a>,
     round: R,
-    /// One for each attempt. All frames of an attempt take one route, so a probe's answer can't overtake an ending.
-    paths: Vec<Path>,
+    has_asked: bool,
+    /// Its place in the ticks, if its orders go in them.
+    seat: Option<Seat<'a>>,
     context: Arc<RequestContext>,
     began: Instant,
     /// When it came to know its snapshot. Any time before that counts as a wait for the log.
     confirmed_at: Instant,
-    /// How long its first requests may have waited, or `None` if it asked too few nodes for that to be considered.
-    epoch_ms: Option<u8>,
     /// The times of the attempt that ended last.
     last_spent: Spent,
     /// `None` if this round sends no backup requests, or has already decided about them.
@@ -112,12 +115,6 @@ struct Running<'a, R: Round> {
     shortage: Option<Error>,
 }
 
-struct Path {
-    node: NodeId,
-    /// `None` once it has broken.
-    route: Option<Route>,
-}
-
 impl Rounds {
     /// `boot_id` tells this start of the node from all others.
     pub fn new(
@@ -125,19 +122,19 @@ impl Rounds {
         network: Arc<dyn Network>,
         log: Arc<Log>,
         nodes_per_backup: usize,
-        longest_epoch: Duration,
+        longest_tick: Duration,
     ) -> Self {
         Self {
             boot_id,
             begun: AtomicU64::new(0),
             me: network.me(),
-            outbox: Outbox::new(network, log.clone()),
+            ticks: Ticks::start(network.clone(), longest_tick),
+            network,
             log,
             peers: Peers::default(),
             early_from: Mutex::new(Instant::now()),
             budget: RetryBudget::default(),
             nodes_per_backup,
-            crowding: Mutex::new(Crowding::new(longest_epoch, Instant::now())),
             inboxes: Mutex::default(),
         }
     }
@@ -158,16 +155,32 @@ impl Rounds {
         let seems_alive = |node| self.log.seems_alive(node);
         let (statuses, to_check) = self.peers.statuses(&holders.nodes, seems_alive, is_overloaded, random);
         holders.choose(targets, &statuses, strategy, self.me, random);
-        self.avoid_relays_that_are_down();
         self.probe(&to_check);
         to_check
     }
 
-    fn avoid_relays_that_are_down(&self) {
-        let is_down = |&relay: &NodeId| self.peers.is_silent(relay) || !self.log.seems_alive(relay);
-        let grid = self.log.router().grid();
-        let down = grid.neighbours().chain(grid.hubs().iter().copied()).filter(is_down).collect();
-        self.outbox.routes().set_relays_down(down);
+    /// The nodes that should coordinate a search, best first, which is this one if it is among them. There are none
+    /// if every node coordinates its own, or if this one is cut off from the log and can't know.
+    pub fn coordinators(&self, random: u64) -> Vec<NodeId> {
+        let Some(nodes) = self.size_of_large_cluster().filter(|_| self.log.is_ready()) else {
+            return Vec::new();
+        };
+        let cluster_state = self.log.cluster_state();
+        let live = cluster_state.nodes().filter(|it| !it.draining && self.log.seems_alive(it.spec.id));
+        let mut picked = coordinators::pick(live.map(|it| &it.spec), nodes);
+        self.probe(&picked);
+        let first = random as usize % picked.len().max(1);
+        picked.rotate_left(first);
+        picked.retain(|&node| node == self.me || !self.peers.is_silent(node));
+        picked.sort_by_key(|&node| node != self.me);
+        picked.truncate(COORDINATORS_TRIED);
+        picked
+    }
+
+    /// A cluster is large if its log needs a grid.
+    fn size_of_large_cluster(&self) -> Option<usize> {
+        let nodes = self.log.router().grid().nodes().len();
+        (nodes > 0 && from_version_6::is_upgraded(&self.log)).then_some(nodes)
     }
 
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
@@ -188,43 +201,12 @@ impl Rounds {
         self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
     }
 
-    /// Sends the probes that no search waits for: to those of `nodes` that are silent, and along routes that failed.
+    /// Sends probes that no search waits for to those of `nodes` that are silent.
     fn probe(&self, nodes: &[NodeId]) {
-        let silent = Vec::from_iter(nodes.iter().copied().filter(|&node| self.peers.is_silent(node)));
-        let mut routes = self.outbox.routes();
-        let now = Instant::now();
-        let [trial, nobodys] = [self.new_id(), self.new_id()].map(|round| AttemptId { round, number: 0 });
-        let trials =
-            routes.trials(trial.round, now).into_iter().filter(|&(node, _)| self.log.seems_alive(node));
-        let mut probes = Vec::from_iter(trials.map(|(node, route)| (route, node, trial, Order::Probe)));
-        for node in silent {
-            routes.still_silent(node, now);
-            probes.push((routes.route_to(node), node, nobodys, Order::Probe));
+        for &node in nodes.iter().filter(|&&node| self.peers.is_silent(node)) {
+            let nobodys = AttemptId { round: self.new_id(), number: 0 };
+            self.ticks.send_now(node, encode(&Frame::Order(nobodys, Order::Probe)));
         }
-        drop(routes);
-        self.outbox.send(probes, 0);
-    }
-
-    /// Counts a request from another coordinator.
-    pub fn note_request(&self) {
-        self.crowding.lock().note_request(Instant::now());
-    }
-
-    /// The epoch for a new round that asks so many nodes. A round with no more nodes than there are hubs gets none,
-    /// since its few packets are not worth a wait.
-    fn choose_epoch(&self, nodes: usize) -> Option<u8> {
-        if !(1..nodes).contains(&self.log.router().grid().hubs().len()) {
-            return None;
-        }
-        self.note_request();
-        let now = Instant::now();
-        let epoch_ms = self.crowding.lock().epoch_ms(now);
-        if epoch_ms > 0 {
-            let trial = AttemptId { round: self.new_id(), number: 0 };
-            let hubs = self.outbox.routes().hubs_to_probe(trial.round, now);
-            self.outbox.send(hubs.into_iter().map(|hub| (Route::Direct, hub, trial, Order::Probe)), 0);
-        }
-        Some(epoch_ms)
     }
 
     /// Returns the round's output, and the memory that was reserved for it as the replies came.
@@ -258,11 +240,11 @@ impl Rounds {
             trace,
             stragglers: Stragglers::new(&self.peers),
             round,
-            paths: Vec::new(),
+            has_asked: false,
+            seat: None,
             context: RequestContext::current(),
             began: Instant::now(),
             confirmed_at: Instant::now(),
-            epoch_ms: None,
             last_spent: Spent::default(),
             backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
             has_backed_up_lone_node: false,
@@ -305,8 +287,6 @@ impl Rounds {
                 _ => 0,
             };
             inbox.receive(needed, Event::Reply { from, attempt, reply, bytes });
-        } else if let Reply::Running(_) = reply {
-            self.outbox.routes().probe_answered(from, attempt.round, Instant::now());
         }
     }
 
@@ -323,7 +303,7 @@ impl Rounds {
         self.tell(attempt.round, Event::RequestRefused(from, attempt, error));
     }
 
-    /// Ends the round, because this node or a relay had no memory for one of its frames.
+    /// Ends the round, because this node had no memory for one of its frames.
     pub fn no_room(&self, round: RoundId, error: Error) {
         self.tell(round, Event::NoRoom(error));
     }
@@ -335,33 +315,10 @@ impl Rounds {
     }
 
     pub fn link_lost(&self, peer: NodeId) {
-        self.outbox.routes().relay_lost(peer, Instant::now());
-        self.tell_all(|| Event::RelayLost(peer));
-        self.unreachable(peer, Route::Direct);
-    }
-
-    pub fn unreachable(&self, node: NodeId, route: Route) {
-        if self.outbox.routes().route_to(node) == route {
-            self.record_fault(node, Some(route), &AttemptFault::Unreachable);
-        }
-        self.tell_all(|| Event::Unreachable(node, route));
-    }
-
-    fn tell_all(&self, event: impl Fn() -> Event) {
+        self.peers.record_fault(peer, &AttemptFault::Unreachable);
         for inbox in self.inboxes.lock().values() {
-            inbox.events.try_send(event()).ok();
+            inbox.events.try_send(Event::Unreachable(peer)).ok();
         }
-    }
-
-    /// A relay's silence looks like that of the node behind it, so a fault counts against the route and the node.
-    fn record_fault(&self, node: NodeId, route: Option<Route>, fault: &AttemptFault) {
-        if let (Some(route), AttemptFault::Slow | AttemptFault::Silent | AttemptFault::Unreachable) =
-            (route, fault)
-        {
-            let may_go_direct = *fault != AttemptFault::Slow && self.peers.is_silent(node);
-            self.outbox.routes().failed(node, route, may_go_direct, Instant::now());
-        }
-        self.peers.record_fault(node, fault);
     }
 }
 
@@ -381,16 +338,7 @@ impl<R: Round> Running<'_, R> {
                     self.receive(from, attempt, Reply::Refused(shard, error.clone()));
                 }
             }
-            Event::Unreachable(node, route) => {
-                if self.latest_route_to(node) == Some(route) {
-                    self.round.dispatch().link_lost(node);
-                }
-            }
-            Event::RelayLost(relay) => {
-                let broken = self.paths.iter_mut().filter(|path| path.route == Some(Route::Via(relay)));
-                let behind = Vec::from_iter(broken.filter_map(|path| path.route.take().map(|_| path.node)));
-                self.round.dispatch().relay_lost(&behind);
-            }
+            Event::Unreachable(node) => self.round.dispatch().link_lost(node),
             Event::Reply { reply: Reply::Spent(spent), .. } => {
                 self.context.add(Phase::Cpu, Duration::from_micros(spent.cpu_us));
                 self.context.add_disk_reads(spent.disk_reads);
@@ -424,10 +372,7 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn consider_backups(&mut self) {
-        // Each hub has its own beat, so until then the last nodes may only be waiting for theirs.
-        let epochs = Duration::from_millis(2 * u64::from(self.epoch_ms.unwrap_or(0)));
         if self.stragglers.awaits_few(self.rounds.nodes_per_backup)
-            && self.began.elapsed() >= epochs
             && self.backups.take().is_some_and(|backups| backups.would_pay(self.began.elapsed()))
         {
             self.round.dispatch().send_backups();
@@ -440,10 +385,7 @@ impl<R: Round> Running<'_, R> {
         self.round.dispatch().set_long_timeouts(
             budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
         );
-        self.round.dispatch().excuse(|node, number| {
-            let route = self.paths.get(number as usize).and_then(|path| path.route);
-            route.is_some_and(|route| self.rounds.outbox.is_moving_backlog(node, route))
-        });
+        self.round.dispatch().excuse(|node| self.rounds.network.is_moving_backlog(node));
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
@@ -480,7 +422,7 @@ impl<R: Round> Running<'_, R> {
         faults.dedup();
         for (node, fault) in faults {
             tracing::debug!(%node, ?fault, "a replica gave no answer");
-            self.rounds.record_fault(node, self.latest_route_to(node), &fault);
+            self.rounds.peers.record_fault(node, &fault);
         }
         let orders = self.round.dispatch().take_orders();
         if !orders.is_empty() {
@@ -489,7 +431,6 @@ impl<R: Round> Running<'_, R> {
     }
 
     fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
-        let outbox = &self.rounds.outbox;
         let copies =
             orders.iter().filter(|(node, ..)| *node != self.rounds.me).map(|(.., order)| match order {
                 Order::Ask(ask) => ask.task.len(),
@@ -497,9 +438,9 @@ impl<R: Round> Running<'_, R> {
             });
         if let Err(error) = self.held.add(copies.sum()) {
             // Another try may need no second replica, so only the first requests can make a search too large.
-            self.shortage = Some(match self.paths.is_empty() {
-                true => error,
-                false => {
+            self.shortage = Some(match self.has_asked {
+                false => error,
+                true => {
                     Error::new(ErrorCode::Overloaded, "this node lacks the memory to ask another replica")
                 }
             });
@@ -509,48 +450,30 @@ impl<R: Round> Running<'_, R> {
             Order::Ask(ask) => Some((*node, ask.shard_requests.len() as i32)),
             _ => None,
         }));
+        let is_first = !replace(&mut self.has_asked, true);
+        let is_wide = |nodes: usize| orders.len() > (nodes / NODES_PER_PROMPT_REQUEST).max(1);
+        if is_first && self.rounds.size_of_large_cluster().is_some_and(is_wide) {
+            self.seat = Some(self.rounds.ticks.seat());
+        }
         // Every order may wait but a later request. Those are few, and the round is already late.
-        let mut epoch_ms = 0;
-        if self.paths.is_empty() {
-            self.epoch_ms = self.rounds.choose_epoch(orders.len());
-        }
-        if self.paths.is_empty() || !orders.iter().any(|(.., order)| matches!(order, Order::Ask(_))) {
-            epoch_ms = self.epoch_ms.unwrap_or(0);
-        }
-        let mut routes = outbox.routes();
+        let may_wait = is_first || !orders.iter().any(|(.., order)| matches!(order, Order::Ask(_)));
         let client = client_of(&self.context);
-        for (node, _, order) in &mut orders {
-            match order {
-                Order::Ask(ask) => {
-                    ask.client = client;
-                    let route = match epoch_ms {
-                        0 => routes.route_to(*node),
-                        _ => routes.shared_route_to(*node, self.began),
-                    };
-                    self.paths.push(Path { node: *node, route: Some(route) });
-                }
+        let frames = orders.into_iter().map(|(node, attempt, mut order)| {
+            match &mut order {
+                Order::Ask(ask) => ask.client = client,
                 Order::Cutoff(_) | Order::LastCutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }
+            (node, encode(&Frame::Order(attempt, order)))
+        });
+        match self.seat.as_mut().filter(|_| may_wait) {
+            Some(seat) => {
+                // A backup would take the wait for a tick for a slow network, and add packets where they are dear.
+                let is_waiting = seat.send(frames.collect());
+                self.backups.take_if(|_| is_waiting);
+            }
+            None => frames.for_each(|(node, frame)| self.rounds.ticks.send_now(node, frame)),
         }
-        drop(routes);
-        // An attempt whose route has broken is left to its lease.
-        let route_of = |attempt: AttemptId| self.paths.get(attempt.number as usize)?.route;
-        outbox.send(
-            orders.into_iter().filter_map(|(node, id, order)| Some((route_of(id)?, node, id, order))),
-            epoch_ms,
-        );
-    }
-
-    /// Stops using relays behind which all nodes were late. Otherwise those nodes would lose their shards.
-    fn leave_late_relays(&self) {
-        let late = self.stragglers.were_late().zip(&self.paths);
-        let routes = late.filter_map(|(was_late, path)| Some((path.route?, was_late)));
-        self.rounds.outbox.routes().leave_late_relays(routes, Instant::now());
-    }
-
-    fn latest_route_to(&self, node: NodeId) -> Option<Route> {
-        self.paths.iter().rfind(|path| path.node == node)?.route
     }
 }
 
@@ -565,10 +488,6 @@ impl<R: Round> Drop for Running<'_, R> {
         }
         dispatch.cancel();
         self.flush();
-        self.leave_late_relays();
-        if self.epoch_ms.is_some() {
-            self.rounds.crowding.lock().note_round(self.began.elapsed());
-        }
         self.round.add_costs_to(&mut self.trace.profile());
     }
 }

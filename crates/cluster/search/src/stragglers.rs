@@ -97,12 +97,6 @@ impl<'a> Stragglers<'a> {
         }
     }
 
-    /// For each attempt that the round began with, whether it took clearly longer than the median.
-    pub fn were_late(&self) -> impl Iterator<Item = bool> + Clone {
-        let limit = self.median.map(|median| median + GRACE);
-        self.times().map(move |(_, took)| limit.is_some_and(|limit| took > limit))
-    }
-
     fn times(&self) -> impl Iterator<Item = (NodeId, Duration)> + Clone {
         let elapsed = self.began.elapsed();
         self.attempts[..self.first].iter().map(move |attempt| (attempt.node, attempt.took.unwrap_or(elapsed)))

@@ -1,9 +1,10 @@
 //! What all the rounds of one search share: how they should behave, and what they have cost.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, MutexGuard};
-use tideline_model::{Held, Profile, ShardId};
+use tideline_model::{Held, Profile, ShardId, Snapshot};
 use tokio::time::Instant;
 
 /// Rounds add to it even when they are dropped halfway, so a failed search has its costs too.
@@ -13,6 +14,10 @@ pub(crate) struct Trace {
     /// only busy, so only the shards of unresponsive nodes move.
     pub tolerates_slow_nodes: bool,
     pub began: Instant,
+    /// The position of the newest cluster state that the search has gone by.
+    pub position: Mutex<Snapshot>,
+    /// Set while it waits for another node to coordinate it.
+    pub is_delegated: AtomicBool,
     pub profile: Mutex<Profile>,
     pub abandoned: Mutex<BTreeSet<ShardId>>,
     /// The memory of the hits and buckets that have been found, which last as long as the search.
@@ -25,6 +30,8 @@ impl Default for Trace {
             is_watched: false,
             tolerates_slow_nodes: false,
             began: Instant::now(),
+            position: Mutex::default(),
+            is_delegated: AtomicBool::new(false),
             profile: Mutex::default(),
             abandoned: Mutex::default(),
             held: Mutex::default(),

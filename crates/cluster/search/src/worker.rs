@@ -5,8 +5,8 @@ mod answers;
 mod pasts;
 
 use std::mem::take;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use tideline_model::{
 };
 use tideline_protocol::{
     AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
-    ShardRequest, TICK, Task, TaskTable, conjuncts,
+    ShardRequest, Spent, TICK, Task, TaskTable, conjuncts,
 };
 use tideline_replication::Replication;
 use tideline_runtime::Env;
@@ -35,13 +35,11 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::accounting::{context_for, spent_by};
-use crate::epochs::Epochs;
-use crate::relay::Origin;
 use crate::reply_channel::{ReplyChannel, ScanAdvisor};
-use crate::routes::Route;
 use crate::shelves::Shelves;
+use crate::ticks::{Origin, Replies};
 use crate::turns::in_turns;
-use crate::{Settings, guessing, tally};
+use crate::{Searcher, Settings, guessing, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -53,7 +51,9 @@ const HIT_BYTES: usize = 128;
 
 pub(crate) struct Worker {
     env: Env,
-    epochs: Arc<Epochs>,
+    /// It coordinates the searches that other nodes delegate.
+    searcher: Weak<Searcher>,
+    replies: Arc<Replies>,
     log: Arc<Log>,
     replication: Arc<Replication>,
     engine: Engine,
@@ -95,7 +95,8 @@ struct Member {
 impl Worker {
     pub fn start(
         env: Env,
-        epochs: Arc<Epochs>,
+        searcher: Weak<Searcher>,
+        replies: Arc<Replies>,
         log: Arc<Log>,
         replication: Arc<Replication>,
         engine: Engine,
@@ -104,7 +105,8 @@ impl Worker {
         let worker = Arc::new(Self {
             shelves: Shelves::new(env.clone()),
             env,
-            epochs,
+            searcher,
+            replies,
             log,
             replication,
             engine,
@@ -141,18 +143,21 @@ impl Worker {
         };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
         let replies = self.task_table.lock().handle_order(from.node, attempt, order, start);
-        replies.into_iter().for_each(|reply| from.reply(&self.epochs, &Frame::Reply(attempt, reply)));
+        replies.into_iter().for_each(|reply| self.replies.send(from, &Frame::Reply(attempt, reply)));
     }
 
     async fn expire_leases(self: Arc<Self>) {
         loop {
             self.has_work.notified().await;
             // Most attempts end within a tick. If this waited for work again at once, each would wake a second thread.
-            tokio::time::sleep(TICK).await;
-            self.task_table.lock().tick();
-            while !self.task_table.lock().is_empty() {
+            loop {
                 tokio::time::sleep(TICK).await;
-                self.task_table.lock().tick();
+                self.replies.release_all();
+                let mut task_table = self.task_table.lock();
+                task_table.tick();
+                if task_table.is_empty() {
+                    break;
+                }
             }
         }
     }
@@ -170,14 +175,16 @@ impl Worker {
         self.has_work.notify_one();
         let k = if let Ok((Task::Scan(query) | Task::ScanWhole(query), _)) = &task { query.limit } else { 0 };
         let scan = NodeScan::new(attempt, &ask, k);
-        let channel = Arc::new(ReplyChannel::new(self.epochs.clone(), coordinator, attempt, scan));
+        let channel = Arc::new(ReplyChannel::new(self.replies.clone(), coordinator, attempt, scan));
         let worker = self.clone();
         let task_channel = channel.clone();
         let began = Instant::now();
         let context = context_for(ask.client);
         let time_left = context.time_left().unwrap_or(Duration::MAX);
+        let hold = coordinator.is_bundled.then(|| self.replies.hold(coordinator.node));
         // At the deadline the work is dropped without a word, since its coordinator has given up too.
         let job = async move {
+            let _hold = hold;
             timeout(time_left, Box::pin(LeafTask::begin(worker, task_channel, ask, began, room).run(task)))
                 .await
         };
@@ -252,7 +259,10 @@ impl LeafTask {
                     .for_each(|part| self.refuse(self.key(part), error.clone()));
             }
         };
-        timed(Phase::CatchUp, self.catch_up()).await;
+        if let Origin { node, relay: Some(relay), .. } = self.channel.coordinator {
+            let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
+            timed(Phase::CatchUp, relay.catch_up(&self.worker.log, node, needs)).await;
+        }
         let all_parts = || self.ask.shard_requests.iter().collect();
         match task {
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
@@ -278,6 +288,7 @@ impl LeafTask {
                 let asked = Arc::from(asked);
                 Box::pin(self.send_each(all_parts(), |part| self.terms(part, &asked))).await;
             }
+            Task::Coordinate(request) => Box::pin(self.coordinate(&request)).await,
             task => Box::pin(self.answer_each(all_parts(), &task)).await,
         }
     }
@@ -312,14 +323,23 @@ impl LeafTask {
         self.channel.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
     }
 
-    /// Fetches missing log entries through the relay. Otherwise a replica that is behind would open a
-    /// connection of its own to the coordinator.
-    async fn catch_up(&self) {
-        let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
-        if let Origin { node, route: Route::Via(relay), .. } = self.channel.coordinator
-            && self.worker.log.cluster_state().position() < needs
-        {
-            Box::pin(self.worker.log.pull_through(relay, node, needs)).await;
+    /// The search's own times are in its outcome.
+    async fn coordinate(&self, request: &[u8]) {
+        let Some((searcher, part)) = self.worker.searcher.upgrade().zip(self.ask.shard_requests.first())
+        else {
+            return;
+        };
+        let outcome = async {
+            self.check_lineage()?;
+            searcher.coordinate_for_peer(request, &self.room).await
+        };
+        match outcome.await {
+            Ok((outcome, _held)) => {
+                let elapsed_us = self.began.elapsed().as_micros() as u64;
+                self.channel.send(Reply::Spent(Spent { elapsed_us, ..Spent::default() }));
+                self.channel.send(Reply::Answer(part.shard, outcome));
+            }
+            Err(error) => self.channel.send(Reply::Refused(part.shard, error.for_coordinator())),
         }
     }
 
@@ -537,10 +557,7 @@ impl Drop for LeafTask {
         if !channel.is_cancelled() {
             worker.task_table.lock().finish(channel.coordinator.node, channel.attempt);
         }
-        let shards = ask.shard_requests.len();
-        if worker.running.fetch_sub(shards, Ordering::Relaxed) == shards && channel.coordinator.epoch_ms > 0 {
-            worker.epochs.fall_idle();
-        }
+        worker.running.fetch_sub(ask.shard_requests.len(), Ordering::Relaxed);
     }
 }
 

@@ -27,7 +27,7 @@ impl NodeSpec {
     /// Nodes in this zone only vote or coordinate, so that no scan can delay the log.
     const ZONE_WITHOUT_REPLICAS: &str = "no-replicas";
 
-    pub(crate) fn may_hold_replicas(&self) -> bool {
+    pub fn may_hold_replicas(&self) -> bool {
         self.zone != Self::ZONE_WITHOUT_REPLICAS
     }
 

@@ -28,7 +28,7 @@ pub enum Period {
 }
 
 /// One value of a facet, and the number of matching documents that have it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bucket {
     /// The value that is counted. A period appears as a keyword with its [`Period::name`].
     pub value: Value,
@@ -37,7 +37,7 @@ pub struct Bucket {
 
 /// The parts of an answer that `sort` and `facets` add. The values are in the form that clients
 /// get, so dates are strings.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Details {
     /// The value that each hit was sorted by. It is empty unless the search has a sort.
     pub sorts: Vec<Option<Value>>,

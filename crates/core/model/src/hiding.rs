@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{AccessFilter, Digest, DocId, Filter, Report, Search, Snapshot, Subject, Value};
 
 /// A second snapshot, by which an answer leaves documents of its own snapshot out.
@@ -23,7 +25,7 @@ impl Hiding {
 }
 
 /// The documents that an answer leaves out. They still count in its statistics, as with any filter.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeftOut(Arc<[Value]>);
 
 impl LeftOut {

@@ -223,7 +223,7 @@ pub struct Include {
 }
 
 /// The ways in which a reply can be made smaller than the parts that it includes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HitForm {
     /// Whether each hit has a few lines of its text, with their highlights.
     pub excerpt: bool,
@@ -234,7 +234,7 @@ pub struct HitForm {
 }
 
 /// The result of a search, which has been proven complete.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub snapshot: Snapshot,
     /// The hash chain of the collection's writes up to the snapshot.
@@ -252,7 +252,7 @@ pub struct Answer {
 }
 
 /// One document in the answer to a search.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hit {
     pub key: RankKey,
     /// The document, if the search included any part of it. Highlights need the text, so asking for

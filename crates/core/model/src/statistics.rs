@@ -41,7 +41,7 @@ impl Statistics {
 /// scores depends on that number. If every term is withheld, no score depends on any statistic, and
 /// `documents` and `tokens` are withheld too, as 0. Without that, the key could learn the size of
 /// any scope just by naming it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatedStatistics {
     pub documents: u64,
     pub tokens: u64,

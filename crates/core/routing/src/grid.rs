@@ -1,11 +1,11 @@
 //! Decides which nodes talk to each other directly.
 //!
 //! A large cluster is laid out as a square grid, and a node talks only to the nodes in its row and its
-//! column. So it has about 2 √N connections, which all its searches and small calls share. It reaches any
+//! column. So it has about 2 √N connections, which all its small calls share. It reaches any
 //! other node through a relay, which is at one of the two remaining corners of the rectangle that the two nodes span.
 //!
 //! Each column lies within one zone. A relay is therefore in the zone of one of the two nodes, and the loss of a
-//! zone cuts no route between the others. An order to a whole column also crosses between zones only once.
+//! zone cuts no route between the others.
 //!
 //! The sender names the relay, and replies retrace the path, so nodes need not agree on the grid.
 
@@ -20,8 +20,6 @@ pub struct Grid {
     nodes: Vec<NodeId>,
     cells: Vec<Cell>,
     columns: Vec<Vec<NodeId>>,
-    /// One for each column.
-    hubs: Vec<NodeId>,
     my_index: usize,
     /// The nodes of each zone, in ascending order. They are known even if everything goes direct.
     zones: Vec<Vec<NodeId>>,
@@ -55,7 +53,6 @@ impl Grid {
         for block in zones.chunks(zones.len().div_ceil(side)).map(<[_]>::concat) {
             let (first, width) = (grid.columns.len(), (side * block.len()).div_ceil(nodes));
             grid.columns.resize(first + width, Vec::new());
-            grid.hubs.extend(block.chunks_exact(width).next_back().expect("a block has a whole row"));
             for (index, &node) in block.iter().enumerate() {
                 let cell = Cell { row: index / width, column: first + index % width };
                 grid.columns[cell.column].push(node);
@@ -76,17 +73,6 @@ impl Grid {
         let (before, after) = self.nodes.split_at(self.my_index);
         let others = after.iter().skip(1).chain(before).copied();
         others.filter(|&node| self.relays_to(node).next().is_none())
-    }
-
-    /// The *hubs*: one relay for each column, which all nodes agree on. A hub's links to its column can carry the
-    /// searches of the whole cluster, where another relay's carry only those of its row. They are the last
-    /// whole row of each zone, since the voters are usually in the first.
-    pub fn hubs(&self) -> &[NodeId] {
-        &self.hubs
-    }
-
-    pub fn hub_of(&self, node: NodeId) -> Option<NodeId> {
-        self.cell_of(node).map(|cell| self.hubs[cell.column])
     }
 
     /// The relays through which `node` can be reached: first the one in this node's row, and then the one in
@@ -130,7 +116,6 @@ mod tests {
                 for node in 0..400 {
                     let ends = [me, node].map(zone_of);
                     assert!(grid.relays_to(NodeId(node)).all(|relay| ends.contains(&zone_of(relay.0))));
-                    assert_eq!(grid.hub_of(NodeId(node)).map(|hub| zone_of(hub.0)), Some(zone_of(node)));
                 }
             }
         }

@@ -6,7 +6,7 @@
 //! is relayed travels as a [`ForwardedCall`], whose checksums keep a faulty relay from changing it.
 //!
 //! This crate doesn't find out which nodes exist or which have gone silent. Its owner tells the router, and a
-//! mistake there costs only time. Search frames follow the same grid, but `tideline-search` sends those itself.
+//! mistake there costs only time. Searches use no relays.
 
 mod forwarded;
 mod grid;

@@ -23,7 +23,7 @@ pub enum Phase {
     /// Signing the receipt and writing the answer's JSON.
     Encode,
     Audit,
-    /// What a round took beyond its last node's own time: links, relays, async threads and failovers.
+    /// What a round took beyond its last node's own time: links, ticks, async threads and failovers.
     Network,
     /// Waiting for a replica to apply the writes of the snapshot.
     CatchUp,

@@ -13,7 +13,14 @@ use tideline_transport::{Service, decode};
 use tokio::time::Instant;
 
 use crate::cluster::{CASES, Call, Cluster, Delivery};
-use crate::relays::{COORDINATOR, NODES, WITHOUT_SHARDS, is_on_the_grid};
+use crate::coordinators::{ASKED as COORDINATOR, NODES};
+
+/// Seven shards with one replica each leave the nodes from 8 on without any.
+const WITHOUT_SHARDS: NodeId = NodeId(14);
+
+fn is_on_the_grid(&(from, to): &(u32, u32)) -> bool {
+    (from - 1) / 4 == (to - 1) / 4 || (from - 1) % 4 == (to - 1) % 4
+}
 
 const WRITER: NodeId = NodeId(COORDINATOR as u32 + 1);
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Limits};
 use tideline_model::{Answer, Held, NodeId, Profile, Ranking, Result, Search, Snapshot};
 use tideline_node::{Config, Node, Settings};
-use tideline_protocol::Frame;
+use tideline_protocol::{Frame, Order, Task};
 use tideline_reference::History;
 use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
@@ -33,6 +33,8 @@ pub struct Packet {
     pub from: NodeId,
     pub to: NodeId,
     pub frame: Frame,
+    /// Whether it follows another frame in a bundle, and so has no packet of its own.
+    pub is_passenger: bool,
     /// What follows a `Frame::Relayed`.
     rest: Vec<u8>,
 }
@@ -50,15 +52,33 @@ impl Packet {
         decode(&self.rest).unwrap_or_else(|| self.frame.clone())
     }
 
+    /// Whether it hands a search to a coordinator.
+    pub fn is_delegation(&self) -> bool {
+        matches!(&self.frame, Frame::Order(_, Order::Ask(ask)) if matches!(decode(&ask.task), Some(Task::Coordinate(_))))
+    }
+
     pub fn pass(self) -> Vec<(Duration, Bytes)> {
         self.after(Duration::ZERO)
     }
 }
 
-fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId, frame: &[u8]) {
-    let (frame, rest) = decode_first(frame).unwrap();
-    let packet = Packet { from: network.me(), to, frame, rest: rest.to_vec() };
-    for (delay, frame) in tamper.lock()(packet) {
+/// Each frame of a bundle is tampered with by itself. Neighbours with the same delay stay in a bundle.
+fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId, sent: &Bytes) {
+    let tampered = |(place, encoded): (usize, &Bytes)| {
+        let (frame, rest) = decode_first(encoded).unwrap();
+        tamper.lock()(Packet { from: network.me(), to, frame, is_passenger: place > 0, rest: rest.to_vec() })
+    };
+    let arrivals = match decode(sent) {
+        Some(Frame::Bundle(frames)) => {
+            let frames = Vec::from_iter(frames.iter().enumerate().flat_map(tampered));
+            let bundle = |alike: &[(Duration, Bytes)]| {
+                (alike[0].0, encode(&Frame::Bundle(alike.iter().map(|it| it.1.clone()).collect())))
+            };
+            frames.chunk_by(|one, next| one.0 == next.0).map(bundle).collect()
+        }
+        _ => tampered((0, sent)),
+    };
+    for (delay, frame) in arrivals {
         let network = network.clone();
         tokio::spawn(async move {
             if !delay.is_zero() {

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tideline_model::{
-    AttributeKind, Change, Document, ErrorCode, Facet, Filter, Ranking, Schema, Search, Value, Write,
+    AttributeKind, Change, Document, ErrorCode, Facet, Filter, NodeId, Ranking, Schema, Search, Value, Write,
 };
 use tideline_protocol::Frame;
 use tideline_search::Options;
 use tideline_state::CollectionSpec;
 
 use crate::cluster::Cluster;
+use crate::coordinators::{ASKED, COORDINATORS, NODES};
 use crate::limits::{MAIL, fill};
-use crate::relays::{COORDINATOR, NODES};
 
 /// A full node has room for 16 MiB, and needs a frame's size twice.
 const LARGE_BYTES: usize = 9 << 20;
@@ -92,17 +92,19 @@ async fn a_reply_that_its_coordinator_has_no_room_for_is_refused_before_it_arriv
     assert_eq!(run(&cluster, coordinator, coordinator, large_reply()).await, Err(ErrorCode::Overloaded));
 }
 
-/// Each node in turn is full, so relays and the nodes behind them are among them.
+/// Each node in turn is full, so the coordinators and the holder are among them.
 #[tokio::test(start_paused = true)]
-async fn a_frame_that_is_refused_at_a_relay_or_behind_one_fails_its_search_by_name() {
+async fn a_frame_that_is_refused_at_a_coordinator_or_behind_one_fails_its_search_by_name() {
     let cluster = cluster_of(NODES, 1, 1).await;
+    let holder = cluster.nodes[0].collection(MAIL).await.unwrap().shards[0].replicas[0].node;
     for search in [large_request, large_reply] {
-        let mut refusals = 0;
-        for full in (0..NODES as usize).filter(|&node| node != COORDINATOR) {
-            let outcome = run(&cluster, COORDINATOR, full, search()).await;
-            assert!(matches!(outcome, Ok(39) | Err(ErrorCode::Overloaded)), "{outcome:?} with {full} full");
-            refusals += usize::from(outcome.is_err());
+        for full in (0..NODES as usize).filter(|&node| node != ASKED) {
+            let outcome = run(&cluster, ASKED, full, search()).await;
+            match NodeId(full as u32 + 1) {
+                node if node == holder => assert_eq!(outcome, Err(ErrorCode::Overloaded)),
+                node if COORDINATORS.contains(&node) && outcome == Err(ErrorCode::Overloaded) => {}
+                node => assert_eq!(outcome, Ok(39), "with {node} full"),
+            }
         }
-        assert_eq!(refusals, 2, "the holder and its relay");
     }
 }

@@ -23,20 +23,15 @@ async fn narrow_cluster() -> Cluster {
 
 fn narrow(cluster: &Cluster, is_lost: impl Fn(&Packet) -> bool + Send + 'static) {
     let mut free_at = Instant::now();
-    let mut charged = Vec::new();
+    let (mut charged, mut delegations) = (Vec::new(), Vec::new());
     cluster.tamper(move |packet| {
         if is_lost(&packet) {
             return Vec::new();
         }
-        let (attempt, order) = match packet.content() {
-            Frame::Order(attempt, order) => (attempt, order),
-            // A search that goes through the hubs sends nothing but multicasts.
-            Frame::Multicast(orders) => {
-                orders.into_orders().map(|(_, id, order)| (id, order)).next().unwrap()
-            }
-            _ => return packet.pass(),
-        };
-        if matches!(packet.frame, Frame::Relayed { from, .. } if from != packet.from) {
+        let Frame::Order(attempt, order) = packet.content() else { return packet.pass() };
+        // A search crosses the narrow link once, between its coordinator and the shards.
+        delegations.extend(packet.is_delegation().then_some(attempt.round));
+        if delegations.contains(&attempt.round) {
             return packet.pass();
         }
         if matches!(order, Order::Ask(_)) && !charged.contains(&attempt.round) {

@@ -39,7 +39,9 @@ impl MidScan {
                 Ordering::Relaxed,
             );
             match packet.content() {
-                Frame::Order(_, Order::Ask(_)) => packet.after(begin - Instant::now()),
+                Frame::Order(_, Order::Ask(_)) if !packet.is_delegation() => {
+                    packet.after(begin - Instant::now())
+                }
                 Frame::Order(_, Order::Probe) => Vec::new(),
                 _ => packet.pass(),
             }
@@ -85,7 +87,7 @@ async fn a_cancellation_sent_to_any_node_stops_every_scan() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cancellation_stops_the_scans_behind_relays() {
+async fn a_cancellation_stops_the_scans_of_a_delegated_search() {
     let options = Options { request_id: Some("r1".into()), ..Options::default() };
     let mid_scan = MidScan::reach_among(16, options).await;
     assert!(mid_scan.cluster.nodes[10].searcher.cancel("r1").await);

@@ -49,7 +49,7 @@ impl ReplyBatch {
         Self::pack_all(attempt, replies, page)
     }
 
-    /// Like [`Self::pack`], however few the replies are. That pays if a relay has to handle each frame too.
+    /// Like [`Self::pack`], however few the replies are. That pays if they share a packet anyway.
     pub fn pack_all(attempt: AttemptId, replies: Vec<Reply>, page: usize) -> Vec<Frame> {
         let mut frames = Vec::new();
         let mut size = 0;

@@ -150,6 +150,9 @@ pub enum Task {
     Groups(String),
     /// Like `Groups`, with an `Option<BestPassage>` for this vector.
     BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
+    /// A whole search, which the node is to coordinate. It is asked of one shard, which stands for none of the
+    /// collection's, and answered with the search's outcome. It needs version 7.
+    Coordinate(Bytes),
 }
 
 impl Task {
@@ -169,6 +172,7 @@ impl Task {
             Task::Statistics(_)
             | Task::Fetch(_)
             | Task::Chain
+            | Task::Coordinate(_)
             | Task::Lifetimes
             | Task::WriteSize
             | Task::Revisions(_)

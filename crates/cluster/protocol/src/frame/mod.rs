@@ -3,11 +3,14 @@
 //! A frame usually holds one order or one reply (`message`). To save bytes and work it can also stand for many replies
 //! (`batch`) or for orders to many nodes (`multicast`). Each frame is encoded on its own, so one that fails to decode,
 //! such as a cutoff of NaN, is lost without affecting the others.
+//!
+//! Only coordinators of release 0.8.0 use relays and multicasts. See `from_version_6` in `tideline-search`.
 
 pub mod batch;
 pub mod message;
 pub mod multicast;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Error, NodeId};
 
@@ -41,4 +44,7 @@ pub enum Frame {
     RequestRefused(AttemptId, Error),
     /// A relay had no memory for a frame of this round, which therefore fails.
     RoundRefused(RoundId, Error),
+    /// Encoded frames that share a packet: a coordinator's orders of one tick, or a node's replies. The replies
+    /// to a request that came in a bundle may wait for others. It needs cluster version 7.
+    Bundle(Vec<Bytes>),
 }

@@ -82,6 +82,7 @@ impl LeafTask {
                 worker.env.compute_parking(hit_details::best_passages(view, ids, query, bytes)).await?
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
+            Task::Coordinate(_) => unreachable!("it is no work on a shard"),
             Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),
         })
     }

@@ -1,0 +1,252 @@
+//! Hands a search to one of the [coordinators](crate::coordinators) of a large cluster.
+//!
+//! That is a round like any other, with one shard whose replicas are the coordinators. So a coordinator is probed,
+//! given up for another and told to stop just as a replica is. It reads the log itself, after the search has reached
+//! it, so the snapshot has every write that was acknowledged before the client asked.
+//!
+//! The node that the client asked still admits the search, and keeps its deadline and its name. It coordinates the
+//! search itself if no other node does.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tideline_model::{
+    Answer, Digest, Error, ErrorCode, Filter, Held, HitForm, NodeId, Profile, Result, Room, Search, ShardId,
+    Snapshot, Value,
+};
+use tideline_protocol::{Gather, RoundPlan, ShardRequest, ShardTarget, Task};
+use tideline_scheduler::{Phase, RequestContext, timed};
+use tideline_state::Collection;
+use tideline_transport::{decode, encode};
+use tokio::time::timeout;
+
+use crate::choice::Strategy;
+use crate::coordinator::Coordinator;
+use crate::trace::Trace;
+use crate::{Asker, Searcher};
+
+/// A coordinator gives up this long before the deadline, or a sixteenth of the time if that is less. So its error,
+/// which names the shards that it waited for, arrives in time.
+const LONGEST_MARGIN: Duration = Duration::from_millis(100);
+/// A request is held this many times while it is encoded or decoded.
+const REQUEST_COPIES: usize = 3;
+/// About what a hit, a highlight or a bucket takes in an outcome, beside its texts.
+const ITEM_BYTES: usize = 64;
+/// An outcome of up to this size is encoded or decoded in less time than a change of threads takes.
+const QUICK_BYTES: usize = 256 << 10;
+
+/// The content of a [`Task::Coordinate`].
+#[derive(Serialize, Deserialize)]
+struct Request {
+    collection: String,
+    /// Validated, since only such a search can be encoded whole.
+    search: Search,
+    form: HitForm,
+    /// See [`rules_of`]. The sender's cluster state may have been out of date.
+    validated_under: Digest,
+    asker: Asker,
+    is_watched: bool,
+    tolerates_slow_nodes: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Outcome {
+    coordinator: NodeId,
+    answer: Result<Answer>,
+    /// The position of the log that it read.
+    position: Snapshot,
+    profile: Profile,
+    /// In the order of [`Phase::ALL`].
+    times: Vec<Duration>,
+    disk_reads: u64,
+}
+
+impl Searcher {
+    /// Has the search coordinated, here or elsewhere.
+    pub(crate) async fn answer_anywhere(
+        &self,
+        trace: &Trace,
+        name: &str,
+        search: Search,
+        asker: &Asker,
+    ) -> Result<Answer> {
+        let mut coordinators = self.rounds.coordinators(self.env.random());
+        if coordinators.is_empty() {
+            return self.answer_here(trace, name, search, asker, None).await;
+        }
+        let (first, answer) = match Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await
+        {
+            Some(delegated) => delegated,
+            None => (self.network.me(), self.answer_here(trace, name, search.clone(), asker, None).await),
+        };
+        let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
+        match answer {
+            Err(error) if may_be_for_a_broken_link(&error) && has_time() => {
+                coordinators.retain(|&node| node != first);
+                trace.abandoned.lock().extend(&error.shards);
+                let second = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
+                second.map_or(Err(error), |(_, answer)| answer)
+            }
+            answer => answer,
+        }
+    }
+
+    /// The answer and who gave it, or `None` if this node comes first or no coordinator takes the search.
+    async fn delegate(
+        &self,
+        trace: &Trace,
+        name: &str,
+        search: &Search,
+        asker: &Asker,
+        coordinators: &[NodeId],
+    ) -> Option<(NodeId, Result<Answer>)> {
+        coordinators.first().filter(|&&first| first != self.network.me())?;
+        let room = self.env.memory.room_for_one_search();
+        let _request =
+            room.hold(REQUEST_COPIES * search.filter.as_ref().map_or(0, Filter::value_bytes)).ok()?;
+        let plan = self.plan_delegation(trace, name, search, asker, coordinators)?;
+        // This round's shard is none of the collection's, so no error may name it.
+        let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
+        trace.is_delegated.store(true, Relaxed);
+        let round = self.rounds.run(&own, &room, Gather::new(plan), Strategy::FewNodes).await;
+        trace.is_delegated.store(false, Relaxed);
+        trace.profile().failovers += own.into_profile().failovers;
+        let (mut answers, held) = round.ok()?;
+        let (_, encoded) = answers.pop_first()?;
+        let outcome: Outcome = self.quickly_or_in_a_turn(encoded.len(), move || decode(&encoded)).await?;
+        trace.held.lock().push(held);
+        let failovers = trace.profile().failovers + outcome.profile.failovers;
+        *trace.profile() = Profile { failovers, ..outcome.profile };
+        let context = RequestContext::current();
+        Phase::ALL.into_iter().zip(outcome.times).for_each(|((phase, _), time)| context.add(phase, time));
+        context.add_disk_reads(outcome.disk_reads);
+        let reached = timed(Phase::Snapshot, self.reach(outcome.position, outcome.coordinator)).await;
+        Some((outcome.coordinator, reached.and(outcome.answer)))
+    }
+
+    /// `None` if the search is invalid as far as this node knows. Only a read of the log can tell whether it is.
+    fn plan_delegation(
+        &self,
+        trace: &Trace,
+        name: &str,
+        search: &Search,
+        asker: &Asker,
+        coordinators: &[NodeId],
+    ) -> Option<RoundPlan> {
+        let known = self.log.cluster_state();
+        let collection = known.collection(name).ok()?;
+        let search = collection.schema.validate_search(search.clone()).ok()?;
+        let request = Request {
+            collection: name.to_owned(),
+            form: search.form.clone(),
+            search,
+            validated_under: rules_of(collection),
+            asker: asker.clone(),
+            is_watched: trace.is_watched,
+            tolerates_slow_nodes: trace.tolerates_slow_nodes,
+        };
+        let encoded = encode(&request);
+        debug_assert!(
+            decode::<Request>(&encoded)
+                .is_none_or(|it| Search { form: it.form, ..it.search } == request.search)
+        );
+        let only = ShardRequest { shard: ShardId(0), ..ShardRequest::default() };
+        Some(RoundPlan {
+            round: self.rounds.new_id(),
+            lineage: self.log.lineage(),
+            is_watched: false,
+            collection: collection.id,
+            snapshot: collection.last_write,
+            scope: None,
+            task: encode(&Task::Coordinate(encoded)),
+            targets: vec![ShardTarget { request: only, replicas: coordinators.to_vec() }],
+        })
+    }
+
+    /// Whoever has an answer may rely on this node's cluster state being as new as the one that it came from.
+    async fn reach(&self, position: Snapshot, source: NodeId) -> Result<()> {
+        let mut changes = self.log.changes();
+        let pull = async {
+            self.log.pull_from(source).await;
+            if self.log.cluster_state().position() < position {
+                self.log.read_index().await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            _ = changes.wait_for(|state| state.position() >= position) => Ok(()),
+            pulled = pull => pulled,
+        }
+    }
+
+    /// Coordinates another node's search. Returns its outcome, with the memory that is needed until that has been
+    /// sent. An error is a refusal, after which the sender goes elsewhere.
+    pub(crate) async fn coordinate_for_peer(&self, request: &[u8], room: &Room) -> Result<(Bytes, Held)> {
+        let refusal = |why| Error::new(ErrorCode::ShardRejoining, why);
+        if !self.log.is_ready() {
+            return Err(refusal("the coordinator is not ready"));
+        }
+        let _request = room.hold(REQUEST_COPIES * request.len())?;
+        let Request { collection, search, form, validated_under, asker, is_watched, tolerates_slow_nodes } =
+            decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
+        let search = Search { form, ..search };
+        let trace = Trace { is_watched, tolerates_slow_nodes, ..Trace::default() };
+        let work = async {
+            let mut coordinator =
+                Coordinator::begin_for(self, &trace, &collection, &search, &asker, None).await?;
+            if rules_of(&coordinator.collection) != validated_under {
+                return Ok(None);
+            }
+            Box::pin(coordinator.answer_validated(search)).await.map(Some)
+        };
+        let context = RequestContext::current();
+        let left = context.time_left().unwrap_or(Duration::MAX);
+        let answer = timeout(left - (left / 16).min(LONGEST_MARGIN), Box::pin(work)).await;
+        let answer = answer.unwrap_or_else(|_| Err(self.incomplete("ran past its deadline", &trace)));
+        let answer = answer.transpose().ok_or_else(|| refusal("the collection has changed"))?;
+        let bytes = answer.as_ref().map_or(0, answer_bytes);
+        let held = room.hold(2 * bytes)?;
+        let outcome = Outcome {
+            coordinator: self.network.me(),
+            answer,
+            position: *trace.position.lock(),
+            profile: trace.profile().clone(),
+            times: Phase::ALL.map(|(phase, _)| context.time_in(phase)).into(),
+            disk_reads: context.disk_reads(),
+        };
+        Ok((self.quickly_or_in_a_turn(bytes, move || encode(&outcome)).await, held))
+    }
+
+    async fn quickly_or_in_a_turn<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= QUICK_BYTES { work() } else { self.env.compute(0, work).await }
+    }
+}
+
+/// Stands for all that the validation of a search depends on.
+fn rules_of(collection: &Collection) -> Digest {
+    Digest::of(&encode(&(collection.id, collection.uid, &collection.schema)))
+}
+
+/// Whether another coordinator, which has other links, may succeed where one has failed so.
+fn may_be_for_a_broken_link(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::Incomplete | ErrorCode::ShardUnavailable | ErrorCode::NoQuorum)
+}
+
+/// About the size of the answer once it is encoded.
+fn answer_bytes(answer: &Answer) -> usize {
+    let hits = answer.hits.iter().map(|hit| {
+        let document = hit.document.as_ref().map_or(0, |document| document.total_bytes());
+        let passage = hit.passage.as_ref().map_or(0, |passage| passage.text.len());
+        hit.key.id.as_str().len() + document + passage + ITEM_BYTES * hit.highlights.len()
+    });
+    let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);
+    let values = answer.details.sorts.iter().flatten().chain(buckets).map(Value::bytes);
+    hits.chain(values).map(|bytes| bytes + ITEM_BYTES).sum()
+}
