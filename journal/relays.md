@@ -23,7 +23,7 @@ there must be fewer links.
   twelve hops, so by arithmetic it pays about 120 ms at 400 nodes under load. A cluster of three or four never waits.
 
 **Replies are not merged at the relay.** It passes their bytes on unread and keeps nothing of a search, so the proof did
-not change. [What it is trusted with](../docs/explanation/safety/searches.md#relays) did. Merging would save the
+not change. What it is trusted with did. Merging would save the
 coordinator work for each shard, but a coordinator's profile had no function of ours above 2%.
 
 ## Figures

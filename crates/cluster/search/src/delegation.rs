@@ -83,7 +83,7 @@ impl Searcher {
         };
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
         match answer {
-            Err(error) if may_be_for_a_broken_link(&error) && has_time() => {
+            Err(error) if may_be_for_a_broken_link(&error, first == self.network.me()) && has_time() => {
                 coordinators.retain(|&node| node != first);
                 trace.abandoned.lock().extend(&error.shards);
                 let second = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
@@ -234,9 +234,14 @@ fn rules_of(collection: &Collection) -> Digest {
     Digest::of(&encode(&(collection.id, collection.uid, &collection.schema)))
 }
 
-/// Whether another coordinator, which has other links, may succeed where one has failed so.
-fn may_be_for_a_broken_link(error: &Error) -> bool {
-    matches!(error.code, ErrorCode::Incomplete | ErrorCode::ShardUnavailable | ErrorCode::NoQuorum)
+/// Whether another coordinator, which has other links, may succeed where one has failed so. A node that can't read
+/// the log itself serves nothing.
+fn may_be_for_a_broken_link(error: &Error, is_own: bool) -> bool {
+    match error.code {
+        ErrorCode::Incomplete | ErrorCode::ShardUnavailable => true,
+        ErrorCode::NoQuorum => !is_own,
+        _ => false,
+    }
 }
 
 /// About the size of the answer once it is encoded.

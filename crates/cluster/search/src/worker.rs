@@ -76,6 +76,8 @@ struct LeafTask {
     worker: Arc<Worker>,
     channel: Arc<ReplyChannel>,
     ask: NodeRequest,
+    /// How many shards it works on.
+    shards: usize,
     /// When the node received it.
     began: Instant,
     has_waited: AtomicBool,
@@ -181,12 +183,16 @@ impl Worker {
         let began = Instant::now();
         let context = context_for(ask.client);
         let time_left = context.time_left().unwrap_or(Duration::MAX);
+        let shards = if let Ok((Task::Coordinate(_), _)) = &task { 0 } else { ask.shard_requests.len() };
         let hold = coordinator.is_bundled.then(|| self.replies.hold(coordinator.node));
         // At the deadline the work is dropped without a word, since its coordinator has given up too.
         let job = async move {
             let _hold = hold;
-            timeout(time_left, Box::pin(LeafTask::begin(worker, task_channel, ask, began, room).run(task)))
-                .await
+            timeout(
+                time_left,
+                Box::pin(LeafTask::begin(worker, task_channel, ask, shards, began, room).run(task)),
+            )
+            .await
         };
         JobHandle { channel, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
@@ -233,14 +239,16 @@ impl LeafTask {
         worker: Arc<Worker>,
         channel: Arc<ReplyChannel>,
         ask: NodeRequest,
+        shards: usize,
         began: Instant,
         room: Room,
     ) -> Self {
-        worker.running.fetch_add(ask.shard_requests.len(), Ordering::Relaxed);
+        worker.running.fetch_add(shards, Ordering::Relaxed);
         Self {
             worker,
             channel,
             ask,
+            shards,
             began,
             has_waited: AtomicBool::new(false),
             room,
@@ -553,11 +561,11 @@ impl LeafTask {
 
 impl Drop for LeafTask {
     fn drop(&mut self) {
-        let Self { worker, channel, ask, .. } = self;
+        let Self { worker, channel, shards, .. } = self;
         if !channel.is_cancelled() {
             worker.task_table.lock().finish(channel.coordinator.node, channel.attempt);
         }
-        worker.running.fetch_sub(ask.shard_requests.len(), Ordering::Relaxed);
+        worker.running.fetch_sub(*shards, Ordering::Relaxed);
     }
 }
 

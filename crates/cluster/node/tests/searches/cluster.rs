@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,9 +19,7 @@ use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_search::Options;
 use tideline_state::{CollectionSpec, NodeSpec};
-use tideline_transport::{
-    Handler, LocalHub, LocalNetwork, Network, NoReply, Service, decode, decode_first, encode,
-};
+use tideline_transport::{Handler, LocalHub, LocalNetwork, Network, Service, decode, decode_first, encode};
 
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
@@ -154,46 +152,12 @@ impl Handler for Inbound {
     }
 }
 
-/// Wraps a node's network, so that a test can say that all its links are busy with large frames.
-struct Outbound {
-    network: Arc<LocalNetwork>,
-    are_links_busy: Arc<AtomicBool>,
-}
-
-#[async_trait]
-impl Network for Outbound {
-    fn me(&self) -> NodeId {
-        self.network.me()
-    }
-
-    fn introduce(&self, _: NodeId, _: &str) {}
-
-    async fn call(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-        timeout: Duration,
-    ) -> Result<Bytes, NoReply> {
-        self.network.call(to, service, request, timeout).await
-    }
-
-    fn send(&self, to: NodeId, frame: Bytes) {
-        self.network.send(to, frame);
-    }
-
-    fn is_moving_backlog(&self, _: NodeId) -> bool {
-        self.are_links_busy.load(Relaxed)
-    }
-}
-
 /// Nodes that hold an adversarial corpus, and the same corpus in the reference implementation.
 pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
     pub adversary: Adversary,
     pub history: History,
     pub snapshots: Vec<Snapshot>,
-    pub are_links_busy: Arc<AtomicBool>,
     /// For each node, the length of the largest frame that it has taken in.
     pub largest_frames: Vec<Arc<AtomicUsize>>,
     tamper: Arc<Mutex<Tamper>>,
@@ -217,18 +181,8 @@ impl Cluster {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
         let delivery_rule: DeliveryRule = Arc::new(Mutex::new(Box::new(|_| Delivery::Arrives)));
         let hub = LocalHub::default();
-        let are_links_busy = Arc::<AtomicBool>::default();
         let (nodes, largest_frames): (Vec<_>, _) = (1..=nodes)
-            .map(|id| {
-                start_node(
-                    NodeId(id),
-                    zone_of,
-                    &hub,
-                    tamper.clone(),
-                    delivery_rule.clone(),
-                    are_links_busy.clone(),
-                )
-            })
+            .map(|id| start_node(NodeId(id), zone_of, &hub, tamper.clone(), delivery_rule.clone()))
             .collect();
         while !nodes.iter().all(|node| node.is_ready()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -246,7 +200,6 @@ impl Cluster {
             adversary,
             history: History::default(),
             snapshots: Vec::new(),
-            are_links_busy,
             largest_frames,
             tamper,
             delivery_rule,
@@ -319,7 +272,6 @@ fn start_node(
     hub: &LocalHub,
     tamper: Arc<Mutex<Tamper>>,
     delivery_rule: DeliveryRule,
-    are_links_busy: Arc<AtomicBool>,
 ) -> (Arc<Node>, Arc<AtomicUsize>) {
     let name = format!("n{id}");
     let log = tideline_consensus::Settings { direct_nodes: 3, ..Default::default() };
@@ -343,7 +295,7 @@ fn start_node(
     };
     let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
     let env = Env::simulated(Arc::new(MemoryDisk::default()), id.0.into());
-    let node = Node::start(env, Arc::new(Outbound { network: network.clone(), are_links_busy }), config);
+    let node = Node::start(env, network.clone(), config);
     let largest_frame = Arc::<AtomicUsize>::default();
     network.serve(Arc::new(Inbound {
         id,
