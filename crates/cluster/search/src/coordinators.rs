@@ -4,17 +4,50 @@
 //! Any node can coordinate any search, so nodes need not agree on this.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tideline_state::NodeSpec;
 
 const NODES_PER_COORDINATOR: usize = 50;
 const FEWEST_COORDINATORS: usize = 3;
+/// With so many searches under way a coordinator's ticks are full. More would only queue for its cores.
+const SEARCHES_PER_COORDINATOR: usize = 64;
+/// At most one node in this many coordinates, or an overload would end the sharing of packets just when it is needed.
+const FEWEST_NODES_PER_COORDINATOR: usize = 4;
 
-/// All of the `live` nodes that hold no replicas, and others if those are too few for a cluster of so many `nodes`.
+/// Counts the searches that this node coordinates, and estimates those of the whole cluster.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    /// Each search here holds a clone.
+    here: Arc<()>,
+    everywhere: Mutex<usize>,
+}
+
+impl Traffic {
+    /// Counts a search until the first result is dropped. The second is how many are under way here.
+    pub fn begin_search(&self) -> (Arc<()>, usize) {
+        (self.here.clone(), Arc::strong_count(&self.here) - 1)
+    }
+
+    /// Takes the number of searches that were under way at one of so many coordinators.
+    pub fn note(&self, searches: usize, coordinators: usize) {
+        let mut everywhere = self.everywhere.lock();
+        *everywhere = everywhere.midpoint(searches.saturating_mul(coordinators));
+    }
+
+    /// How many of a cluster's `nodes` should coordinate.
+    pub fn coordinators_wanted(&self, nodes: usize) -> usize {
+        let for_traffic = self.everywhere.lock().div_ceil(SEARCHES_PER_COORDINATOR);
+        let for_size = nodes.div_ceil(NODES_PER_COORDINATOR).max(FEWEST_COORDINATORS);
+        for_traffic.min(nodes / FEWEST_NODES_PER_COORDINATOR).max(for_size)
+    }
+}
+
+/// All of the `live` nodes that hold no replicas, and others if those are fewer than are `wanted`.
 /// The others come from each zone in turn, and are its last, since the voters are usually the first.
-pub(crate) fn pick<'a>(live: impl Iterator<Item = &'a NodeSpec>, nodes: usize) -> Vec<NodeId> {
-    let wanted = nodes.div_ceil(NODES_PER_COORDINATOR).max(FEWEST_COORDINATORS);
+pub(crate) fn pick<'a>(live: impl Iterator<Item = &'a NodeSpec>, wanted: usize) -> Vec<NodeId> {
     let (mut picked, mut zones) = (Vec::new(), BTreeMap::<&str, Vec<NodeId>>::new());
     for node in live {
         if node.may_hold_replicas() { zones.entry(&node.zone).or_default() } else { &mut picked }
@@ -39,7 +72,21 @@ mod tests {
             }
         };
         let spec = |id| NodeSpec { id: NodeId(id), zone: zone(id).into(), ..NodeSpec::default() };
-        pick(Vec::from_iter((0..nodes).map(spec)).iter(), nodes as usize).iter().map(|it| it.0).collect()
+        let wanted = Traffic::default().coordinators_wanted(nodes as usize);
+        pick(Vec::from_iter((0..nodes).map(spec)).iter(), wanted).iter().map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn more_nodes_coordinate_while_many_searches_are_under_way() {
+        let traffic = Traffic::default();
+        let settled = |searches: usize| {
+            for _ in 0..20 {
+                let coordinators = traffic.coordinators_wanted(100);
+                traffic.note(searches / coordinators, coordinators);
+            }
+            traffic.coordinators_wanted(100)
+        };
+        assert_eq!([100, 600, 9000, 10].map(settled), [3, 10, 25, 3]);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //! The node that the client asked still admits the search, and keeps its deadline and its name. It coordinates the
 //! search itself if no other node does.
 
+use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ struct Request {
 #[derive(Serialize, Deserialize)]
 struct Outcome {
     coordinator: NodeId,
+    /// How many searches it had under way.
+    searches: usize,
     answer: Result<Answer>,
     /// The position of the log that it read.
     position: Snapshot,
@@ -72,28 +75,36 @@ impl Searcher {
         search: Search,
         asker: &Asker,
     ) -> Result<Answer> {
-        let mut coordinators = self.rounds.coordinators(self.env.random());
+        let (mut coordinators, drawn_from) = self.rounds.coordinators(self.env.random());
         if coordinators.is_empty() {
             return self.answer_here(trace, name, search, asker, None).await;
         }
-        let (first, answer) = match Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await
-        {
-            Some(delegated) => delegated,
-            None => (self.network.me(), self.answer_here(trace, name, search.clone(), asker, None).await),
+        let delegated = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
+        let (first, searches, answer) = match delegated {
+            Some(outcome) => (outcome.coordinator, outcome.searches, outcome.answer),
+            None => {
+                let (_counted, searches) = self.rounds.traffic.begin_search();
+                (
+                    self.network.me(),
+                    searches,
+                    self.answer_here(trace, name, search.clone(), asker, None).await,
+                )
+            }
         };
+        self.rounds.traffic.note(searches, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
         match answer {
             Err(error) if may_be_for_a_broken_link(&error, first == self.network.me()) && has_time() => {
                 coordinators.retain(|&node| node != first);
                 trace.abandoned.lock().extend(&error.shards);
                 let second = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
-                second.map_or(Err(error), |(_, answer)| answer)
+                second.map_or(Err(error), |outcome| outcome.answer)
             }
             answer => answer,
         }
     }
 
-    /// The answer and who gave it, or `None` if this node comes first or no coordinator takes the search.
+    /// Adds the costs of the outcome to the request's. Returns `None` if this node comes first or no coordinator takes the search.
     async fn delegate(
         &self,
         trace: &Trace,
@@ -101,7 +112,7 @@ impl Searcher {
         search: &Search,
         asker: &Asker,
         coordinators: &[NodeId],
-    ) -> Option<(NodeId, Result<Answer>)> {
+    ) -> Option<Outcome> {
         coordinators.first().filter(|&&first| first != self.network.me())?;
         let room = self.env.memory.room_for_one_search();
         let _request =
@@ -115,15 +126,15 @@ impl Searcher {
         trace.profile().failovers += own.into_profile().failovers;
         let (mut answers, held) = round.ok()?;
         let (_, encoded) = answers.pop_first()?;
-        let outcome: Outcome = self.quickly_or_in_a_turn(encoded.len(), move || decode(&encoded)).await?;
+        let mut outcome: Outcome = self.quickly_or_in_a_turn(encoded.len(), move || decode(&encoded)).await?;
         trace.held.lock().push(held);
         let failovers = trace.profile().failovers + outcome.profile.failovers;
-        *trace.profile() = Profile { failovers, ..outcome.profile };
+        *trace.profile() = Profile { failovers, ..take(&mut outcome.profile) };
         let context = RequestContext::current();
-        Phase::ALL.into_iter().zip(outcome.times).for_each(|((phase, _), time)| context.add(phase, time));
+        Phase::ALL.into_iter().zip(&outcome.times).for_each(|((phase, _), &time)| context.add(phase, time));
         context.add_disk_reads(outcome.disk_reads);
         let reached = timed(Phase::Snapshot, self.reach(outcome.position, outcome.coordinator)).await;
-        Some((outcome.coordinator, reached.and(outcome.answer)))
+        Some(Outcome { answer: reached.and(outcome.answer), ..outcome })
     }
 
     /// `None` if the search is invalid as far as this node knows. Only a read of the log can tell whether it is.
@@ -192,6 +203,7 @@ impl Searcher {
         let _request = room.hold(REQUEST_COPIES * request.len())?;
         let Request { collection, search, form, validated_under, asker, is_watched, tolerates_slow_nodes } =
             decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
+        let (_counted, searches) = self.rounds.traffic.begin_search();
         let search = Search { form, ..search };
         let trace = Trace { is_watched, tolerates_slow_nodes, ..Trace::default() };
         let work = async {
@@ -211,6 +223,7 @@ impl Searcher {
         let held = room.hold(2 * bytes)?;
         let outcome = Outcome {
             coordinator: self.network.me(),
+            searches,
             answer,
             position: *trace.position.lock(),
             profile: trace.profile().clone(),

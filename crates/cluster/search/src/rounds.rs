@@ -84,6 +84,7 @@ pub(crate) struct Rounds {
     ticks: Arc<Ticks>,
     log: Arc<Log>,
     peers: Peers,
+    pub traffic: coordinators::Traffic,
     /// No scan begins early before this time.
     pub early_from: Mutex<Instant>,
     budget: RetryBudget,
@@ -132,6 +133,7 @@ impl Rounds {
             network,
             log,
             peers: Peers::default(),
+            traffic: Default::default(),
             early_from: Mutex::new(Instant::now()),
             budget: RetryBudget::default(),
             nodes_per_backup,
@@ -160,21 +162,23 @@ impl Rounds {
     }
 
     /// The nodes that should coordinate a search, best first, which is this one if it is among them. There are none
-    /// if every node coordinates its own, or if this one is cut off from the log and can't know.
-    pub fn coordinators(&self, random: u64) -> Vec<NodeId> {
+    /// if every node coordinates its own, or if this one is cut off from the log and can't know. It also
+    /// returns how many they were drawn from.
+    pub fn coordinators(&self, random: u64) -> (Vec<NodeId>, usize) {
         let Some(nodes) = self.size_of_large_cluster().filter(|_| self.log.is_ready()) else {
-            return Vec::new();
+            return (Vec::new(), 0);
         };
         let cluster_state = self.log.cluster_state();
         let live = cluster_state.nodes().filter(|it| !it.draining && self.log.seems_alive(it.spec.id));
-        let mut picked = coordinators::pick(live.map(|it| &it.spec), nodes);
+        let mut picked = coordinators::pick(live.map(|it| &it.spec), self.traffic.coordinators_wanted(nodes));
         self.probe(&picked);
         let first = random as usize % picked.len().max(1);
         picked.rotate_left(first);
         picked.retain(|&node| node == self.me || !self.peers.is_silent(node));
         picked.sort_by_key(|&node| node != self.me);
+        let count = picked.len();
         picked.truncate(COORDINATORS_TRIED);
-        picked
+        (picked, count)
     }
 
     /// A cluster is large if its log needs a grid.
