@@ -120,7 +120,7 @@ impl Searcher {
         let plan = self.plan_delegation(trace, name, search, asker, coordinators)?;
         // This round's shard is none of the collection's, so no error may name it.
         let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
-        trace.is_delegated.store(true, Relaxed);
+        [trace, &own].iter().for_each(|trace| trace.is_delegated.store(true, Relaxed));
         let round = self.rounds.run(&own, &room, Gather::new(plan), Strategy::FewNodes).await;
         trace.is_delegated.store(false, Relaxed);
         trace.profile().failovers += own.into_profile().failovers;

@@ -393,8 +393,14 @@ impl<R: Round> Running<'_, R> {
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
-        if let Some(hedge) =
-            self.stragglers.hedge(&self.rounds.log.router().grid()).filter(|_| !budget.is_spent())
+        // A coordinator is asked alone, but unlike a lone replica it has others that are as good.
+        let of_coordinator =
+            (may_move_any && self.trace.is_delegated.load(Ordering::Relaxed)).then_some(Hedge::Unresponsive);
+        if let Some(hedge) = self
+            .stragglers
+            .hedge(&self.rounds.log.router().grid())
+            .or(of_coordinator)
+            .filter(|_| !budget.is_spent())
         {
             let is_absent = |node| self.rounds.peers.is_silent(node) && !self.rounds.log.seems_alive(node);
             self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive }, is_absent);
