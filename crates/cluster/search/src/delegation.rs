@@ -149,6 +149,7 @@ impl Searcher {
         let known = self.log.cluster_state();
         let collection = known.collection(name).ok()?;
         let search = collection.schema.validate_search(search.clone()).ok()?;
+        trace.profile().shards = collection.shard_count();
         let request = Request {
             collection: name.to_owned(),
             form: search.form.clone(),

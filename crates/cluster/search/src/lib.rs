@@ -52,7 +52,7 @@ use serde::{Deserialize, Serialize};
 use tideline_consensus::Log;
 use tideline_model::{
     Answer, DocId, Document, Error, ErrorCode, Grant, LeftOut, NodeId, Report, ReportResult, Result, Search,
-    Snapshot,
+    ShardId, Snapshot,
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -529,12 +529,16 @@ impl Searcher {
 
     fn incomplete(&self, cause: &str, trace: &Trace) -> Error {
         let shards = trace.abandoned();
+        if shards.is_empty() && trace.is_delegated.load(Relaxed) {
+            // This node has the answer of no shard.
+            let message = format!("the search {cause} while another node was coordinating it");
+            return Error::new(ErrorCode::Incomplete, message)
+                .at((0..trace.profile().shards).map(ShardId).collect::<Vec<_>>());
+        }
         let message = if !shards.is_empty() {
             format!("the search {cause} while waiting for {}", name_shards(&shards))
         } else if let Some(reason) = self.log.waiting_for() {
             format!("the search {cause} while its node was waiting for {reason}")
-        } else if trace.is_delegated.load(Relaxed) {
-            format!("the search {cause} while another node was coordinating it")
         } else {
             format!("the search {cause} while no shard was at work")
         };
