@@ -12,12 +12,12 @@ use tideline_state::NodeSpec;
 
 const NODES_PER_COORDINATOR: usize = 50;
 const FEWEST_COORDINATORS: usize = 3;
-/// With so many searches under way a coordinator's ticks are full. More would only queue for its cores.
-const SEARCHES_PER_COORDINATOR: usize = 64;
+/// With so many searches waiting on it a coordinator's ticks are full. More would only queue for its cores.
+const SEARCHES_PER_COORDINATOR: usize = 16;
 /// At most one node in this many coordinates, or an overload would end the sharing of packets just when it is needed.
 const FEWEST_NODES_PER_COORDINATOR: usize = 4;
 
-/// Counts the searches that this node coordinates, and estimates those of the whole cluster.
+/// Counts the searches that this node coordinates, and estimates how many wait on all coordinators together.
 #[derive(Default)]
 pub(crate) struct Traffic {
     /// Each search here holds a clone.
@@ -31,7 +31,7 @@ impl Traffic {
         (self.here.clone(), Arc::strong_count(&self.here) - 1)
     }
 
-    /// Takes the number of searches that were under way at one of so many coordinators.
+    /// Takes the number of searches that waited on one of so many coordinators, and not on shards.
     pub fn note(&self, searches: usize, coordinators: usize) {
         let mut everywhere = self.everywhere.lock();
         *everywhere = everywhere.midpoint(searches.saturating_mul(coordinators));
@@ -77,7 +77,7 @@ mod tests {
     }
 
     #[test]
-    fn more_nodes_coordinate_while_many_searches_are_under_way() {
+    fn more_nodes_coordinate_while_many_searches_wait_on_them() {
         let traffic = Traffic::default();
         let settled = |searches: usize| {
             for _ in 0..20 {
@@ -86,7 +86,7 @@ mod tests {
             }
             traffic.coordinators_wanted(100)
         };
-        assert_eq!([100, 600, 9000, 10].map(settled), [3, 10, 25, 3]);
+        assert_eq!([30, 150, 9000, 10].map(settled), [3, 10, 25, 3]);
     }
 
     #[test]

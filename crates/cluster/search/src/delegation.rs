@@ -21,7 +21,7 @@ use tideline_protocol::{Gather, RoundPlan, ShardRequest, ShardTarget, Task};
 use tideline_scheduler::{Phase, RequestContext, timed};
 use tideline_state::Collection;
 use tideline_transport::{decode, encode};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::choice::Strategy;
 use crate::coordinator::Coordinator;
@@ -79,6 +79,7 @@ impl Searcher {
         if coordinators.is_empty() {
             return self.answer_here(trace, name, search, asker, None).await;
         }
+        let (began, before) = (Instant::now(), time_on_shards());
         let delegated = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
         let (first, searches, answer) = match delegated {
             Some(outcome) => (outcome.coordinator, outcome.searches, outcome.answer),
@@ -91,7 +92,9 @@ impl Searcher {
                 )
             }
         };
-        self.rounds.traffic.note(searches, drawn_from);
+        // The others are taken to spend their time as this one has. More coordinators would not shorten a scan.
+        let share_on_shards = (time_on_shards() - before).div_duration_f32(began.elapsed()).min(1.0);
+        self.rounds.traffic.note((searches as f32 * (1.0 - share_on_shards)) as usize, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
         match answer {
             Err(error) if may_be_for_a_broken_link(&error, first == self.network.me()) && has_time() => {
@@ -241,6 +244,12 @@ impl Searcher {
     ) -> T {
         if bytes <= QUICK_BYTES { work() } else { self.env.compute(0, work).await }
     }
+}
+
+/// How long the rounds of the current request have waited for the work of their last nodes.
+fn time_on_shards() -> Duration {
+    let context = RequestContext::current();
+    [Phase::CatchUp, Phase::Queue, Phase::Disk, Phase::Work].map(|phase| context.time_in(phase)).iter().sum()
 }
 
 /// Stands for all that the validation of a search depends on.
