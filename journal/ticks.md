@@ -47,7 +47,16 @@ CPU is counted and its searches are not.
 | median time, ms | 25, 53, 190 | 287, 73, 172 |
 | One client: searches a second | 127, 92, 97 | 103, 67, 79 |
 
-FINAL
+The rule that was kept, which widens at 16 waiting searches, had two turns under a load of 160 to 210. Neither build held 500 a second then.
+
+| | hubs | ticks |
+|---|---|---|
+| 200 clients: CPU, ms | 0.414, 0.380 | 0.287, 0.305 |
+| TCP segments | 4.32, 3.77 | 1.51, 1.73 |
+| searches a second | 132, 155 | 205, 174 |
+| One client: searches a second | 54, 51 | 58, 51 |
+
+So ticks save about a quarter of the CPU and three fifths of the packets. The target of 0.15 ms with every node asked is not shown.
 
 On 36 real nodes at 150 searches a second, none was missed and all 240 checked answers were right: with half of the nodes on 0.8.0, after the upgrade, with a coordinator killed
 (p99 29 ms), and with one paused (417 ms).
@@ -56,8 +65,9 @@ On 36 real nodes at 150 searches a second, none was missed and all 240 checked a
 
 - **That three coordinators keep up with 100 nodes.** A search of 100 tiny shards costs its coordinator 2 to 3 ms, which is a sixth of all its CPU. With a fixed three, each starved of
   its core like any other process, the median search took 1.2 and 1.9 s at 500 a second, where hubs took 52 and 140 ms. The coordinator's profile is flat too: allocation and copying 15%, and then maps by shard.
-- **That a lone search would gain,** since it makes fewer hops than through relays. It was a fifth slower in all three turns. The cause is not known.
+- **That a lone search would gain,** since it makes fewer hops than through relays. It was a fifth slower in the first three turns, and level in the last two. The cause is not known.
 - **That a silent coordinator could be left to the timeout** of 400 ms. Its searches then took 532 ms in simulated time. It is now left once a probe has gone unanswered for 100 ms.
+- **That delegated searches could share the limit on a node's attempts.** When a coordinator fell silent in a crowd, a search was refused for want of room on every replica of a shard. They now have places of their own.
 
 ## Not measured
 

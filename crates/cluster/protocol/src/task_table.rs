@@ -42,6 +42,10 @@ impl<J: RunningTask> TaskTable<J> {
         Self { leases: BTreeMap::new(), max_attempts }
     }
 
+    pub fn set_max_attempts(&mut self, max_attempts: usize) {
+        self.max_attempts = max_attempts;
+    }
+
     /// Carries out an order, and returns the replies to send. `start` is called to begin the work of a new request.
     pub fn handle_order(
         &mut self,

@@ -63,6 +63,8 @@ pub(crate) struct Worker {
     task_table: Mutex<TaskTable<JobHandle>>,
     has_work: Notify,
     running: AtomicUsize,
+    /// How many attempts are delegated searches.
+    delegated: AtomicUsize,
 }
 
 /// What the task table holds of a job. Dropping it stops the job.
@@ -76,7 +78,7 @@ struct LeafTask {
     worker: Arc<Worker>,
     channel: Arc<ReplyChannel>,
     ask: NodeRequest,
-    /// How many shards it works on.
+    /// How many shards it works on, which is none for a delegated search.
     shards: usize,
     /// When the node received it.
     began: Instant,
@@ -117,6 +119,7 @@ impl Worker {
             task_table: Mutex::new(TaskTable::new(settings.max_attempts)),
             has_work: Notify::new(),
             running: AtomicUsize::new(0),
+            delegated: AtomicUsize::new(0),
         });
         tokio::spawn(worker.clone().expire_leases());
         worker
@@ -144,7 +147,12 @@ impl Worker {
             None
         };
         let start = |ask| Some(self.start_job(from, attempt, ask, task?));
-        let replies = self.task_table.lock().handle_order(from.node, attempt, order, start);
+        // Delegated searches have places of their own, or they would crowd out the very scans that they wait for.
+        let delegated = self.delegated.load(Ordering::Relaxed).min(self.settings.max_attempts);
+        let mut task_table = self.task_table.lock();
+        task_table.set_max_attempts(self.settings.max_attempts + delegated);
+        let replies = task_table.handle_order(from.node, attempt, order, start);
+        drop(task_table);
         replies.into_iter().for_each(|reply| self.replies.send(from, &Frame::Reply(attempt, reply)));
     }
 
@@ -244,6 +252,7 @@ impl LeafTask {
         room: Room,
     ) -> Self {
         worker.running.fetch_add(shards, Ordering::Relaxed);
+        worker.delegated.fetch_add((shards == 0).into(), Ordering::Relaxed);
         Self {
             worker,
             channel,
@@ -566,6 +575,7 @@ impl Drop for LeafTask {
             worker.task_table.lock().finish(channel.coordinator.node, channel.attempt);
         }
         worker.running.fetch_sub(*shards, Ordering::Relaxed);
+        worker.delegated.fetch_sub((*shards == 0).into(), Ordering::Relaxed);
     }
 }
 
