@@ -16,17 +16,13 @@ use foldhash::{HashMap, HashMapExt};
 use tideline_scheduler::{Phase, RequestContext};
 use tokio::time::Instant;
 
-use crate::job::Job;
+use crate::job::{Job, Sweep};
 use crate::plan::ScanPosition;
 use crate::settings::Settings;
 use crate::timetable::Timetable;
 
 /// More searches gain nothing from sharing a sweep, since their queries no longer fit the cache.
 const MAX_QUERIES_PER_SWEEP: usize = 128;
-/// A search counts as one query for so many of its hits, up to the second number. A deep one spends its time on hits,
-/// which no sweep shares, and 128 of them would make one turn last a tenth of a second.
-const HITS_PER_QUERY: u32 = 512;
-const MOST_QUERIES_PER_SEARCH: u32 = 8;
 /// A user is *outnumbered* by one who has most of the searches, and over this many times as many. That user's passes
 /// use up all the timetable's budget, so the others would always be held for as long as anybody may be.
 const OUTNUMBERED_FACTOR: usize = 8;
@@ -49,6 +45,12 @@ pub type Leader = (MemberId, Arc<RequestContext>);
 /// A key, and one of its users.
 type User = (u64, u64);
 
+/// A sweep and its participants, none of which can finish while it is held.
+pub struct SharedSweep {
+    pub participants: Vec<JobSlice>,
+    pub sweep: Sweep,
+}
+
 pub enum Joined {
     /// It leads at once, and so do these, which were held.
     Leads(Vec<Leader>),
@@ -62,6 +64,8 @@ pub struct SharedScans {
     members_by_user: BTreeMap<User, usize>,
     /// Who waits for which rows, the oldest first.
     waiting: HashMap<ScanPosition, Vec<Waiter>>,
+    /// The sweeps that a turn's end cut short, the oldest first, each with the user who led it.
+    paused: Vec<(User, SharedSweep)>,
     joined: u64,
     timetable: Timetable,
     /// The members that don't lead yet, with the times at which they joined, and when they will.
@@ -85,8 +89,6 @@ struct Waiter {
     /// The slice's place in the member's plan, and how many slices that has.
     place: u32,
     slices: u32,
-    /// What it counts towards [`MAX_QUERIES_PER_SWEEP`].
-    queries: u32,
     user: User,
 }
 
@@ -104,6 +106,7 @@ impl SharedScans {
             members: HashMap::new(),
             members_by_user: BTreeMap::new(),
             waiting: HashMap::new(),
+            paused: Vec::new(),
             joined: 0,
             timetable: Timetable::new(settings, now),
             held: Vec::new(),
@@ -117,11 +120,10 @@ impl SharedScans {
         self.joined += 1;
         let user = user_of(&job);
         let slices = job.plan().slices.len();
-        let queries = (job.query.limit / HITS_PER_QUERY).clamp(1, MOST_QUERIES_PER_SEARCH);
         let mut fewest_waiting = usize::MAX;
         for (place, slice) in (0..).zip(&job.plan().slices) {
             let waiting = self.waiting.entry(slice.position).or_default();
-            waiting.push(Waiter { id, place, slices: slices as u32, queries, user });
+            waiting.push(Waiter { id, place, slices: slices as u32, user });
             fewest_waiting = fewest_waiting.min(waiting.len());
         }
         self.members.insert(id, Member { job, lacks: vec![true; slices], lacking: slices, cursor: 0 });
@@ -155,8 +157,8 @@ impl SharedScans {
         released.collect()
     }
 
-    /// The participants of the next sweep that `leader` waits for, and how many slices it lacks after that.
-    pub fn next_sweep(&mut self, leader: MemberId) -> Option<(Vec<JobSlice>, usize)> {
+    /// The participants of the next sweep that `leader` waits for.
+    pub fn next_sweep(&mut self, leader: MemberId) -> Option<Vec<JobSlice>> {
         let member = self.members.get(&leader)?;
         let mut waiting = self.waiting[&member.next_position()].iter();
         let guide =
@@ -164,15 +166,32 @@ impl SharedScans {
         let position = self.members[&guide].next_position();
         let mut chosen = self.waiting.remove(&position).expect("a member waits at each slice that it lacks");
         let mut left_waiting = take_excess(&mut chosen, user_of(&member.job), |waiter| waiter.user);
-        if fitting(&chosen) < chosen.len() {
+        if chosen.len() > MAX_QUERIES_PER_SWEEP {
             left_waiting.extend(choose_participants(guide, &mut chosen));
         }
         if !left_waiting.is_empty() {
             left_waiting.sort_unstable();
             self.waiting.insert(position, left_waiting);
         }
-        let participants = chosen.into_iter().map(|waiter| self.take_slice(waiter)).collect();
-        Some((participants, self.members.get(&leader).map_or(0, |member| member.lacking)))
+        Some(chosen.into_iter().map(|waiter| self.take_slice(waiter)).collect())
+    }
+
+    /// The `leader` must have another turn, and call [`Self::resume`] in it.
+    pub fn pause(&mut self, leader: &RequestContext, sweep: SharedSweep) {
+        self.paused.push((user_in(leader), sweep));
+    }
+
+    /// A user's leaders end the sweeps that they have begun before they begin others. So few are open at once, and each
+    /// slice starts with the cutoffs of those before it.
+    pub fn resume(&mut self, leader: &RequestContext) -> Option<SharedSweep> {
+        let place = self.paused.iter().position(|(user, _)| *user == user_in(leader))?;
+        Some(self.paused.remove(place).1)
+    }
+
+    /// A leader goes on until this is 0.
+    pub fn sweeps_to_lead(&self, id: MemberId, leader: &RequestContext) -> usize {
+        let paused = self.paused.iter().filter(|(user, _)| *user == user_in(leader)).count();
+        paused + self.members.get(&id).map_or(0, |member| member.lacking)
     }
 
     pub fn leave_if_unwanted(&mut self, id: MemberId) -> Option<Arc<Job>> {
@@ -222,22 +241,16 @@ impl SharedScans {
 }
 
 fn user_of(job: &Job) -> User {
-    (job.context.account.key, job.context.account.user)
+    user_in(&job.context)
+}
+
+fn user_in(context: &RequestContext) -> User {
+    (context.account.key, context.account.user)
 }
 
 fn is_outnumbered(user: User, searches: &BTreeMap<User, usize>) -> bool {
     let most = searches.values().copied().max().unwrap_or(0);
     most > OUTNUMBERED_FACTOR * searches[&user] && 2 * most > searches.values().sum()
-}
-
-/// How many of the first waiters fit in one sweep.
-fn fitting(waiters: &[Waiter]) -> usize {
-    let mut queries = 0;
-    let fits = |waiter: &&Waiter| {
-        queries += waiter.queries as usize;
-        queries <= MAX_QUERIES_PER_SWEEP
-    };
-    waiters.iter().take_while(fits).count()
 }
 
 /// Keeps the `guide` in `chosen`, then one search of each user, then the oldest. Returns the rest.
@@ -247,7 +260,7 @@ fn choose_participants(guide: MemberId, chosen: &mut Vec<Waiter>) -> Vec<Waiter>
         let is_first_of_user = users.insert(waiter.user);
         (waiter.id != guide, !is_first_of_user)
     });
-    chosen.split_off(fitting(chosen))
+    chosen.split_off(MAX_QUERIES_PER_SWEEP)
 }
 
 /// Removes and returns the last searches of each user who has too many more of them than `leading` has.
@@ -277,13 +290,11 @@ mod tests {
     }
 
     #[test]
-    fn a_sweep_takes_few_deep_searches_and_always_its_guide() {
-        for (queries, taken) in [(1, 128), (MOST_QUERIES_PER_SEARCH, 16)] {
-            let waiter = |id| Waiter { id: MemberId(id), place: 0, slices: 1, queries, user: (0, 0) };
-            let mut chosen = Vec::from_iter((0..200).map(waiter));
-            let left = choose_participants(MemberId(199), &mut chosen);
-            assert_eq!((chosen[0].id, chosen.len(), left.len()), (MemberId(199), taken, 200 - taken));
-        }
+    fn a_full_sweep_always_takes_its_guide() {
+        let waiter = |id| Waiter { id: MemberId(id), place: 0, slices: 1, user: (0, 0) };
+        let mut chosen = Vec::from_iter((0..200).map(waiter));
+        let left = choose_participants(MemberId(199), &mut chosen);
+        assert_eq!((chosen[0].id, chosen.len(), left.len()), (MemberId(199), 128, 72));
     }
 
     #[test]

@@ -8,9 +8,9 @@ use tideline_kernels::prefetch_to_write;
 use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
 use tokio::time::{Instant, sleep_until};
 
-use crate::job::{Job, Next, sweep};
+use crate::job::{Job, Next, Sweep, Swept};
 use crate::settings::Settings;
-use crate::shared_scans::{JobSlice, Joined, MemberId, SharedScans};
+use crate::shared_scans::{Joined, MemberId, SharedScans, SharedSweep};
 
 /// A job that has used a whole turn, and has more that could run at once, wakes this many idle threads.
 /// Each of them does the same. So a lone search soon uses every core, and a busy node wakes none.
@@ -94,35 +94,52 @@ impl Turns {
 
     /// Moves the pass on until `member` lacks no slice. Each sweep serves all who wait there.
     fn lead(self: Arc<Self>, member: MemberId, context: Arc<RequestContext>, turn: &mut Turn) {
-        loop {
-            let unwanted = self.shared_scans.lock().leave_if_unwanted(member);
-            if let Some(job) = unwanted {
-                return release_job(job, turn);
-            }
-            let Some((participants, lacking)) = self.shared_scans.lock().next_sweep(member) else { return };
-            self.sweep(participants, turn);
-            if lacking > 0 && turn.is_over() {
-                (0..self.helpers(Lane::Batch, lacking))
-                    .for_each(|_| self.submit_lead(member, context.clone()));
+        while let Some(mut sweep) = self.next_sweep(member, &context, turn) {
+            let unfinished = loop {
+                match self.sweep_part(sweep, turn) {
+                    Some(rest) if !turn.is_over() => sweep = rest,
+                    rest => break rest,
+                }
+            };
+            let mut shared_scans = self.shared_scans.lock();
+            unfinished.into_iter().for_each(|sweep| shared_scans.pause(&context, sweep));
+            let turns = shared_scans.sweeps_to_lead(member, &context);
+            drop(shared_scans);
+            if turns > 0 && turn.is_over() {
+                (0..self.helpers(Lane::Batch, turns)).for_each(|_| self.submit_lead(member, context.clone()));
                 return turn.continue_with(Lane::Batch, move |turn| self.lead(member, context, turn));
             }
         }
     }
 
-    fn sweep(self: &Arc<Self>, participants: Vec<JobSlice>, turn: &mut Turn) {
-        let began = Instant::now();
+    fn next_sweep(&self, member: MemberId, context: &RequestContext, turn: &mut Turn) -> Option<SharedSweep> {
+        let unwanted = self.shared_scans.lock().leave_if_unwanted(member);
+        unwanted.into_iter().for_each(|job| release_job(job, turn));
+        let mut shared_scans = self.shared_scans.lock();
+        if let Some(paused) = shared_scans.resume(context) {
+            return Some(paused);
+        }
+        let mut participants = shared_scans.next_sweep(member)?;
+        drop(shared_scans);
         for (number, (job, place)) in participants.iter().enumerate() {
             participants.get(number + JOBS_AHEAD).into_iter().for_each(|(later, _)| later.prefetch());
             job.prefetch_parts(&job.plan().slices[*place]);
         }
-        let (participants, unwanted): (Vec<_>, Vec<_>) =
-            participants.into_iter().partition(|(job, _)| job.or_fail(job.check_wanted()).is_some());
+        let unwanted = participants.extract_if(.., |(job, _)| job.or_fail(job.check_wanted()).is_none());
+        unwanted.for_each(|(job, _)| release_job(job, turn));
+        Some(SharedSweep { participants, sweep: Sweep::default() })
+    }
+
+    /// Returns the sweep if it has more parts.
+    fn sweep_part(self: &Arc<Self>, shared: SharedSweep, turn: &mut Turn) -> Option<SharedSweep> {
+        let (began, SharedSweep { participants, sweep }) = (Instant::now(), shared);
         let slices: Vec<_> =
             participants.iter().map(|(job, place)| (&**job, &job.plan().slices[*place])).collect();
-        let mut need_turns = Vec::new();
-        match catch_unwind(AssertUnwindSafe(|| sweep(&slices))) {
+        let (mut need_turns, mut rest) = (Vec::new(), None);
+        match catch_unwind(AssertUnwindSafe(|| sweep.advance(&slices))) {
+            Ok(Swept::Partly(sweep)) => rest = Some(sweep),
             Err(_) => participants.iter().for_each(|(job, _)| job.abandon()),
-            Ok(queries) => {
+            Ok(Swept::Wholly(queries)) => {
                 for (number, ((job, _), (query, output))) in participants.iter().zip(queries).enumerate() {
                     participants.get(number + JOBS_AHEAD).into_iter().for_each(|(later, _)| later.prefetch());
                     prefetch_to_write(&*job.context);
@@ -135,8 +152,12 @@ impl Turns {
         }
         turn.share_among(participants.iter().map(|(job, _)| &*job.context));
         self.shared_scans.lock().note_sweep(participants.len(), began, Instant::now());
-        participants.into_iter().chain(unwanted).for_each(|(job, _)| release_job(job, turn));
+        if let Some(sweep) = rest {
+            return Some(SharedSweep { participants, sweep });
+        }
+        participants.into_iter().for_each(|(job, _)| release_job(job, turn));
         need_turns.into_iter().for_each(|job| self.submit(job));
+        None
     }
 }
 

@@ -42,7 +42,8 @@ use parking::Parking;
 use required::Required;
 use rescore::RescoreQueue;
 use sorted::SortedTop;
-pub use sweep::sweep;
+use sweep::sweep;
+pub use sweep::{Sweep, Swept};
 use text::TextSide;
 
 const SMALL_SLICES_AT_ONCE: usize = 16;
@@ -413,7 +414,7 @@ impl Job {
     fn scan(&self, slices: &[Slice]) -> Result<()> {
         match &self.query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } => slices.iter().try_for_each(|slice| {
-                let mut queries = sweep(&[(self, slice)]).into_iter();
+                let mut queries = sweep(self, slice).into_iter();
                 queries.try_for_each(|(query, output)| query.deliver(output).map(drop))?;
                 self.check_wanted()
             }),

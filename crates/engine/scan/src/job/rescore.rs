@@ -13,7 +13,7 @@
 use tideline_model::{RankKey, Ranking, Result, Score, score};
 
 use super::Job;
-use super::sweep::{sampled_estimate, sweep};
+use super::sweep::sweep;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
 use crate::speculation::{Scouted, Speculation, estimate_share};
@@ -155,9 +155,32 @@ fn threshold_of(cutoff: Option<RankKey>) -> f32 {
     cutoff.map_or(f32::NEG_INFINITY, |cutoff| cutoff.score.value())
 }
 
+/// How the sweep of a slice begins for one job.
+pub struct SliceStart {
+    /// It is empty, and has the highest cutoff that is known or speculated.
+    pub list: Shortlist,
+    /// If a sample of the slice is to set the cutoff, the rank in that sample whose estimate does.
+    pub rank_to_sample: Option<u32>,
+    rank_to_follow: Option<usize>,
+}
+
+impl SliceStart {
+    pub fn speculate(&mut self, job: &Job, sampled: f32) {
+        if sampled > self.list.threshold() {
+            self.list = Shortlist::speculative(job.query.limit, sampled);
+        }
+    }
+
+    pub fn into_list(self, job: &Job) -> Shortlist {
+        match self.rank_to_follow {
+            Some(rank) => self.list.following_estimates(rank, estimate_share(job.vector().len())),
+            None => self.list,
+        }
+    }
+}
+
 impl Job {
-    /// An empty list for a slice, with the highest cutoff that is known or speculated.
-    pub fn shortlist_for(&self, slice: &Slice) -> Shortlist {
+    pub fn start_of(&self, slice: &Slice) -> SliceStart {
         let (limit, expected_hits) = (self.query.limit, self.expected_hits(slice));
         let advice = self.advisor.cutoff();
         let mut rescore_queue = self.rescore_queue.lock();
@@ -165,17 +188,11 @@ impl Job {
             rescore_queue.waiting.raise(threshold_of(self.top.lock().cutoff(advice)));
         }
         let threshold = rescore_queue.waiting.threshold();
-        let followed = rescore_queue.speculation.rank_to_follow(limit, expected_hits);
-        let list = rescore_queue.speculation.shortlist(limit, threshold, expected_hits);
-        let rank = rescore_queue.speculation.rank_to_sample(limit, expected_hits);
-        drop(rescore_queue);
-        let list = match rank.and_then(|rank| sampled_estimate(self, slice, rank, list.threshold())) {
-            Some(sampled) if sampled > list.threshold() => Shortlist::speculative(limit, sampled),
-            _ => list,
-        };
-        match followed {
-            Some(rank) => list.following_estimates(rank, estimate_share(self.vector().len())),
-            None => list,
+        let speculation = &rescore_queue.speculation;
+        SliceStart {
+            list: speculation.shortlist(limit, threshold, expected_hits),
+            rank_to_sample: speculation.rank_to_sample(limit, expected_hits),
+            rank_to_follow: speculation.rank_to_follow(limit, expected_hits),
         }
     }
 
@@ -244,7 +261,7 @@ impl Job {
     }
 
     fn sweep_again(&self, slice: &Slice) -> Result<()> {
-        for (query, output) in sweep(&[(self, slice)]) {
+        for (query, output) in sweep(self, slice) {
             let survivors = query.finish(output)?;
             self.rescore_queue.lock().waiting.append(survivors);
         }

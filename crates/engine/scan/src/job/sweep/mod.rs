@@ -1,7 +1,10 @@
 //! Scans one slice of codes for all the jobs that want it, and shortlists what each cannot rule out.
 
+mod parts;
 mod sum;
 mod together;
+
+use std::ops::Range;
 
 use tideline_index::SegmentView;
 use tideline_kernels::{Isa, prefetch};
@@ -15,7 +18,11 @@ use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor, nth_highest};
 use crate::speculation::SAMPLED_ONE_IN;
 use crate::top::reaches;
+pub use parts::{Sweep, Swept};
 use sum::SumScan;
+
+/// Every word of a block's bits.
+const ALL_WORDS: Range<usize> = 0..BLOCK_ROWS as usize / 64;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -36,39 +43,61 @@ pub struct SweepQuery<'a> {
 pub struct SweepOutput {
     shortlist: Shortlist,
     sum: Option<SumScan>,
+    /// How many of the survivors came from earlier parts of the sweep.
+    earlier: usize,
 }
 
-/// All the slices have the same position. The caller must then [deliver](SweepQuery::deliver) each output.
-pub fn sweep<'a>(slices: &[(&'a Job, &'a Slice)]) -> Vec<(SweepQuery<'a>, SweepOutput)> {
-    let Some(rows) = slices.first().map(|&(job, slice)| rows_of(job, slice)) else { return Vec::new() };
-    let queries = Vec::from_iter(slices.iter().map(|&(job, slice)| SweepQuery::on(rows, job, slice)));
-    let mut outputs = Vec::from_iter(queries.iter().map(|it| it.output(it.job.shortlist_for(it.slice))));
-    fill(&queries, &mut outputs);
-    together::score_if_shared(&queries, &mut outputs);
-    queries.into_iter().zip(outputs).collect()
+/// Sweeps a slice for one job. The caller must then [deliver](SweepQuery::deliver) the output.
+pub fn sweep<'a>(job: &'a Job, slice: &'a Slice) -> Vec<(SweepQuery<'a>, SweepOutput)> {
+    let mut sweep = Sweep::default();
+    loop {
+        match sweep.advance(&[(job, slice)]) {
+            Swept::Partly(rest) => sweep = rest,
+            Swept::Wholly(outputs) => return outputs,
+        }
+    }
 }
 
-/// The estimate of this `rank`, counting from 0, in a sample of the slice. `None` if too few reach the `threshold`.
-pub fn sampled_estimate(job: &Job, slice: &Slice, rank: u32, threshold: f32) -> Option<f32> {
-    let word =
-        |number: u32| if number.is_multiple_of(SAMPLED_ONE_IN) { slice.passing.word(number) } else { 0 };
-    let sample = Slice { passing: DocSet::from_words(slice.passing.bounds(), word), ..*slice };
-    let query = (!sample.passing.is_empty()).then(|| SweepQuery::new(job, &sample))?;
-    let mut output = query.output(Shortlist::new(rank, threshold));
-    fill(std::slice::from_ref(&query), std::slice::from_mut(&mut output));
-    // The sweep of the whole slice reports an error that matters.
-    let list = query.finish(output).ok()?;
-    let mut estimates = Vec::from_iter(list.survivors().iter().map(|it| job.estimate(it)));
-    (estimates.len() > rank as usize).then(|| nth_highest(&mut estimates, rank as usize))
+/// Each job's empty list. Those that have no level for the slice sweep a sample of it first, together.
+fn shortlists(queries: &[SweepQuery]) -> Vec<Shortlist> {
+    let mut starts = Vec::from_iter(queries.iter().map(|it| it.job.start_of(it.slice)));
+    let samples = queries.iter().zip(&starts).enumerate().filter_map(|(place, (query, start))| {
+        let rank = start.rank_to_sample?;
+        let passing = &query.slice.passing;
+        let word = |number: u32| if number.is_multiple_of(SAMPLED_ONE_IN) { passing.word(number) } else { 0 };
+        let sample = Slice { passing: DocSet::from_words(passing.bounds(), word), ..*query.slice };
+        (!sample.passing.is_empty()).then_some((place, rank, sample))
+    });
+    let samples = Vec::from_iter(samples);
+    let sampling = Vec::from_iter(samples.iter().map(|(place, _, sample)| {
+        let SweepQuery { job, segment, block, .. } = queries[*place];
+        SweepQuery::on((segment, block), job, sample, None)
+    }));
+    let lists = samples.iter().map(|&(place, rank, _)| Shortlist::new(rank, starts[place].list.threshold()));
+    let mut outputs = Vec::from_iter(sampling.iter().zip(lists).map(|(query, list)| query.output(list)));
+    fill(&sampling, &mut outputs, ALL_WORDS);
+    for ((query, output), &(place, rank, _)) in sampling.iter().zip(outputs).zip(&samples) {
+        // The sweep of the whole slice reports an error that matters.
+        let Ok(list) = query.finish(output) else { continue };
+        let mut estimates = Vec::from_iter(list.survivors().iter().map(|it| query.job.estimate(it)));
+        if estimates.len() > rank as usize {
+            starts[place].speculate(query.job, nth_highest(&mut estimates, rank as usize));
+        }
+    }
+    starts.into_iter().zip(queries).map(|(start, query)| start.into_list(query.job)).collect()
 }
 
-fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
+/// Sweeps the documents that have their bits in these `words`.
+fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput], words: Range<usize>) {
     let Some(first) = queries.first() else { return };
     // Unfiltered searches of one snapshot all want the same documents.
     let mut distinct: Vec<(&DocSet, Vec<u64>)> = Vec::new();
     let places = Vec::from_iter(queries.iter().map(|SweepQuery { slice, block, .. }| {
         distinct.iter().position(|(passing, _)| passing.is_same_as(&slice.passing)).unwrap_or_else(|| {
-            distinct.push((&slice.passing, wanted_in(block, slice)));
+            let mut wanted = wanted_in(block, slice);
+            wanted.truncate(words.end);
+            wanted.iter_mut().take(words.start).for_each(|word| *word = 0);
+            distinct.push((&slice.passing, wanted));
             distinct.len() - 1
         })
     }));
@@ -122,11 +151,13 @@ fn rows_of<'a>(job: &'a Job, slice: &Slice) -> (&'a SegmentView, Block<'a>) {
 }
 
 impl<'a> SweepQuery<'a> {
-    fn new(job: &'a Job, slice: &'a Slice) -> Self {
-        Self::on(rows_of(job, slice), job, slice)
-    }
-
-    fn on((segment, block): (&'a SegmentView, Block<'a>), job: &'a Job, slice: &'a Slice) -> Self {
+    /// `coded` is that of an earlier part of the same sweep.
+    fn on(
+        (segment, block): (&'a SegmentView, Block<'a>),
+        job: &'a Job,
+        slice: &'a Slice,
+        coded: Option<CodedQuery>,
+    ) -> Self {
         let isa = job.settings.isa;
         let base = slice.passing.bounds().start / BLOCK_ROWS * BLOCK_ROWS;
         let best_texts = job.best_texts.get().map_or(&[][..], |texts| texts.of(slice));
@@ -138,7 +169,7 @@ impl<'a> SweepQuery<'a> {
             segment,
             block,
             base,
-            coded: block.code_query(isa, job.vector(), &job.rotated),
+            coded: coded.unwrap_or_else(|| block.code_query(isa, job.vector(), &job.rotated)),
             best_texts,
         }
     }
@@ -146,7 +177,7 @@ impl<'a> SweepQuery<'a> {
     fn output(&self, mut shortlist: Shortlist) -> SweepOutput {
         let sum =
             self.job.best_texts.get().map(|texts| SumScan::begin(texts.ordinary(), self, &mut shortlist));
-        SweepOutput { shortlist, sum }
+        SweepOutput { shortlist, sum, earlier: 0 }
     }
 
     /// Takes a matching document, once, with its text score and the close bounds of its vector's.
@@ -172,7 +203,7 @@ impl<'a> SweepQuery<'a> {
     }
 
     /// Completes the shortlist. For a weighted sum, that means looking up the text of what the sweep has kept.
-    pub fn finish(&self, SweepOutput { mut shortlist, sum }: SweepOutput) -> Result<Shortlist> {
+    pub fn finish(&self, SweepOutput { mut shortlist, sum, .. }: SweepOutput) -> Result<Shortlist> {
         if let Some(sum) = sum {
             sum.finish(self, &mut shortlist)?;
         }

@@ -4,9 +4,12 @@
 //! here a row is read once for all. The price is that some are scored which a later cutoff would have dropped. A scored
 //! survivor has its score as both its bounds, and is not read again.
 
+use std::ops::Range;
+
 use tideline_vectors::BLOCK_ROWS;
 
 use super::{SweepOutput, SweepQuery};
+use crate::shortlist::Survivor;
 
 /// What it costs, in nanoseconds on a Zen 5, to read and score a row for one search at its end, to read a row here, and to
 /// score it here for one search. See `journal/scoring-together.md`.
@@ -21,16 +24,17 @@ const MIN_SURVIVORS: usize = BLOCK_ROWS as usize / 8;
 /// A place among the queries, and one among that query's survivors.
 type Listing = (u16, u16);
 
-pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
-    let savings = queries.iter().zip(&*outputs).map(|(query, output)| saving_ns(query, output));
+/// For the survivors of the part that has just been swept, which had these `words` of the block's bits.
+pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput], words: Range<usize>) {
+    let savings = queries.iter().zip(&*outputs).map(|(query, output)| saving_ns(query, output, &words));
     let deep = Vec::from_iter(savings.enumerate().filter(|&(_, saving)| saving > 0.0));
-    let lists = || deep.iter().map(|&(place, _)| (place, outputs[place].shortlist.survivors()));
-    if lists().map(|(_, list)| list.len()).sum::<usize>() < MIN_SURVIVORS {
+    if deep.iter().map(|&(place, _)| outputs[place].latest().len()).sum::<usize>() < MIN_SURVIVORS {
         return;
     }
     // One that may lie on an earlier page must keep its lower bound of minus infinity.
-    let by_row = ByRow::new(lists().flat_map(|(place, list)| {
-        let numbered = list.iter().enumerate().filter(|(_, it)| it.lower > f32::NEG_INFINITY);
+    let by_row = ByRow::new(deep.iter().flat_map(|&(place, _)| {
+        let numbered = (outputs[place].earlier..).zip(outputs[place].latest());
+        let numbered = numbered.filter(|(_, it)| it.lower > f32::NEG_INFINITY);
         numbered.map(move |(number, it)| (it.ordinal % BLOCK_ROWS, (place as u16, number as u16)))
     }));
     let rows = (0..BLOCK_ROWS).filter(|&row| !by_row.of(row).is_empty());
@@ -41,9 +45,17 @@ pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput]) {
 }
 
 /// What the query would save if others read its rows for it.
-fn saving_ns(query: &SweepQuery, output: &SweepOutput) -> f64 {
-    let listed = output.shortlist.survivors().len() as f64;
-    listed.min(READS_PER_HIT * query.job.expected_hits(query.slice)) * LATE_READ_NS - listed * SCORE_NS
+fn saving_ns(query: &SweepQuery, output: &SweepOutput, part: &Range<usize>) -> f64 {
+    let (listed, words) = (output.latest().len() as f64, query.words());
+    let share = (words.start.max(part.start)..words.end.min(part.end)).len() as f64 / words.len() as f64;
+    let reads = READS_PER_HIT * share * query.job.expected_hits(query.slice);
+    listed.min(reads) * LATE_READ_NS - listed * SCORE_NS
+}
+
+impl SweepOutput {
+    fn latest(&self) -> &[Survivor] {
+        &self.shortlist.survivors()[self.earlier..]
+    }
 }
 
 fn score(queries: &[SweepQuery], outputs: &mut [SweepOutput], by_row: &ByRow, ordinals: &[u32]) {
