@@ -15,7 +15,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_index::{ShardStore, View, prepare};
 use tideline_kernels::{Isa, PLANE_DIMENSIONS};
-use tideline_model::{Change, Filter, NoAdvice, Query, Ranking, Result, ShardQuery, Snapshot, Value};
+use tideline_model::{
+    Change, Filter, NoAdvice, Query, Ranking, Result, ShardHits, ShardQuery, Snapshot, Value,
+};
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
 use tokio::task::JoinSet;
@@ -64,12 +66,18 @@ async fn main() -> Result<()> {
     }
     let matter = Filter::In { attribute: "matter".into(), values: [Value::Keyword("m018".into())].into() };
     let dates = Filter::Range { attribute: "date".into(), min: 15_000, max: 15_036 };
-    let filters = [("all", None), ("1% by matter", Some(matter)), ("1% by date", Some(dates))];
+    let years = Filter::Range { attribute: "date".into(), min: 15_000, max: 16_080 };
+    let filters = [
+        ("all", None),
+        ("1% by matter", Some(matter)),
+        ("1% by date", Some(dates)),
+        ("30% by date", Some(years)),
+    ];
     for (isa, kind) in
         Isa::available().flat_map(|isa| [Kind::Vector, Kind::Text, Kind::Sum].map(|it| (isa, it)))
     {
         let engine = Engine::with_settings(tideline_scan::Settings { isa, threads, ..Default::default() });
-        for (filter, limit) in [(0, 10), (0, 1000), (0, 10_000), (1, 10), (2, 10)] {
+        for (filter, limit) in [(0, 10), (0, 1000), (0, 10_000), (1, 10), (2, 10), (3, 3000)] {
             for (together, searches) in [(1, 48), (96, 960)] {
                 let (name, filter) = &filters[filter];
                 let line = format!("{isa:?} {kind:?}, {name}, k = {limit}, {together} at a time:");
@@ -78,10 +86,10 @@ async fn main() -> Result<()> {
                     let queries = (0..searches).map(query).collect::<Result<_>>()?;
                     let start = Instant::now();
                     let cpu_before = cpu_time();
-                    run(&engine, &view, queries, together).await?;
+                    let digest = run(&engine, &view, queries, together).await?;
                     let [wall, cpu] =
                         [start.elapsed(), cpu_time() - cpu_before].map(|all| all / searches as u32);
-                    println!("{line:64}{wall:10.2?} a search, {cpu:10.2?} of CPU");
+                    println!("{line:64}{wall:10.2?} a search, {cpu:10.2?} of CPU, answers {digest:04x}");
                 }
             }
         }
@@ -93,17 +101,21 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is positive")
 }
 
-async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: usize) -> Result<()> {
-    let mut running = JoinSet::new();
+/// Returns a digest of all hits' scores, by which two builds or instruction sets can be compared.
+async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: usize) -> Result<u16> {
+    let (mut running, mut sum) = (JoinSet::new(), 0u64);
+    let sum_of = |answer: ShardHits| answer.hits.iter().map(|it| u64::from(it.score.value().to_bits())).sum();
     for query in queries {
         if running.len() == together {
-            running.join_next().await.expect("some run").expect("none panics")?;
+            let finished: Result<u64> = running.join_next().await.expect("some run").expect("none panics");
+            sum += finished?;
         }
         let engine = engine.clone();
         let view = view.clone();
-        running.spawn(async move { engine.search(view, query, Arc::new(NoAdvice)).await.map(drop) });
+        running.spawn(async move { engine.search(view, query, Arc::new(NoAdvice)).await.map(sum_of) });
     }
-    running.join_all().await.into_iter().collect()
+    sum += running.join_all().await.into_iter().sum::<Result<u64>>()?;
+    Ok((sum % u64::from(u16::MAX)) as u16)
 }
 
 fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<ShardStore> {

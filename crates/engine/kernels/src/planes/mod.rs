@@ -11,9 +11,11 @@
 //!
 //! A scan has two parts. The *dense* part multiplies 64 rows by several queries' *rough* integers, up to a cut that was
 //! [planned](plan) for each query, and tests once. The few [`pairs`] of a row and a query that pass start over with the
-//! query's *close* integers, and go on a plane at a time. A plan decides only the speed.
+//! query's *close* integers, and go on a plane at a time. Where most rows would pass, the [`flat`] part takes the dense
+//! one's place. A plan decides only the speed.
 
 mod ahead;
+mod flat;
 mod kernel;
 mod pairs;
 mod plan;

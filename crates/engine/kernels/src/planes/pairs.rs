@@ -94,13 +94,19 @@ impl<'a> Pairs<'a> {
     fn round(&mut self, mut pairs: Vec<Pair>, first: usize, last: usize) -> Vec<Pair> {
         kernel::add_close_products(self.isa, &self.planes[first..=last], first, &self.queries, &mut pairs);
         self.keep_reaching(&mut pairs, last);
+        self.pass_on(&mut pairs, last);
+        pairs
+    }
+
+    /// Takes pairs that have passed the test at the end of the plane `last`.
+    pub fn pass_on(&mut self, pairs: &mut Vec<Pair>, last: usize) {
         match self.planes.get(last + 1) {
             Some(next) => {
-                for pair in &pairs {
+                for pair in &*pairs {
                     prefetch(&next.codes[usize::from(pair.row)]);
                     prefetch(&next.measures[usize::from(pair.row)]);
                 }
-                self.going_on[last + 1].append(&mut pairs);
+                self.going_on[last + 1].append(pairs);
             }
             None => pairs.drain(..).for_each(|pair| {
                 let request = pair.request.into();
@@ -111,7 +117,6 @@ impl<'a> Pairs<'a> {
                 }
             }),
         }
-        pairs
     }
 
     /// Whether a pair stays can't be predicted. So it is written in any case, and counted if it does.

@@ -17,6 +17,10 @@ const STREAM_NS: f32 = 2.5;
 const TEST_NS: f32 = 7.0;
 const PLANE_NS: f32 = 2.0;
 const FETCH_NS: f32 = 5.0;
+/// Adding up and testing one pair in the flat part.
+const FLAT_TEST_NS: f32 = 1.0;
+/// If a smaller share of the rows become pairs, the flat part is never cheaper.
+const MIN_FLAT_SHARE: f32 = 0.05;
 /// The scale, and the origin before anything is learnt, in standard deviations of the scores.
 const SCALE: f32 = 0.4;
 const FIRST_ORIGIN: f32 = 0.65;
@@ -112,10 +116,19 @@ impl<'a> Demand<'a> {
 
     /// Takes note that `passed` rows of so many groups passed the dense test, if there was one.
     pub fn learn(&self, start: Start, groups: usize, passed: u32) {
+        self.correct((start.depth > 0).then(|| self.rough_share(start.depth)), groups, passed);
+    }
+
+    /// The same for the flat part's test after so many `planes`.
+    pub fn learn_flatly(&self, planes: usize, groups: usize, passed: u32) {
+        self.correct(Some(self.close_share(planes)), groups, passed);
+    }
+
+    fn correct(&self, expected_share: Option<f32>, groups: usize, passed: u32) {
         let Forecast { origin, groups_seen, .. } = self.forecast;
         groups_seen.store(groups_seen.load(Relaxed).saturating_add(groups as u32), Relaxed);
-        if start.depth > 0 {
-            let expected = self.rough_share(start.depth) * (groups * GROUP_ROWS) as f32;
+        if let Some(share) = expected_share {
+            let expected = share * (groups * GROUP_ROWS) as f32;
             let error = ((passed as f32 + 2.0) / (expected + 2.0)).ln();
             origin.store((self.forecast.origin() + LEARNING_RATE * error).to_bits(), Relaxed);
         }
@@ -159,22 +172,45 @@ impl<'a> Demand<'a> {
         start
     }
 
-    /// The cheapest start, if the first `streamed` of `all` planes are in the cache anyway.
-    fn cheapest(&self, shape: Shape, streamed: usize, all: usize) -> Start {
-        let step_ns = |planes: Range<usize>| {
-            TEST_NS
-                + PLANE_NS * planes.len() as f32
-                + FETCH_NS * (planes.start.max(streamed)..planes.end).len() as f32
-        };
-        // What the pairs cost that go on after a test at the end of so many planes.
+    /// For each number of planes, what the pairs cost that go on after a test at the end of those.
+    fn later_ns(&self, streamed: usize, all: usize) -> [f32; MAX_PLANES + 1] {
         let mut later = [0.0; MAX_PLANES + 1];
         for planes in (1..all).rev() {
-            later[planes] = later[planes + 1] + self.close_share(planes) * step_ns(planes..planes + 1);
+            later[planes] =
+                later[planes + 1] + self.close_share(planes) * step_ns(planes..planes + 1, streamed);
         }
+        later
+    }
+
+    /// What a start costs for a row, up to its pairs' first test.
+    fn start_ns(&self, Start { depth, planes }: Start, shape: Shape, streamed: usize) -> f32 {
+        depth as f32 * shape.cut_ns + self.rough_share(depth) * step_ns(0..planes, streamed)
+    }
+
+    /// How many planes the flat part should multiply, at `plane_ns` each, if that is cheaper than `start`.
+    pub fn flat_planes(
+        &self,
+        start: Start,
+        shape: Shape,
+        plane_ns: f32,
+        streamed: usize,
+        all: usize,
+    ) -> Option<usize> {
+        if self.presence == 0.0 || self.rough_share(start.depth) < MIN_FLAT_SHARE {
+            return None;
+        }
+        let later = self.later_ns(streamed, all);
+        let costs = (1..=all).map(|planes| (FLAT_TEST_NS + plane_ns * planes as f32 + later[planes], planes));
+        let (cost, planes) = costs.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        (cost < self.start_ns(start, shape, streamed) + later[start.planes]).then_some(planes)
+    }
+
+    /// The cheapest start, if the first `streamed` of `all` planes are in the cache anyway.
+    fn cheapest(&self, shape: Shape, streamed: usize, all: usize) -> Start {
+        let later = self.later_ns(streamed, all);
         let mut best = (f32::MAX, Start { depth: 0, planes: all });
         let mut try_start = |depth: usize, planes: usize| {
-            let cost =
-                depth as f32 * shape.cut_ns + self.rough_share(depth) * step_ns(0..planes) + later[planes];
+            let cost = self.start_ns(Start { depth, planes }, shape, streamed) + later[planes];
             if cost < best.0 {
                 best = (cost, Start { depth, planes });
             }
@@ -188,6 +224,13 @@ impl<'a> Demand<'a> {
         }
         best.1
     }
+}
+
+/// Taking one pair through these planes, and testing it.
+fn step_ns(planes: Range<usize>, streamed: usize) -> f32 {
+    TEST_NS
+        + PLANE_NS * planes.len() as f32
+        + FETCH_NS * (planes.start.max(streamed)..planes.end).len() as f32
 }
 
 /// How many planes are streamed, and how each request starts. A plane is streamed if fetching it for each pair that needs

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::ahead::{Ahead, first_lines};
-use super::kernel::{Kernel, Pack, Slot};
+use super::flat::{self, Flat, FlatSlot};
+use super::kernel::{Kernel, Pack, Slot, flat_plane_ns};
 use super::pairs::Pairs;
 use super::plan::{Demand, Start, overlap, plan};
 use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Shape, Survivor};
@@ -120,7 +121,10 @@ impl Scan<'_> {
             demand.expect(threshold, &groups);
         }
         (self.streamed, self.starts) = plan(&self.demands, self.shape, self.planes.len());
-        let alone = self.arrange();
+        let mut flat = self.choose_flat();
+        let mut is_flat = vec![false; self.starts.len()];
+        flat.slots.iter().for_each(|it| is_flat[it.request] = true);
+        let alone = self.arrange(&is_flat);
         self.share_fetches();
         for first in groups.clone().step_by(WINDOW_GROUPS) {
             let window = first..groups.end.min(first + WINDOW_GROUPS);
@@ -129,19 +133,37 @@ impl Scan<'_> {
                 self.pairs.advance();
                 self.hand_on(window.clone());
             }
+            if !flat.slots.is_empty() {
+                flat.run(self.isa, self.planes, self.requests, window.clone(), &mut self.pairs);
+            }
             alone.iter().for_each(|&request| self.start_alone(request, window.clone()));
         }
         self.pairs.finish();
         let mut passed = vec![0; self.starts.len()];
         self.outlets.iter().for_each(|it| passed[usize::from(it.request)] = it.passed);
-        for ((demand, &start), passed) in self.demands.iter().zip(&self.starts).zip(passed) {
-            demand.learn(start, overlap(&demand.groups, &groups).len(), passed);
+        let seen = |request: usize| overlap(&self.demands[request].groups, &groups).len();
+        for request in (0..self.starts.len()).filter(|&it| !is_flat[it]) {
+            self.demands[request].learn(self.starts[request], seen(request), passed[request]);
+        }
+        for FlatSlot { request, planes, passed } in flat.slots {
+            self.demands[request].learn_flatly(planes, seen(request), passed);
         }
     }
 
-    /// Fills the slots, and returns the other requests.
-    fn arrange(&mut self) -> Vec<usize> {
-        let mut requests = Vec::from_iter(0..self.starts.len());
+    fn choose_flat(&self) -> Flat {
+        let (plane_ns, all) = (flat_plane_ns(self.isa), self.planes.len());
+        let slots =
+            self.demands.iter().zip(&self.starts).enumerate().filter_map(|(request, (it, &start))| {
+                let planes = it.flat_planes(start, self.shape, plane_ns, self.streamed, all)?;
+                Some(FlatSlot { request, planes, passed: 0 })
+            });
+        let slots = Vec::from_iter(slots);
+        Flat::new(if slots.len() < flat::MIN_REQUESTS { Vec::new() } else { slots }, self.planes)
+    }
+
+    /// Fills the slots, and returns the other requests that are not flat.
+    fn arrange(&mut self, is_flat: &[bool]) -> Vec<usize> {
+        let mut requests = Vec::from_iter((0..self.starts.len()).filter(|&it| !is_flat[it]));
         requests.sort_unstable_by_key(|&it| Reverse(self.starts[it].depth));
         let alone = requests.split_off(requests.partition_point(|&it| self.starts[it].depth > 0));
         self.slots.clear();
@@ -264,7 +286,7 @@ pub(super) fn for_each_bit(number: usize, mut word: u64, mut visit: impl FnMut(u
 }
 
 #[inline(always)]
-fn fetch_measures(planes: &[Plane], group: usize) {
+pub(super) fn fetch_measures(planes: &[Plane], group: usize) {
     for measures in planes.iter().filter_map(|it| it.measures.as_chunks::<GROUP_ROWS>().0.get(group)) {
         measures.iter().step_by(LINE_BYTES / size_of::<Measures>()).for_each(prefetch);
     }

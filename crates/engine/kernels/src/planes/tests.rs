@@ -266,6 +266,48 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// Each threshold is one row's bound, or one more.
+    #[test]
+    fn the_flat_part_shows_exactly_the_wanted_rows_whose_close_bounds_reach_the_threshold(seed in any::<u64>()) {
+        let (chance, count) = (&mut Chance(seed), 3 * GROUP_ROWS);
+        let rows = Rows::new(chance, count);
+        for isa in Isa::available() {
+            let queries = Vec::from_iter((0..=chance.below(9)).map(|_| Query::new(chance, isa, &rows)));
+            let wanted = Vec::from_iter(queries.iter().map(|_| wanted_rows(chance, count)));
+            let slot = |request| flat::FlatSlot { request, planes: 1 + chance.below(PLANES), passed: 0 };
+            let planes = rows.planes();
+            let mut flat = flat::Flat::new((0..queries.len()).map(slot).collect(), &planes);
+            let mut first_tests = vec![0; queries.len()];
+            flat.slots.iter().for_each(|it| first_tests[it.request] = it.planes);
+            let bounds = |request: usize, row, planes| rows.bounds(row, &queries[request].close, 2 * planes);
+            let least = |request: usize, row| (first_tests[request]..=PLANES).map(|it| bounds(request, row, it)[1]).min().unwrap();
+            let requests = Vec::from_iter((0..queries.len()).map(|it| {
+                let threshold = least(it, chance.below(count)) + chance.below(2) as i32;
+                PlaneRequest { query: &queries[it].coded, wanted: &wanted[it], threshold }
+            }));
+            let mut shown = Vec::new();
+            let mut visit = |survivor: Survivor| {
+                shown.push(survivor);
+                requests[survivor.request].threshold
+            };
+            let mut pairs = pairs::Pairs::new(isa, &planes, &requests, &mut visit);
+            flat.run(isa, &planes, &requests, 0..count / GROUP_ROWS, &mut pairs);
+            pairs.finish();
+            shown.sort_unstable();
+            let all = (0..queries.len()).flat_map(|request| (0..count).map(move |row| (request, row)));
+            let expected = all.filter(|&(request, row)| {
+                wanted[request].get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
+                    && least(request, row) >= requests[request].threshold
+            });
+            let expected = expected.map(|(request, row)| Survivor { request, row, bounds: bounds(request, row, PLANES) });
+            assert!(shown == Vec::from_iter(expected), "{isa:?}");
+        }
+    }
+}
+
 /// The twin, with one of its instructions broken.
 struct Faulty(Twin, usize);
 

@@ -12,7 +12,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::transposed::Instructions;
-use super::{Ahead, CloseFactors, Kernel, Pack, Pair, Shape, Slot, lines};
+use super::{Ahead, CloseFactors, FlatFactors, FlatSums, Kernel, Pack, Pair, Shape, Slot, lines};
 use crate::avx2::pinned;
 use crate::planes::{GROUP_ROWS, Measures, PLANE_DIMENSIONS};
 use crate::tiles::Line;
@@ -218,6 +218,16 @@ pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
         }
     };
     factors.add_to(pairs, add, |sums| totals(sums));
+}
+
+#[target_feature(enable = "avx2")]
+pub fn flat_products(factors: FlatFactors, sums: &mut FlatSums) {
+    factors.multiply::<2, 16, _, _>(
+        sums,
+        |&codes| _mm256_cvtepu8_epi16(cast(codes)),
+        |sums, codes, &integers| pinned(_mm256_add_epi32(sums, _mm256_madd_epi16(codes, cast(integers)))),
+        |sums| totals(sums),
+    );
 }
 
 /// Adds up the lanes of each.

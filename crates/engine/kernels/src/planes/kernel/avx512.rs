@@ -7,7 +7,7 @@ use bytemuck::cast;
 
 use super::tiled::{SumTile, TILE_LINES};
 use super::transposed::Instructions;
-use super::{Ahead, CloseFactors, Pack, Pair};
+use super::{Ahead, CloseFactors, FlatFactors, FlatSums, Pack, Pair};
 use crate::planes::GROUP_ROWS;
 use crate::tiles::Line;
 
@@ -136,7 +136,35 @@ pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
             *sums = _mm512_dpwssd_epi32(*sums, _mm512_cvtepu8_epi16(codes[half]), integers[half]);
         }
     };
+    factors.add_to(pairs, add, |sums| totals(sums));
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+pub fn flat_products(factors: FlatFactors, sums: &mut FlatSums) {
+    // In assembly, since the compiler splits the intrinsic into a multiplication and an addition.
+    let add = |mut sums: __m512i, codes: __m512i, &integers: &[i16; 32]| {
+        // SAFETY: this function requires the instruction, which touches only these registers.
+        unsafe {
+            std::arch::asm!(
+                "vpdpwssd {}, {}, {}",
+                inout(zmm_reg) sums, in(zmm_reg) codes, in(zmm_reg) cast::<_, __m512i>(integers),
+                options(pure, nomem, nostack, preserves_flags),
+            );
+        }
+        sums
+    };
+    factors.multiply::<4, 32, _, _>(
+        sums,
+        |&codes| _mm512_cvtepu8_epi16(cast(codes)),
+        add,
+        |sums| totals(sums),
+    );
+}
+
+/// Adds up the lanes of each.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn totals([a, b, c, d]: [__m512i; 4]) -> [i32; 4] {
     let halved = |sums| _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
-    factors
-        .add_to(pairs, add, |[a, b, c, d]| super::avx2::totals([halved(a), halved(b), halved(c), halved(d)]));
+    super::avx2::totals([halved(a), halved(b), halved(c), halved(d)])
 }

@@ -32,6 +32,12 @@ const SIDE_BY_SIDE: usize = 4;
 /// The close products of a list of pairs fetch about so many lines ahead.
 const LINES_AHEAD: usize = 24;
 
+/// The flat part multiplies so many queries together.
+pub(super) const FLAT_PACK: usize = 4;
+
+/// For each row of a group, its close product with each query of a pack, with the bias.
+pub(super) type FlatSums = [[i32; FLAT_PACK]; GROUP_ROWS];
+
 /// A value of such a type proves that the processor has its instructions.
 pub(super) trait Kernel {
     fn shape(&self) -> Shape;
@@ -144,6 +150,83 @@ pub(super) fn add_close_products(
         // SAFETY: as above.
         Kind::Avx2 => unsafe { avx2::add_close_products(factors, pairs) },
         _ => portable::add_close_products(factors, pairs),
+    }
+}
+
+/// About what one plane of one pair costs in the flat part: twice the dense part's cost, since the integers are twice as wide.
+pub(super) fn flat_plane_ns(isa: Isa) -> f32 {
+    match isa.0 {
+        #[cfg(target_arch = "x86_64")]
+        Kind::Amx | Kind::Avx512Vnni => 0.35,
+        #[cfg(target_arch = "x86_64")]
+        Kind::Avx2 => 0.75,
+        _ => 1.5,
+    }
+}
+
+#[inline]
+pub(super) fn flat_products(isa: Isa, factors: FlatFactors, sums: &mut FlatSums) {
+    match isa.0 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `available` saw the features before it made `isa`.
+        Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::flat_products(factors, sums) },
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        Kind::Avx2 => unsafe { avx2::flat_products(factors, sums) },
+        _ => portable::flat_products(factors, sums),
+    }
+}
+
+/// The first planes of a group's rows and of a pack's queries.
+#[derive(Clone, Copy)]
+pub(super) struct FlatFactors<'a> {
+    pub planes: &'a [Plane<'a>],
+    pub group: usize,
+    pub queries: [&'a [ClosePlane]; FLAT_PACK],
+    pub ahead: Ahead<'a>,
+}
+
+impl FlatFactors<'_> {
+    /// Multiplies `ROWS` rows at a time, by `STEP` dimensions. `widen` loads those of a row, once for all queries. `add`
+    /// multiplies them into some lanes, and `totals` adds up those of each query.
+    #[inline(always)]
+    #[expect(
+        clippy::needless_range_loop,
+        reason = "the loops must unroll, so that the lanes stay in registers"
+    )]
+    fn multiply<const ROWS: usize, const STEP: usize, Wide: Copy, Lanes: Zeroable + Copy>(
+        self,
+        sums: &mut FlatSums,
+        widen: impl Fn(&[u8; STEP]) -> Wide,
+        add: impl Fn(Lanes, Wide, &[i16; STEP]) -> Lanes,
+        totals: impl Fn([Lanes; FLAT_PACK]) -> [i32; FLAT_PACK],
+    ) {
+        let [a, b, c, d] = self.queries;
+        let excesses = [a[0].excess, b[0].excess, c[0].excess, d[0].excess];
+        for tile in 0..GROUP_ROWS / ROWS {
+            self.ahead.part(tile, GROUP_ROWS / ROWS).fetch_all();
+            let mut lanes = [[Lanes::zeroed(); FLAT_PACK]; ROWS];
+            for (number, plane) in self.planes.iter().enumerate() {
+                let rows = &lines(plane, self.group).as_chunks::<ROWS>().0[tile];
+                let queries = [&a[number], &b[number], &c[number], &d[number]];
+                for step in 0..size_of::<Line>() / STEP {
+                    for row in 0..ROWS {
+                        let codes = widen(&rows[row].as_chunks().0[step]);
+                        for side in 0..FLAT_PACK {
+                            lanes[row][side] =
+                                add(lanes[row][side], codes, &queries[side].values.as_chunks().0[step]);
+                        }
+                    }
+                }
+            }
+            for row in 0..ROWS {
+                let first = i32::from(lines(&self.planes[0], self.group)[tile * ROWS + row][0]);
+                let totals = totals(lanes[row]);
+                for side in 0..FLAT_PACK {
+                    sums[tile * ROWS + row][side] = totals[side] + excesses[side] * first;
+                }
+            }
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Plain code, which every other kernel must agree with.
 
-use super::{CloseFactors, Kernel, Pack, Pair, Shape, lines};
+use super::{CloseFactors, FlatFactors, FlatSums, Kernel, Pack, Pair, Shape, lines};
 use crate::planes::{GROUP_ROWS, PLANE_DIMENSIONS};
 
 pub struct Portable;
@@ -42,6 +42,11 @@ pub fn passing_rows(pack: &Pack, slot: usize, sum: impl Fn(usize) -> i32) -> u64
 
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
     factors.add_to(pairs, |sum: &mut i32, line, integers| *sum += product(line, integers), |sums| sums);
+}
+
+pub fn flat_products(factors: FlatFactors, sums: &mut FlatSums) {
+    let add = |sum: i32, line, integers: &_| sum + product(&line, integers);
+    factors.multiply::<1, PLANE_DIMENSIONS, _, _>(sums, |&line| line, add, |sums| sums);
 }
 
 /// It never wraps. A check for that would keep the loop from being vectorized.
