@@ -594,8 +594,9 @@ impl SegmentView {
         self.segment.begin_dots(isa, query, ordinals)
     }
 
-    /// Calls `visit` with each of these documents whose only vector is cached and intact, a checked copy of that, and
-    /// the unchecked bytes of a later one to prefetch. It never waits, and leaves it to [`Self::dots`] to report damage.
+    /// Calls `visit` with each of these documents whose vectors are few, cached and intact, checked copies of them all
+    /// in a row, and the unchecked bytes of a later one to prefetch. It never waits, and leaves it to [`Self::dots`] to
+    /// report damage.
     pub fn visit_cached_vectors(&self, isa: Isa, ordinals: &[u32], visit: impl FnMut(u32, &[f32], &[u8])) {
         self.segment.visit_cached_vectors(isa, ordinals, visit);
     }

@@ -4,7 +4,7 @@
 //!
 //! The shard is built in the folder once and then used again. Only lines with one of the words, which `|` separates, are
 //! run. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them. All planes are pinned,
-//! unless `NO_SPARE_MEMORY` is set.
+//! unless `NO_SPARE_MEMORY` is set. `PASSAGES=7` gives each document seven vectors.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -16,7 +16,7 @@ use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_index::{ShardStore, View, prepare};
 use tideline_kernels::{Isa, PLANE_DIMENSIONS};
 use tideline_model::{
-    Change, Filter, NoAdvice, Query, Ranking, Result, ShardHits, ShardQuery, Snapshot, Value,
+    Change, Filter, NoAdvice, Passage, Query, Ranking, Result, ShardHits, ShardQuery, Snapshot, Value,
 };
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
@@ -121,6 +121,7 @@ async fn run(engine: &Engine, view: &View, queries: Vec<ShardQuery>, together: u
 fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<ShardStore> {
     let schema = corpus.schema();
     let documents = corpus.settings().documents;
+    let passages = std::env::var("PASSAGES").ok().map(|it| it.parse::<u64>().expect("a number"));
     let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
     let shard = ShardStore::open(disk, "shard", schema.clone(), Default::default())?;
     for first in (shard.applied().0..documents).step_by(SEGMENT_DOCUMENTS as usize) {
@@ -129,6 +130,12 @@ fn load(corpus: &Corpus, rows: &Vectors, folder: String) -> Result<ShardStore> {
         for (number, change) in (first..).zip(&mut write.changes) {
             let Change::Upsert(document) = change else { continue };
             document.vector = rows.get(corpus, number).or(document.vector.take());
+            if let Some(count) = passages {
+                let vector = |number| rows.get(corpus, number).or_else(|| corpus.document(number).vector);
+                let vectors = (number * count..(number + 1) * count).filter_map(vector);
+                document.passages = vectors.map(|vector| Passage { start: 0, end: 0, vector }).collect();
+                document.vector = None;
+            }
         }
         let write = schema.validate_write(write)?;
         shard.apply(Snapshot(end), prepare(&schema, &write.changes))?;

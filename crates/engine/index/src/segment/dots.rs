@@ -25,6 +25,8 @@ const RUN_BYTES: usize = 64 << 10;
 const RUNS_AT_ONCE: usize = 64;
 /// A row that several queries share is fetched this many rows before it is scored.
 const ROWS_AHEAD: usize = 2;
+/// A document with more passages is left to each query's own reads.
+const MAX_COPIED_ROWS: usize = 64;
 
 struct Row<'a> {
     bytes: &'a [u8],
@@ -127,16 +129,24 @@ impl Segment {
         let Ok(mut locator) = self.row_locator() else { return };
         let (stores, row_bytes) = (vec![OnceCell::new(); locator.stores()], self.rows.vector_bytes());
         let located = locator.locate_all(ordinals).unwrap_or_default();
-        let single = located.into_iter().filter(|(_, (_, rows))| rows.len() == 1);
-        let row_of =
-            |(place, (store, rows))| self.store(&stores, &locator, store).ok()?.at_hand(rows, place)?.next();
-        let rows = Vec::from_iter(single.filter_map(row_of));
-        let mut copy = vec![0.0; row_bytes / size_of::<f32>()];
-        for (next, row) in (ROWS_AHEAD..).zip(&rows) {
-            let (checksum, largest) = isa.copy_row(row.bytes, &mut copy);
-            let is_intact = row.stored.is_none_or(|it| it.checksums().get(row.number) == Some(&checksum));
-            if is_intact && Document::can_score(&[largest]) {
-                visit(ordinals[row.place], &copy, rows.get(next).unwrap_or(row).bytes);
+        let mut rows = Vec::with_capacity(located.len());
+        for (place, (store, all)) in located.into_iter().filter(|(_, (_, all))| all.len() <= MAX_COPIED_ROWS)
+        {
+            let store = self.store(&stores, &locator, store).ok();
+            rows.extend(store.and_then(|it| it.at_hand(all, place)).into_iter().flatten());
+        }
+        let (dimensions, mut copies, mut passed) = (row_bytes / size_of::<f32>(), Vec::new(), 0);
+        for own in rows.chunk_by(|a, b| a.place == b.place) {
+            copies.resize(own.len() * dimensions, 0.0);
+            let are_sound = own.iter().zip(copies.chunks_exact_mut(dimensions)).all(|(row, copy)| {
+                let (checksum, largest) = isa.copy_row(row.bytes, copy);
+                row.stored.is_none_or(|it| it.checksums().get(row.number) == Some(&checksum))
+                    && Document::can_score(&[largest])
+            });
+            passed += own.len();
+            if are_sound {
+                let later = rows.get(passed + ROWS_AHEAD - 1).unwrap_or(&own[0]);
+                visit(ordinals[own[0].place], &copies, later.bytes);
             }
         }
     }

@@ -61,17 +61,25 @@ impl SweepOutput {
 fn score(queries: &[SweepQuery], outputs: &mut [SweepOutput], by_row: &ByRow, ordinals: &[u32]) {
     let SweepQuery { isa, segment, .. } = queries[0];
     let all_vectors = Vec::from_iter(queries.iter().map(|query| query.job.vector()));
-    let mut vectors = Vec::new();
-    segment.visit_cached_vectors(isa, ordinals, |ordinal, row, later| {
-        let mut listings = by_row.of(ordinal % BLOCK_ROWS).iter();
+    let (mut vectors, mut dots) = (Vec::new(), Vec::new());
+    segment.visit_cached_vectors(isa, ordinals, |ordinal, passages, later| {
+        let listings = by_row.of(ordinal % BLOCK_ROWS);
         vectors.clear();
-        vectors.extend(listings.clone().map(|&(place, _)| all_vectors[usize::from(place)]));
-        isa.exact_dots(row, &vectors, later, |dot| {
-            let &(place, number) = listings.next().expect("each product has its listing");
+        vectors.extend(listings.iter().map(|&(place, _)| all_vectors[usize::from(place)]));
+        dots.clear();
+        dots.resize(listings.len(), f64::NEG_INFINITY);
+        for passage in passages.chunks_exact(all_vectors[0].len()) {
+            let mut bests = dots.iter_mut();
+            isa.exact_dots(passage, &vectors, later, |dot| {
+                let best = bests.next().expect("each product has its listing");
+                *best = if dot > *best { dot } else { *best };
+            });
+        }
+        for (&(place, number), &dot) in listings.iter().zip(&dots) {
             let survivor = &mut outputs[usize::from(place)].shortlist.survivors_mut()[usize::from(number)];
             let score = queries[usize::from(place)].job.blend(survivor.text, dot as f32).value();
             (survivor.lower, survivor.upper) = (score, score);
-        });
+        }
     });
 }
 
