@@ -139,7 +139,8 @@ pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
     factors.add_to(pairs, add, |sums| totals(sums));
 }
 
-#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+/// Without `avx512vl`, adding up the lanes confines the sums to 16 registers, and they spill.
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
 pub fn flat_products(factors: FlatFactors, sums: &mut FlatSums) {
     // In assembly, since the compiler splits the intrinsic into a multiplication and an addition.
     let add = |mut sums: __m512i, codes: __m512i, &integers: &[i16; 32]| {

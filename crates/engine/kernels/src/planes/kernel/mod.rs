@@ -201,7 +201,8 @@ impl FlatFactors<'_> {
         add: impl Fn(Lanes, Wide, &[i16; STEP]) -> Lanes,
         totals: impl Fn([Lanes; FLAT_PACK]) -> [i32; FLAT_PACK],
     ) {
-        let [a, b, c, d] = self.queries;
+        let ([a, b, c, d], count) = (self.queries, self.planes.len());
+        let [a, b, c, d] = [&a[..count], &b[..count], &c[..count], &d[..count]];
         let excesses = [a[0].excess, b[0].excess, c[0].excess, d[0].excess];
         for tile in 0..GROUP_ROWS / ROWS {
             self.ahead.part(tile, GROUP_ROWS / ROWS).fetch_all();
