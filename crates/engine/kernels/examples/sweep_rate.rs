@@ -1,0 +1,54 @@
+//! Nanoseconds for one core to multiply and test a (row, query) pair, with each instruction set.
+//!
+//!     cargo run --release -p tideline-kernels --example sweep_rate
+//!
+//! The codes are noise, and nearly no row passes, so only the loops are timed: the dense part at 128 dimensions, and the
+//! flat part at 768. Each figure is the least, the median and the most of five passes over 262,144 rows, taken in turns.
+
+use std::time::Instant;
+
+use tideline_kernels::{Factors, Forecast, Integers, Isa, Measures, Plane, PlaneQuery, PlaneRequest};
+
+const PLANES: usize = 12;
+const BLOCK_ROWS: usize = 16_384;
+const ROWS: usize = 16 * BLOCK_ROWS;
+
+fn noise(place: usize) -> u8 {
+    ((place as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
+/// Its forecast has all rows pass each cut before these, and none from there on.
+fn query(isa: Isa, number: usize, [rough, close]: [usize; 2]) -> PlaneQuery {
+    let values = (0..64 * PLANES).map(|it| i32::from(noise(1000 * number + it) % 64) - 32).collect();
+    let integers = Integers { values, factors: vec![Factors::default(); 2 * PLANES] };
+    let radii = |depth| Vec::from_iter((1..=2 * PLANES).map(|cut| if cut < depth { 1e6 } else { 0.0 }));
+    let forecast = Forecast::new(1.0, &radii(rough), &radii(close));
+    PlaneQuery::new(isa, [&integers; 2], 0, &[0; 2 * PLANES], forecast)
+}
+
+fn main() {
+    let bytes = Vec::from_iter((0..64 * (PLANES * ROWS + 1)).map(noise));
+    let codes = bytes[bytes.as_ptr().align_offset(64)..].as_chunks().0;
+    let (measures, wanted) = (vec![Measures::default(); PLANES * ROWS], [u64::MAX; BLOCK_ROWS / 64]);
+    let pass_ns = |isa: Isa, depths, together: usize| {
+        let queries = Vec::from_iter((0..together).map(|number| query(isa, number, depths)));
+        let requests =
+            queries.iter().map(|query| PlaneRequest { query, wanted: &wanted, threshold: 1 << 29 });
+        let (requests, start) = (Vec::from_iter(requests), Instant::now());
+        for first in (0..ROWS).step_by(BLOCK_ROWS) {
+            let rows = (0..PLANES).map(|plane| plane * ROWS + first..plane * ROWS + first + BLOCK_ROWS);
+            let planes = rows.map(|rows| Plane { codes: &codes[rows.clone()], measures: &measures[rows] });
+            isa.scan_planes(&Vec::from_iter(planes), &requests, &mut |_| i32::MAX);
+        }
+        start.elapsed().as_secs_f64() * 1e9 / (ROWS * together) as f64
+    };
+    let all = Vec::from_iter(Isa::available().filter(|isa| !format!("{isa:?}").contains("Portable")));
+    for (name, depths, together) in [("dense", [4, 4], 16), ("dense", [4, 4], 96), ("flat", [25, 24], 96)] {
+        let passes = [(); 5].map(|()| Vec::from_iter(all.iter().map(|&isa| pass_ns(isa, depths, together))));
+        for (place, isa) in all.iter().enumerate() {
+            let mut times = passes.each_ref().map(|pass| pass[place]);
+            times.sort_unstable_by(f64::total_cmp);
+            println!("{name}, {together} queries, {isa:?}: {:.2?}", [times[0], times[2], times[4]]);
+        }
+    }
+}
