@@ -1,6 +1,6 @@
 //! The flat part of a scan, for requests whose thresholds are so low that most rows would pass the dense test.
 //!
-//! It multiplies every row by the close integers of four queries at a time, and tests once. A row that passes keeps its
+//! It multiplies every row by the close integers of several queries at a time, and tests once. A row that passes keeps its
 //! sum, and goes on as a pair. **There is no new bound:** the sums are those that pairs have, in the same 32 bits, where
 //! nothing rounds or wraps, and they meet the same test.
 
@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::ahead::{Ahead, first_lines};
-use super::kernel::{FLAT_PACK, FlatFactors, flat_products};
+use super::kernel::{FLAT_PACK, FlatFactors, Kernel};
 use super::pairs::Pairs;
 use super::scan::{fetch_measures, for_each_bit};
 use super::{GROUP_ROWS, Pair, Plane, PlaneRequest};
@@ -32,48 +32,58 @@ pub(super) struct FlatSlot {
 pub(super) struct Flat {
     /// The deepest first.
     pub slots: Vec<FlatSlot>,
+    pack: usize,
     fetched: Vec<*const Line>,
     passing: Vec<Pair>,
 }
 
 impl Flat {
-    pub fn new(mut slots: Vec<FlatSlot>, planes: &[Plane]) -> Self {
+    pub fn new(mut slots: Vec<FlatSlot>, pack: usize, planes: &[Plane]) -> Self {
         slots.sort_unstable_by_key(|it| Reverse(it.planes));
-        for pack in slots.chunks_mut(FLAT_PACK) {
+        for pack in slots.chunks_mut(pack) {
             let deepest = pack[0].planes;
             pack.iter_mut().for_each(|it| it.planes = deepest);
         }
         let fetched = slots.first().map_or(Vec::new(), |it| first_lines(&planes[..it.planes]).collect());
-        Self { slots, fetched, passing: Vec::new() }
+        Self { slots, pack, fetched, passing: Vec::new() }
+    }
+
+    pub fn arrange(&self, kernel: &mut dyn Kernel, requests: &[PlaneRequest]) {
+        kernel.arrange_flat(&Vec::from_iter(
+            self.slots.iter().map(|it| &requests[it.request].query.close[..it.planes]),
+        ));
     }
 
     #[inline(never)]
     pub fn run(
         &mut self,
         isa: Isa,
+        kernel: &mut dyn Kernel,
         planes: &[Plane],
         requests: &[PlaneRequest],
         groups: Range<usize>,
         pairs: &mut Pairs,
     ) {
-        let packs = self.slots.len().div_ceil(FLAT_PACK);
-        let mut sums = [[0; FLAT_PACK]; GROUP_ROWS];
+        let packs = self.slots.len().div_ceil(self.pack);
+        let mut sums = [[[0; FLAT_PACK]; GROUP_ROWS]; 2];
         for group in groups {
-            for (number, pack) in self.slots.chunks_mut(FLAT_PACK).enumerate() {
-                // The last slot stands in for those that a pack lacks.
-                let places: [_; FLAT_PACK] = array::from_fn(|side| pack[side.min(pack.len() - 1)].request);
-                let wanted = places.map(|it| requests[it].wanted.get(group).copied().unwrap_or(0));
-                if wanted == [0; FLAT_PACK] {
+            let wanted = |slot: &FlatSlot| requests[slot.request].wanted.get(group).copied().unwrap_or(0);
+            for (number, pack) in self.slots.chunks_mut(self.pack).enumerate() {
+                if pack.iter().all(|slot| wanted(slot) == 0) {
                     continue;
                 }
                 let (planes, last) = (&planes[..pack[0].planes], pack[0].planes - 1);
-                let queries = places.map(|it| &requests[it].query.close[..planes.len()]);
+                // The last slot stands in for those that a pack lacks.
+                let queries =
+                    array::from_fn(|side| &requests[pack[side.min(pack.len() - 1)].request].query.close[..]);
                 let ahead = Ahead::new(&self.fetched, group).part(number, packs);
                 fetch_measures(&planes[last..], group);
-                flat_products(isa, FlatFactors { planes, group, queries, ahead }, &mut sums);
+                kernel.multiply_flatly(isa, number, FlatFactors { planes, group, queries, ahead }, &mut sums);
                 let measures = &planes[last].measures.as_chunks::<GROUP_ROWS>().0[group];
-                for (side, slot) in pack.iter_mut().enumerate() {
-                    let (plane, threshold) = (&queries[side][last], pairs.thresholds[slot.request]);
+                for (place, slot) in pack.iter_mut().enumerate() {
+                    let (sums, side) = (&sums[place / FLAT_PACK], place % FLAT_PACK);
+                    let (plane, threshold) =
+                        (&requests[slot.request].query.close[last], pairs.thresholds[slot.request]);
                     let reaching = isa.vectorize(
                         #[inline(always)]
                         || {
@@ -86,8 +96,9 @@ impl Flat {
                             rows
                         },
                     );
-                    slot.passed += (reaching & wanted[side]).count_ones();
-                    for_each_bit(group, reaching & wanted[side], |row| {
+                    let passing = reaching & wanted(slot);
+                    slot.passed += passing.count_ones();
+                    for_each_bit(group, passing, |row| {
                         let sum = sums[row % GROUP_ROWS][side];
                         self.passing.push(Pair { request: slot.request as u16, row: row as u16, sum });
                     });

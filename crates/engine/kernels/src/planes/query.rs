@@ -84,6 +84,8 @@ impl Isa {
 
 impl PlaneQuery {
     pub const MAX_ROUGH_FACTOR: i32 = i16::MAX as i32;
+    /// The most that two signed bytes can be the digits of.
+    pub const MAX_CLOSE_VALUE: i32 = 127 * 256 + 127;
     pub const MAX_CLOSE_FACTOR: i32 = 1 << 20;
     /// The most that the sizes of a query's integers may add up to.
     pub const MAX_TOTAL: i32 = 1 << 22;
@@ -99,7 +101,10 @@ impl PlaneQuery {
         forecast: Forecast,
     ) -> Self {
         assert!(rough.fit(0, isa.rough_limits().value, Self::MAX_ROUGH_FACTOR), "rough sums are exact");
-        assert!(close.fit(1, i16::MAX.into(), Self::MAX_CLOSE_FACTOR) && shift < 30, "close sums are exact");
+        assert!(
+            close.fit(1, Self::MAX_CLOSE_VALUE, Self::MAX_CLOSE_FACTOR) && shift < 30,
+            "close sums are exact"
+        );
         let words = match isa.has_narrow_sums() {
             true => Vec::from_iter(rough.values.as_chunks().0.iter().map(|&[a, b]| word([a, b, a, b]))),
             false => Vec::from_iter(rough.values.as_chunks().0.iter().map(|&four| word(four))),
@@ -135,6 +140,7 @@ impl ClosePlane {
     fn new(integers: &[i32; PLANE_DIMENSIONS], bias: i32, factors: Factors) -> Self {
         let mut values = [0; PLANE_DIMENSIONS];
         values.iter_mut().zip(integers).for_each(|(value, &integer)| *value = integer as i16);
+        values[0] = integers[0].clamp(-PlaneQuery::MAX_CLOSE_VALUE, PlaneQuery::MAX_CLOSE_VALUE) as i16;
         Self { values, excess: integers[0] - i32::from(values[0]), bias, factors }
     }
 

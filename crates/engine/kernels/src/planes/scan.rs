@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::ahead::{Ahead, first_lines};
 use super::flat::{self, Flat, FlatSlot};
-use super::kernel::{Kernel, Pack, Slot, flat_plane_ns};
+use super::kernel::{Kernel, Pack, Slot};
 use super::pairs::Pairs;
 use super::plan::{Demand, Start, overlap, plan};
 use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Shape, Survivor};
@@ -122,6 +122,7 @@ impl Scan<'_> {
         }
         (self.streamed, self.starts) = plan(&self.demands, self.shape, self.planes.len());
         let mut flat = self.choose_flat();
+        flat.arrange(self.kernel, self.requests);
         let mut is_flat = vec![false; self.starts.len()];
         flat.slots.iter().for_each(|it| is_flat[it.request] = true);
         let alone = self.arrange(&is_flat);
@@ -134,7 +135,7 @@ impl Scan<'_> {
                 self.hand_on(window.clone());
             }
             if !flat.slots.is_empty() {
-                flat.run(self.isa, self.planes, self.requests, window.clone(), &mut self.pairs);
+                flat.run(self.isa, self.kernel, self.planes, self.requests, window.clone(), &mut self.pairs);
             }
             alone.iter().for_each(|&request| self.start_alone(request, window.clone()));
         }
@@ -151,14 +152,14 @@ impl Scan<'_> {
     }
 
     fn choose_flat(&self) -> Flat {
-        let (plane_ns, all) = (flat_plane_ns(self.isa), self.planes.len());
+        let ((pack, plane_ns), all) = (self.kernel.flat_shape(self.isa), self.planes.len());
         let slots =
             self.demands.iter().zip(&self.starts).enumerate().filter_map(|(request, (it, &start))| {
                 let planes = it.flat_planes(start, self.shape, plane_ns, self.streamed, all)?;
                 Some(FlatSlot { request, planes, passed: 0 })
             });
         let slots = Vec::from_iter(slots);
-        Flat::new(if slots.len() < flat::MIN_REQUESTS { Vec::new() } else { slots }, self.planes)
+        Flat::new(if slots.len() < flat::MIN_REQUESTS { Vec::new() } else { slots }, pack, self.planes)
     }
 
     /// Fills the slots, and returns the other requests that are not flat.

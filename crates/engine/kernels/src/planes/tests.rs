@@ -95,6 +95,9 @@ impl Query {
                 .collect(),
         };
         close.values[0] *= chance.one_of(&[1, 1, 999]);
+        for size in [PlaneQuery::MAX_CLOSE_VALUE, 128, 127] {
+            close.values[chance.below(CUTS * CUT_DIMENSIONS)] = chance.one_of(&[size, -size]);
+        }
         let ceiling =
             |depth| (0..rows.codes[0].len()).map(|row| rows.product(row, &rough, depth)).max().unwrap();
         let ceilings = Vec::from_iter((1..=CUTS).map(ceiling));
@@ -274,12 +277,12 @@ proptest! {
     fn the_flat_part_shows_exactly_the_wanted_rows_whose_close_bounds_reach_the_threshold(seed in any::<u64>()) {
         let (chance, count) = (&mut Chance(seed), 3 * GROUP_ROWS);
         let rows = Rows::new(chance, count);
-        for isa in Isa::available() {
-            let queries = Vec::from_iter((0..=chance.below(9)).map(|_| Query::new(chance, isa, &rows)));
+        for (isa, mut kernel) in kernels(100) {
+            let queries = Vec::from_iter((0..=chance.below(19)).map(|_| Query::new(chance, isa, &rows)));
             let wanted = Vec::from_iter(queries.iter().map(|_| wanted_rows(chance, count)));
             let slot = |request| flat::FlatSlot { request, planes: 1 + chance.below(PLANES), passed: 0 };
             let planes = rows.planes();
-            let mut flat = flat::Flat::new((0..queries.len()).map(slot).collect(), &planes);
+            let mut flat = flat::Flat::new((0..queries.len()).map(slot).collect(), kernel.flat_shape(isa).0, &planes);
             let mut first_tests = vec![0; queries.len()];
             flat.slots.iter().for_each(|it| first_tests[it.request] = it.planes);
             let bounds = |request: usize, row, planes| rows.bounds(row, &queries[request].close, 2 * planes);
@@ -294,7 +297,8 @@ proptest! {
                 requests[survivor.request].threshold
             };
             let mut pairs = pairs::Pairs::new(isa, &planes, &requests, &mut visit);
-            flat.run(isa, &planes, &requests, 0..count / GROUP_ROWS, &mut pairs);
+            flat.arrange(&mut *kernel, &requests);
+            flat.run(isa, &mut *kernel, &planes, &requests, 0..count / GROUP_ROWS, &mut pairs);
             pairs.finish();
             shown.sort_unstable();
             let all = (0..queries.len()).flat_map(|request| (0..count).map(move |row| (request, row)));

@@ -194,7 +194,7 @@ impl<'a> Coordinates<'a> {
             .max(LEAST_UNIT);
         let total = self.stepped.iter().map(|value| value.abs()).sum::<f64>();
         let room = f64::from(PlaneQuery::MAX_TOTAL) - self.stepped.len() as f64;
-        let close = finest(&self.stepped[1..], i16::MAX.into(), PlaneQuery::MAX_CLOSE_FACTOR)
+        let close = finest(&self.stepped[1..], PlaneQuery::MAX_CLOSE_VALUE, PlaneQuery::MAX_CLOSE_FACTOR)
             .max(total / room)
             .max(LEAST_UNIT);
         (rough, ((rough / close) as u32).max(1).ilog2().min(MAX_SHIFT))

@@ -32,7 +32,7 @@ const SIDE_BY_SIDE: usize = 4;
 /// The close products of a list of pairs fetch about so many lines ahead.
 const LINES_AHEAD: usize = 24;
 
-/// The flat part multiplies so many queries together.
+/// The flat part multiplies so many queries together, or twice as many in tiles.
 pub(super) const FLAT_PACK: usize = 4;
 
 /// For each row of a group, its close product with each query of a pack, with the bias.
@@ -58,6 +58,19 @@ pub(super) trait Kernel {
     /// For each slot, clears the bit of each row of the loaded group whose rough bound is below the slot's threshold.
     /// It may clear fewer only as [`super::RoughLimits::span`] allows.
     fn test(&mut self, pack: &Pack, passing: &mut [u64]);
+
+    /// How many queries the flat part multiplies together, and about what one plane of one pair costs there.
+    fn flat_shape(&self, isa: Isa) -> (usize, f32) {
+        (FLAT_PACK, flat_plane_ns(isa))
+    }
+
+    /// Takes note of the queries of a new plan's flat part, each with the planes that are multiplied.
+    fn arrange_flat(&mut self, _queries: &[&[ClosePlane]]) {}
+
+    /// For the flat pack of this number. Each of the `sums` takes [`FLAT_PACK`] of its queries, and `factors` has the first so many.
+    fn multiply_flatly(&mut self, isa: Isa, _number: usize, factors: FlatFactors, sums: &mut [FlatSums; 2]) {
+        flat_products(isa, factors, &mut sums[0]);
+    }
 }
 
 /// A request in the dense part.
@@ -154,7 +167,7 @@ pub(super) fn add_close_products(
 }
 
 /// About what one plane of one pair costs in the flat part: twice the dense part's cost, since the integers are twice as wide.
-pub(super) fn flat_plane_ns(isa: Isa) -> f32 {
+fn flat_plane_ns(isa: Isa) -> f32 {
     match isa.0 {
         #[cfg(target_arch = "x86_64")]
         Kind::Amx | Kind::Avx512Vnni => 0.35,
@@ -165,7 +178,7 @@ pub(super) fn flat_plane_ns(isa: Isa) -> f32 {
 }
 
 #[inline]
-pub(super) fn flat_products(isa: Isa, factors: FlatFactors, sums: &mut FlatSums) {
+fn flat_products(isa: Isa, factors: FlatFactors, sums: &mut FlatSums) {
     match isa.0 {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `available` saw the features before it made `isa`.

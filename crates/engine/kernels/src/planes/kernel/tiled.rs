@@ -3,15 +3,23 @@
 //!
 //! Sixteen rows of a plane are a tile as they lie. The tiles 0 to 3 hold the sums of a group's 64 rows for 16 queries.
 //! Planes of the queries take turns in 4 and 5, and rows in 6 and 7.
+//!
+//! The flat part writes each close integer as `256 × high + low`, with two signed bytes, which is exact up to
+//! [`crate::PlaneQuery::MAX_CLOSE_VALUE`]. A tile then holds both digits of eight queries. The sizes of `256 × high` add up
+//! to at most `2^22 + 2^18`, so neither digit's sum leaves 31 bits.
 
 use bytemuck::{Pod, Zeroable, cast, cast_mut, cast_ref};
 
-use super::{Kernel, Pack, Shape, Slot, lines, portable};
-use crate::planes::GROUP_ROWS;
+use super::{
+    Ahead, ClosePlane, FLAT_PACK, FlatFactors, FlatSums, Kernel, Pack, Shape, Slot, lines, portable,
+};
+use crate::Isa;
+use crate::planes::{GROUP_ROWS, Plane};
 use crate::tiles::Line;
 
 pub const TILE_LINES: usize = 16;
 const PACK: usize = 16;
+const FLAT_QUERIES: usize = 2 * FLAT_PACK;
 const STRIPES: usize = GROUP_ROWS / TILE_LINES;
 
 pub type Tile = [Line; TILE_LINES];
@@ -52,6 +60,8 @@ pub struct Tiled<Unit> {
     queries: Vec<SumTile>,
     /// Where each pack's tiles begin.
     firsts: Vec<usize>,
+    /// For each flat pack, a tile of digits for each plane, and its queries' excesses.
+    flat_packs: Vec<(Vec<SumTile>, [i32; FLAT_QUERIES])>,
     sums: [SumTile; STRIPES],
 }
 
@@ -66,7 +76,14 @@ impl<Unit> Tiled<Unit> {
 
     /// It tests the sums in plain code.
     pub fn plain(unit: Unit) -> Self {
-        Self { unit, test: test_plainly, queries: Vec::new(), firsts: Vec::new(), sums: Zeroable::zeroed() }
+        Self {
+            unit,
+            test: test_plainly,
+            queries: Vec::new(),
+            firsts: Vec::new(),
+            flat_packs: Vec::new(),
+            sums: Zeroable::zeroed(),
+        }
     }
 }
 
@@ -99,26 +116,86 @@ impl<Unit: TileUnit> Kernel for Tiled<Unit> {
     }
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
-        let unit = &mut self.unit;
-        unit.zero::<0>();
-        unit.zero::<1>();
-        unit.zero::<2>();
-        unit.zero::<3>();
         let queries = &self.queries[self.firsts[pack.number]..][..pack.slots[0].depth / 2];
-        for (number, (plane, queries)) in pack.planes.iter().zip(queries).enumerate() {
-            pack.ahead.part(0, 2).part(number, pack.slots[0].depth / 2).fetch_all();
-            match number % 2 {
-                0 => add_plane::<4>(unit, lines(plane, pack.group), queries),
-                _ => add_plane::<5>(unit, lines(plane, pack.group), queries),
-            }
-        }
-        unit.store::<0>(cast_mut(&mut self.sums[0]));
-        unit.store::<1>(cast_mut(&mut self.sums[1]));
-        unit.store::<2>(cast_mut(&mut self.sums[2]));
-        unit.store::<3>(cast_mut(&mut self.sums[3]));
+        multiply(&mut self.unit, pack.planes, pack.group, queries, pack.ahead.part(0, 2), &mut self.sums);
         // SAFETY: the constructor chose a test that this processor can run.
         unsafe { (self.test)(&self.sums, pack, passing) };
     }
+
+    fn flat_shape(&self, _: Isa) -> (usize, f32) {
+        (FLAT_QUERIES, 0.1)
+    }
+
+    fn arrange_flat(&mut self, queries: &[&[ClosePlane]]) {
+        self.flat_packs.clear();
+        for pack in queries.chunks(FLAT_QUERIES) {
+            let (mut tiles, mut excesses) = (vec![SumTile::zeroed(); pack[0].len()], [0; FLAT_QUERIES]);
+            for (place, query) in pack.iter().enumerate() {
+                excesses[place] = query[0].excess;
+                for (tile, plane) in tiles.iter_mut().zip(*query) {
+                    let (mut highs, mut lows) = ([0i8; size_of::<Line>()], [0i8; size_of::<Line>()]);
+                    for (i, &value) in plane.values.iter().enumerate() {
+                        (highs[i], lows[i]) = (((value + 128) >> 8) as i8, value as i8);
+                    }
+                    let [highs, lows]: [[i32; TILE_LINES]; 2] = cast([highs, lows]);
+                    for (word, line) in tile.0.iter_mut().enumerate() {
+                        (line[place], line[FLAT_QUERIES + place]) = (highs[word], lows[word]);
+                    }
+                }
+            }
+            self.flat_packs.push((tiles, excesses));
+        }
+    }
+
+    fn multiply_flatly(&mut self, isa: Isa, number: usize, factors: FlatFactors, sums: &mut [FlatSums; 2]) {
+        let FlatFactors { planes, group, ahead, .. } = factors;
+        let (tiles, excesses) = &self.flat_packs[number];
+        // Survivors are shown between two calls, so the tiles are not kept.
+        self.unit.configure();
+        multiply(&mut self.unit, planes, group, tiles, ahead, &mut self.sums);
+        self.unit.release();
+        let digits: &[[i32; PACK]; GROUP_ROWS] = cast_ref(&self.sums);
+        let (rows, excesses) = (lines(&planes[0], group), *excesses);
+        isa.vectorize(
+            #[inline(always)]
+            move || {
+                for row in 0..GROUP_ROWS {
+                    let (mut products, first) = ([0; FLAT_QUERIES], i32::from(rows[row][0]));
+                    for (i, product) in products.iter_mut().enumerate() {
+                        *product = 256 * digits[row][i] + digits[row][FLAT_QUERIES + i] + excesses[i] * first;
+                    }
+                    [sums[0][row], sums[1][row]] = cast(products);
+                }
+            },
+        );
+    }
+}
+
+/// A group's first planes, by one tile of `queries` each.
+#[inline(always)]
+fn multiply(
+    unit: &mut impl TileUnit,
+    planes: &[Plane],
+    group: usize,
+    queries: &[SumTile],
+    ahead: Ahead,
+    sums: &mut [SumTile; STRIPES],
+) {
+    unit.zero::<0>();
+    unit.zero::<1>();
+    unit.zero::<2>();
+    unit.zero::<3>();
+    for (number, tile) in queries.iter().enumerate() {
+        ahead.part(number, queries.len()).fetch_all();
+        match number % 2 {
+            0 => add_plane::<4>(unit, lines(&planes[number], group), tile),
+            _ => add_plane::<5>(unit, lines(&planes[number], group), tile),
+        }
+    }
+    unit.store::<0>(cast_mut(&mut sums[0]));
+    unit.store::<1>(cast_mut(&mut sums[1]));
+    unit.store::<2>(cast_mut(&mut sums[2]));
+    unit.store::<3>(cast_mut(&mut sums[3]));
 }
 
 #[inline(always)]
@@ -201,7 +278,7 @@ pub fn agrees_with_twin(unit: impl TileUnit) -> bool {
     words[..TILE_LINES].fill(cast([-127i8; 4]));
     let codes = bytemuck::cast_slice(&codes).chunks(GROUP_ROWS);
     let planes = codes.zip(bytemuck::cast_slice(&measures).chunks(GROUP_ROWS));
-    let planes = Vec::from_iter(planes.map(|(codes, measures)| crate::Plane { codes, measures }));
+    let planes = Vec::from_iter(planes.map(|(codes, measures)| Plane { codes, measures }));
     let slots = Vec::from_iter((0..2 * PACK + 3).map(|request| {
         let planes = [PLANES, 2, 1][request / PACK];
         let words = &words[3 * request..][..planes * TILE_LINES];
@@ -212,7 +289,7 @@ pub fn agrees_with_twin(unit: impl TileUnit) -> bool {
     run_trial(Tiled::new(unit), &planes, &slots) == run_trial(Tiled::plain(Twin::default()), &planes, &slots)
 }
 
-fn run_trial(mut kernel: Tiled<impl TileUnit>, planes: &[crate::Plane], slots: &[Slot]) -> Vec<u64> {
+fn run_trial(mut kernel: Tiled<impl TileUnit>, planes: &[Plane], slots: &[Slot]) -> Vec<u64> {
     let mut results = Vec::new();
     kernel.arrange(slots);
     for (number, slots) in slots.chunks(PACK).enumerate() {
