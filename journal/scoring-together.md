@@ -1,6 +1,6 @@
 # Deep searches score together
 
-Deep searches in one sweep read each `f32` row once for all of them, if that costs less than their own reads would. A slice that has no speculative cutoff gets one from a sample of itself.
+[The flat path](flat-deep-searches.md) continues this. Deep searches in one sweep read each `f32` row once for all of them, if that costs less than their own reads would. A slice that has no speculative cutoff gets one from a sample of itself.
 With the [planar codes](planar-codes.md), the top 10,000 of 200,000 real vectors now costs about as much as in FAISS, and the top 1,000 a quarter less. Both are short of their targets.
 
 Times are from one core of an AMD EPYC (Zen 5) at a load average of 30 to 85, with the example `scan_cost` on 200,000 mpnet embeddings. They have no HTTP in them, and FAISS's have no Python in their loop.
