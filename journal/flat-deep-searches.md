@@ -60,8 +60,15 @@ No whole search was timed with VNNI or AMX, and the plan's prices for the flat p
 - Without `avx512vl` among its features, the flat kernel kept its sums in memory. We first blamed the loops, and unrolled them by hand in vain.
 - The dense AMX kernel fetches only half of its lines ahead. Fetching all gained nothing beyond the noise.
 - Doubling the plan's prices for pairs gained nothing with AVX2: 0.69 ms for the top 10, and 3.6 for the top 1,000.
+- Scoring a row exactly for three or two queries at a time, in place of four, was no quicker on the Xeon. Four took at least 138 ns a score with AVX-512, and 145 with AVX2.
 
 ## Planted bugs
 
 The flat part's test compares it with plain loops, on AMX, its twin, VNNI, AVX2 and portable code. NEON, which uses the portable loop here, was not run. The test caught a strict comparison, a dropped excess,
 signed codes with AVX2 and with VNNI, a wrong carry between the digits, and a limit one too high.
+The engine's test of deep searches in company caught a word skipped between parts, the last passage taken for the best, and a score given to an earlier part's survivor.
+
+## What it may cost
+
+None of this was measured. One thread at a time works on a sweep, so a burst of deep searches on a shard of few slices uses fewer threads than before. A shallow search that joins such a sweep waits for up to eight parts.
+An open sweep holds the survivors of up to eight times as many deep searches.
