@@ -1,19 +1,21 @@
 //! Evaluates the simple filters, which test one attribute or the id, on one segment. `selection.rs`
 //! combines them.
 
-use std::ops::{Bound, Range};
+use std::ops::{Bound, Range, RangeBounds};
 
 use tideline_model::{Counts, Filter, Like, Result, Value};
 use tideline_postings::{DocSet, DocSetBuilder, Pacer};
 
 use crate::SegmentView;
 use crate::segment::{Column, HashedId, places_within};
-use crate::values::Layer;
+use crate::values::{LOOKUP_HOLDERS, Layer};
 
 /// The least effort of testing one keyword against a pattern, and of looking one value up, in the
 /// units of [`Pacer::spend`].
 const LIKE_EFFORT: usize = 50;
 const LOOKUP_EFFORT: usize = 150;
+/// The effort of comparing one id with two bounds.
+const ID_EFFORT: usize = 16;
 /// What a value that passes takes until its holders are marked: its place, as a range and as a slice.
 const PLACE_BYTES: usize = 48;
 /// When more than one row in this many passes, it is quicker to fill a bitset over all rows than to
@@ -72,12 +74,16 @@ impl AttributeFilter<'_> {
         pace: &mut Pacer,
     ) -> Result<DocSet> {
         let mut all = DocSet::default();
-        for Layer { column, documents } in self.view.layers(attribute, within)? {
-            let most_places = keys.len().min(column.places().len());
-            let _held = pace.room.hold(most_places * size_of::<usize>())?;
+        for mut layer in self.view.layers(attribute, within)? {
+            let most_places = keys.len().min(layer.column.places().len());
+            let mut held = pace.room.hold(most_places * size_of::<usize>())?;
             pace.spend(LOOKUP_EFFORT * most_places).await;
+            // Looking the keys up is never much slower than walking the whole column.
+            let holders = (LOOKUP_EFFORT * most_places).min(layer.holders());
+            layer.narrow_instead_of(holders, &mut held, pace).await?;
+            let (Layer { column, documents }, bounds) = (&layer, layer.documents.bounds());
             let places = column.places_among(keys).into_iter();
-            all = all.or(&marked(places.map(|place| column.holders(place..place + 1)), &documents));
+            all = all.or(&marked(places.map(|it| part_in(column.holders(it..it + 1), &bounds)), documents));
         }
         Ok(all)
     }
@@ -136,7 +142,11 @@ impl AttributeFilter<'_> {
             return Ok(fitting(like, ids, pace).await?.into_iter().collect());
         }
         let mut all = DocSet::default();
-        for layer in self.view.layers(attribute, within)? {
+        for mut layer in self.view.layers(attribute, within)? {
+            // Narrowing spares the pattern only the values of other documents, so most must be such.
+            let holders = (LIKE_EFFORT * layer.column.places().len()).min(LIKE_EFFORT / 4 * layer.holders());
+            let mut held = pace.room.held();
+            layer.narrow_instead_of(holders, &mut held, pace).await?;
             let keywords =
                 layer.column.places().filter_map(|place| Some((place, layer.column.keyword(place)?)));
             let places = fitting(like, keywords, pace).await?;
@@ -159,10 +169,17 @@ impl AttributeFilter<'_> {
     fn with_ids_between(&self, lower: &Bound<Value>, upper: &Bound<Value>, within: &DocSet) -> DocSet {
         let upserts = &self.view.upserts;
         let count_below = |limit: &Value, is_included: bool| {
-            let limit = keyword(limit).unwrap_or_default();
+            let limit = id_of(limit);
             upserts.ids_while(|id| id < limit || is_included && id == limit) as usize
         };
         let places = places_within(lower, upper, upserts.count() as usize, count_below);
+        if ID_EFFORT * (within.len() as usize) < places.len() {
+            let ids = (lower.as_ref().map(id_of), upper.as_ref().map(id_of));
+            return within
+                .iter()
+                .filter(|&it| RangeBounds::<str>::contains(&ids, self.view.id(it)))
+                .collect();
+        }
         upserts
             .by_id(places.start as u32..places.end as u32)
             .filter(|&ordinal| within.contains(ordinal))
@@ -190,9 +207,7 @@ async fn fitting<'a, T>(
 
 /// Like [`holders`], and counts its effort. With lists, a column can have far more holders than rows.
 async fn holders_in_step(layer: &Layer, ranges: Vec<Range<usize>>, pace: &mut Pacer) -> DocSet {
-    let marked = ranges.iter().map(|places| layer.column.holders(places.clone()).len());
-    let effort = marked.sum::<usize>() / 2;
-    let found = holders(layer, ranges);
+    let (found, effort) = holders(layer, ranges);
     pace.spend(effort).await;
     found
 }
@@ -201,33 +216,50 @@ fn keyword(value: &Value) -> Option<&str> {
     if let Value::Keyword(word) = value { Some(word) } else { None }
 }
 
+fn id_of(value: &Value) -> &str {
+    keyword(value).unwrap_or_default()
+}
+
 fn one_by_one(places: Vec<usize>) -> Vec<Range<usize>> {
     places.into_iter().map(|place| place..place + 1).collect()
 }
 
-/// The layer's documents that hold a value in one of the ranges of places, which must be disjoint.
-fn holders(Layer { column, documents }: &Layer, ranges: Vec<Range<usize>>) -> DocSet {
+/// The layer's documents that hold a value in one of the ranges of places, which must be disjoint. It also
+/// returns its effort.
+fn holders(layer: &Layer, ranges: Vec<Range<usize>>) -> (DocSet, usize) {
+    let Layer { column, documents } = layer;
     let bounds = documents.bounds();
     let all_ascend = ranges.iter().all(|places| places.len() <= 1);
-    let narrowed = |places: Range<usize>| {
-        let is_one_value = places.len() == 1;
-        let holders = column.holders(places);
-        let place = |ordinal: u32| holders.partition_point(|&holder| holder < ordinal);
-        // The holders of a single value are in ascending order, so those outside the bounds can be
-        // cut off by binary search.
-        if is_one_value { &holders[place(bounds.start)..place(bounds.end)] } else { holders }
+    let narrowed = |places: &Range<usize>| {
+        let holders = column.holders(places.clone());
+        if places.len() == 1 { part_in(holders, &bounds) } else { holders }
     };
-    let lists: Vec<&[u32]> = ranges.into_iter().map(narrowed).filter(|list| !list.is_empty()).collect();
-    match lists[..] {
+    let lists: Vec<&[u32]> = ranges.iter().map(narrowed).filter(|list| !list.is_empty()).collect();
+    let listed = lists.iter().map(|list| list.len()).sum::<usize>();
+    if let [places] = &ranges[..]
+        && !all_ascend
+        && let Some(by_ordinal) = layer.by_ordinal_instead_of(listed)
+    {
+        let mut found = DocSetBuilder::new(bounds);
+        let passes = |&ordinal: &u32| by_ordinal.places(ordinal).any(|place| places.contains(&place));
+        found.set_ascending(&Vec::from_iter(documents.iter().filter(passes)));
+        return (found.into_set(), LOOKUP_HOLDERS * by_ordinal.most_values(documents));
+    }
+    let found = match lists[..] {
         [list] if is_run(list, all_ascend) => documents.within(list[0]..list[0] + list.len() as u32),
-        _ if lists.iter().map(|list| list.len()).sum::<usize>() > bounds.len() / DENSE => {
-            marked(lists.into_iter(), documents)
-        }
+        _ if listed > bounds.len() / DENSE => marked(lists.into_iter(), documents),
         _ => {
             let holders = lists.into_iter().flatten().copied().filter(|holder| bounds.contains(holder));
             holders.collect::<DocSet>().and(documents)
         }
-    }
+    };
+    (found, listed / 2)
+}
+
+/// Those holders of a single value that lie within the bounds. They ascend, so the others are cut off by binary search.
+fn part_in<'a>(holders: &'a [u32], bounds: &Range<u32>) -> &'a [u32] {
+    let place = |ordinal: u32| holders.partition_point(|&holder| holder < ordinal);
+    &holders[place(bounds.start)..place(bounds.end)]
 }
 
 /// The members of `within` that are in any of the lists. It takes time by the bounds of `within`,

@@ -4,9 +4,10 @@
 //! leave the disk later, when their file is rewritten with only the id, number, digest and scope of
 //! each. The document's patches are erased in the same way.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
-use tideline_model::{DocId, Error, ErrorCode, Result, Scope, Snapshot};
+use tideline_model::{DocId, ErasedScope, Error, ErrorCode, Result, Scope, Snapshot};
 
 use crate::segment::{HashedId, Kind, Segment};
 
@@ -18,6 +19,76 @@ pub(crate) type Purge = (DocId, Snapshot);
 
 /// In a segment with at least this many purges, it pays to find out once which of them erase nothing.
 const MANY_PURGES: u32 = 256;
+
+/// One segment's purges, without most of those that erase nothing.
+pub(crate) struct Purges {
+    all: Vec<Purge>,
+    /// Made by the first search in a scope at an earlier snapshot. The versions before a purge never change their scope.
+    by_scope: OnceLock<PurgesByScope>,
+}
+
+/// Indexes of purges, by the scopes of the versions that they erase.
+#[derive(Default)]
+struct PurgesByScope {
+    by_key: BTreeMap<Vec<u8>, Vec<u32>>,
+    /// Those of a version that was erased without a record of its scope.
+    unknown: Vec<u32>,
+}
+
+impl Purges {
+    pub fn new(all: Vec<Purge>) -> Self {
+        Self { all, by_scope: OnceLock::new() }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        const SCOPE_BYTES: usize = 96;
+        let lists = self.by_scope.get().into_iter().flat_map(|it| it.by_key.values().chain([&it.unknown]));
+        size_of_val(&self.all[..]) + lists.map(|list| SCOPE_BYTES + size_of_val(&list[..])).sum::<usize>()
+    }
+
+    /// At least those that erase a version in the scope. Only the first call takes time by the others.
+    fn touching(&self, segments: &[Arc<Segment>], scope: &Scope) -> Result<impl Iterator<Item = &Purge>> {
+        let PurgesByScope { by_key, unknown } = match self.by_scope.get() {
+            Some(known) => known,
+            None => {
+                let sorted = self.sort_by_scope(segments, &scope.attribute)?;
+                self.by_scope.get_or_init(|| sorted)
+            }
+        };
+        let indexes = by_key.get(&scope.value.key()).into_iter().flatten().chain(unknown);
+        Ok(indexes.map(|&index| &self.all[index as usize]))
+    }
+
+    fn sort_by_scope(&self, segments: &[Arc<Segment>], cluster_by: &str) -> Result<PurgesByScope> {
+        let mut sorted = PurgesByScope::default();
+        let mut readers = Vec::from_iter(segments.iter().map(|segment| segment.row_reader()));
+        for (index, (id, purge)) in (0..).zip(&self.all) {
+            for (number, place, ordinal) in supersessions(segments, id.as_str())? {
+                let segment = &segments[place as usize];
+                if number >= *purge || !segment.rows.is_version(ordinal) {
+                    continue;
+                }
+                let key = match readers[place as usize].tombstone(ordinal)?.map(|it| it.scope().clone()) {
+                    Some(ErasedScope::Unknown) => {
+                        push_once(&mut sorted.unknown, index);
+                        continue;
+                    }
+                    Some(ErasedScope::Known(value)) => value.map(|value| value.key()),
+                    None => (segment.column(cluster_by)?)
+                        .and_then(|column| Some(column.key(column.place_in_sorted(ordinal)?).to_vec())),
+                };
+                key.into_iter().for_each(|key| push_once(sorted.by_key.entry(key).or_default(), index));
+            }
+        }
+        Ok(sorted)
+    }
+}
+
+fn push_once(indexes: &mut Vec<u32>, index: u32) {
+    if indexes.last() != Some(&index) {
+        indexes.push(index);
+    }
+}
 
 /// The changes of some kinds to `id` that are numbered above `after`, in no particular order.
 pub(crate) fn changes_to(
@@ -77,10 +148,19 @@ pub(crate) fn any_after(segments: &[Arc<Segment>], number: Snapshot) -> bool {
 /// Each purge that is numbered above `after`. For the newest snapshot, this reads no rows at all. Purges that
 /// found nothing to erase may be left out, since nothing limits how many of those there are.
 pub(crate) fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> Result<Vec<Purge>> {
+    purges_in(segments, after, None)
+}
+
+/// Like [`purges_after`]. With a `scope`, it may also leave out the purges that erase nothing of that.
+fn purges_in(segments: &[Arc<Segment>], after: Snapshot, scope: Option<&Scope>) -> Result<Vec<Purge>> {
+    let is_later = |purge: &&Purge| purge.1 > after;
     let mut purges = Vec::new();
     for segment in segments.iter().filter(|&segment| any_after(std::slice::from_ref(segment), after)) {
         let own = segment.purges(|| purges_that_matter(segments, segment))?;
-        purges.extend(own.iter().filter(|purge| purge.1 > after).cloned());
+        match scope {
+            Some(scope) => purges.extend(own.touching(segments, scope)?.filter(is_later).cloned()),
+            None => purges.extend(own.all.iter().filter(is_later).cloned()),
+        }
     }
     Ok(purges)
 }
@@ -159,7 +239,7 @@ pub(crate) fn missing_at(
     scope: Option<&Scope>,
 ) -> Result<Vec<ChangeRef>> {
     let mut versions = Vec::new();
-    for (id, _) in purges_after(segments, snapshot)? {
+    for (id, _) in purges_in(segments, snapshot, scope)? {
         versions.extend(version_at(segments, id.as_str(), snapshot)?);
     }
     for segment in segments {

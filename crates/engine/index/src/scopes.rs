@@ -35,9 +35,7 @@ impl View {
                 columns[place] = segment.column(self.cluster_by())?;
             }
             let home = columns[place].as_ref().and_then(|column| {
-                // The documents without a value come first, and the others are in the order of their values.
-                let first = *column.holders(column.places()).first()?;
-                let key = column.place_of_holder(ordinal.checked_sub(first)? as usize, 0);
+                let key = column.place_in_sorted(ordinal)?;
                 let add = || Some(homes.add_scope(ScopeId::of(&column.value(key)?)));
                 *known.entry((place, key)).or_insert_with(add)
             });

@@ -94,8 +94,9 @@ impl SegmentView {
         held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
-        let mut parts: Vec<&Filter> = parts.iter().collect();
-        parts.sort_by_cached_key(|part| cost(part));
+        let mut parts = conjuncts(parts);
+        // A matter is one run of ordinals, so no later part needs to look at the others.
+        parts.sort_by_cached_key(|part| (!self.names_clusters(part), cost(part)));
         let mut left = within.clone();
         let mut others = Vec::new();
         for part in parts {
@@ -105,6 +106,12 @@ impl SegmentView {
             }
         }
         join(left, others, Condition::And, held)
+    }
+
+    /// Whether the filter lists values of `cluster_by`.
+    fn names_clusters(&self, filter: &Filter) -> bool {
+        let clusters = self.segment.clusters.get().and_then(Option::as_ref);
+        matches!(filter, Filter::In { attribute, .. } if clusters.is_some_and(|it| it.is_by(attribute)))
     }
 
     /// Translates a `related`. A document that passes the inner filter has already contributed its
@@ -188,6 +195,18 @@ fn join<'f>(
     held.add(set.own_bytes())?;
     others.push(Condition::Among(set));
     Ok(operator(others))
+}
+
+/// The parts of an `and`, with those of each `and` among them in its place.
+fn conjuncts(parts: &[Filter]) -> Vec<&Filter> {
+    let (mut flat, mut left) = (Vec::new(), Vec::from_iter(parts.iter().rev()));
+    while let Some(part) = left.pop() {
+        match part {
+            Filter::And(inner) => left.extend(inner.iter().rev()),
+            _ => flat.push(part),
+        }
+    }
+    flat
 }
 
 /// The attribute whose column the clause itself reads.

@@ -2,7 +2,8 @@
 //! tokens, for `explain`.
 //!
 //! A column lists its values in order, each with its documents. Walking along it therefore gives
-//! one segment's counts already sorted, and the lists of all segments only need to be merged.
+//! one segment's counts already sorted, and the lists of all segments only need to be merged. When few
+//! of a segment's documents are counted, their values are first moved into a column of their own.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -42,7 +43,10 @@ impl View {
         let mut tallies = Vec::new();
         for column in &query.columns {
             tallies.push(match &column.source {
-                TallySource::Attribute(name) => tally(&layers(&counted, name)?, column, held, pace).await?,
+                TallySource::Attribute(name) => {
+                    let (layers, _held) = layers(&counted, name, pace).await?;
+                    tally(&layers, column, held, pace).await?
+                }
                 TallySource::Tokens(word) => {
                     let mut held_for_tokens = pace.room.held();
                     let tokens = [tokens(&counted, word, &mut held_for_tokens, pace).await?];
@@ -60,8 +64,9 @@ impl View {
         for related in filter.all_related() {
             let counted = self.counted(Some(&related.to), &Matching::default(), pace).await?;
             fold_patches(&counted, &related.by, pace).await?;
-            for layer in layers(&counted, &related.by)? {
-                pace.spend(layer.effort()).await;
+            let (layers, _held) = layers(&counted, &related.by, pace).await?;
+            for layer in layers {
+                pace.spend(layer.holders()).await;
                 for entry in layer.counts_from(0) {
                     pace.spend(VALUE_EFFORT + entry.0.len() / 8).await;
                     share = share.wrapping_add(Counts::fingerprint_of(entry));
@@ -108,12 +113,17 @@ async fn fold_patches(counted: &[(&SegmentView, DocSet)], attribute: &str, pace:
     Ok(())
 }
 
-fn layers(counted: &[(&SegmentView, DocSet)], attribute: &str) -> Result<Vec<Layer>> {
-    let mut layers = Vec::new();
+/// The layers to walk, with the memory of the columns that were made for them.
+async fn layers(
+    counted: &[(&SegmentView, DocSet)],
+    attribute: &str,
+    pace: &mut Pacer,
+) -> Result<(Vec<Layer>, Held)> {
+    let (mut layers, mut held) = (Vec::new(), pace.room.held());
     for (segment, documents) in counted {
-        layers.extend(segment.layers(attribute, documents)?);
+        layers.extend(segment.layers_to_walk(attribute, documents, &mut held, pace).await?);
     }
-    Ok(layers)
+    Ok((layers, held))
 }
 
 /// For each token that fits the pattern, how many of the counted documents hold it.
@@ -140,11 +150,11 @@ async fn tokens(
 }
 
 async fn tally(layers: &[Layer], column: &TallyColumn, held: &mut Held, pace: &mut Pacer) -> Result<Tally> {
-    let _members = pace.room.hold(layers.iter().map(Layer::effort).sum::<usize>() / 8)?;
+    let _members = pace.room.hold(layers.iter().map(Layer::holders).sum::<usize>() / 8)?;
     let mut by_period = Vec::new();
     let mut lists = Vec::new();
     for layer in layers {
-        pace.spend(layer.effort()).await;
+        pace.spend(layer.holders()).await;
         match column.period {
             Some(period) => by_period.push(layer.counts_per(period)),
             None => lists.push(layer.counts_for(&column.selection)),
@@ -229,10 +239,6 @@ impl Layer {
             TallySelection::Only(keys) => Box::new(self.counts_of(keys)),
             TallySelection::Commonest(_) => self.counts_from(0),
         }
-    }
-
-    fn effort(&self) -> usize {
-        self.column.holders(self.column.places()).len()
     }
 
     /// Counts the layer's documents for each value from the place `first` on. Values that none of

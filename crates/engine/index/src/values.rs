@@ -3,18 +3,58 @@
 
 use std::sync::Arc;
 
-use tideline_model::Result;
+use tideline_model::{Held, Result};
 use tideline_postings::{DocSet, Pacer};
 
 use crate::SegmentView;
-use crate::segment::Column;
 use crate::segment::patched::{Patched, PatchedColumns};
+use crate::segment::{ByOrdinal, Column};
+
+/// Looking one document's value up by ordinal takes about as long as walking past this many holders.
+pub(crate) const LOOKUP_HOLDERS: usize = 4;
+/// And so does moving it into a column of its own, which means sorting it and copying its key.
+const NARROWING_HOLDERS: usize = 32;
 
 /// Some of a segment's documents, and a column that has their values at the view's snapshot. What
 /// the column says about any other document must be ignored.
 pub(crate) struct Layer {
     pub column: Arc<Column>,
     pub documents: DocSet,
+}
+
+impl Layer {
+    /// The number of holders in the whole column.
+    pub fn holders(&self) -> usize {
+        self.column.holders(self.column.places()).len()
+    }
+
+    /// The column by ordinal, if looking up each of the layer's documents is quicker than walking past `holders`.
+    pub fn by_ordinal_instead_of(&self, holders: usize) -> Option<&ByOrdinal> {
+        self.by_ordinal_at(LOOKUP_HOLDERS, holders)
+    }
+
+    /// Moves the layer's values into a column without other documents, if that is quicker than walking past `holders`.
+    /// `held` grows by that column.
+    pub async fn narrow_instead_of(
+        &mut self,
+        holders: usize,
+        held: &mut Held,
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let each = NARROWING_HOLDERS + self.column.mean_key_bytes() / 8;
+        if self.by_ordinal_at(each, holders).is_some() {
+            self.column = Arc::new(self.column.only(&self.documents));
+            held.add(self.column.heap_bytes())?;
+            pace.spend(each * self.holders()).await;
+        }
+        Ok(())
+    }
+
+    fn by_ordinal_at(&self, holders_a_value: usize, holders: usize) -> Option<&ByOrdinal> {
+        let is_quicker = |values: usize| values.saturating_mul(holders_a_value) < holders;
+        let by_ordinal = is_quicker(self.documents.len() as usize).then(|| self.column.by_ordinal())?;
+        is_quicker(by_ordinal.most_values(&self.documents)).then_some(by_ordinal)
+    }
 }
 
 impl SegmentView {
@@ -59,17 +99,34 @@ impl SegmentView {
         Ok(below.into_iter().chain(Some(above).filter(|above| !above.documents.is_empty())).collect())
     }
 
+    /// Like [`Self::layers`], for a caller that walks their whole columns. `held` grows by those that are made for it.
+    pub(crate) async fn layers_to_walk(
+        &self,
+        attribute: &str,
+        within: &DocSet,
+        held: &mut Held,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Layer>> {
+        let mut layers = self.layers(attribute, within)?;
+        for layer in &mut layers {
+            layer.narrow_instead_of(layer.holders(), held, pace).await?;
+        }
+        Ok(layers)
+    }
+
     /// The members of `within` that have no value for the attribute, which must not be a list.
     pub(crate) fn without_value(&self, attribute: &str, within: &DocSet) -> Result<DocSet> {
         let mut left = within.clone();
-        for Layer { column, documents } in self.layers(attribute, within)? {
-            let holders = column.holders(column.places());
-            left = match holders.len() == self.rows() as usize {
-                true => left.and_not(&documents),
-                false => {
-                    left.and_not(&holders.iter().copied().filter(|&it| documents.contains(it)).collect())
-                }
+        for layer in self.layers(attribute, within)? {
+            let Layer { column, documents } = &layer;
+            let with_value = if layer.holders() == self.rows() as usize {
+                documents.clone()
+            } else if let Some(by_ordinal) = layer.by_ordinal_instead_of(layer.holders()) {
+                by_ordinal.with_value(documents)
+            } else {
+                column.holders(column.places()).iter().copied().filter(|&it| documents.contains(it)).collect()
             };
+            left = left.and_not(&with_value);
         }
         Ok(left)
     }

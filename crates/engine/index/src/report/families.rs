@@ -40,7 +40,8 @@ impl Families {
         let mut is_in_partition = vec![partition.is_first(); numbers.len()];
         let mut members_groups = Vec::new();
         view.fold_patches(attribute, pace).await?;
-        for layer in view.layers(attribute, documents)? {
+        let mut held = pace.room.held();
+        for layer in view.layers_to_walk(attribute, documents, &mut held, pace).await? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {
                 let key = layer
                     .column

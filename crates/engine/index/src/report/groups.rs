@@ -39,7 +39,8 @@ impl Groups {
         let mut numbers = BTreeMap::new();
         let mut pairs = Vec::new();
         view.fold_patches(&split.by, pace).await?;
-        for layer in view.layers(&split.by, documents)? {
+        let mut held = pace.room.held();
+        for layer in view.layers_to_walk(&split.by, documents, &mut held, pace).await? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {
                 let value = layer
                     .column

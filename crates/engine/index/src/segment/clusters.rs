@@ -27,16 +27,16 @@ const MAX_VALUES: usize = 4096;
 /// For one segment, the range of ordinals that each value of the `cluster_by` attribute covers.
 pub(crate) struct Clusters {
     attribute: Inline,
-    /// The first and the last ordinal of each key that is short enough.
-    runs: HashMap<Inline, (u32, u32)>,
+    /// The first and the last ordinal of each key that is short enough, unless there are too many keys.
+    runs: Option<HashMap<Inline, (u32, u32)>>,
 }
 
 impl Clusters {
-    /// Builds the table. Returns `None` if there are too many values, or if some value's documents
-    /// are not consecutive.
+    /// Builds the table. Returns `None` if some value's documents are not consecutive.
     pub fn new(column: &Column, cluster_by: &str) -> Option<Self> {
+        let attribute = inline(cluster_by.as_bytes())?;
         if column.places().len() > MAX_VALUES {
-            return None;
+            return Some(Self { attribute, runs: None });
         }
         let mut runs = HashMap::default();
         for place in column.places() {
@@ -47,20 +47,24 @@ impl Clusters {
             }
             runs.extend(inline(column.key(place)).map(|key| (key, (first, last))));
         }
-        Some(Self { attribute: inline(cluster_by.as_bytes())?, runs })
+        Some(Self { attribute, runs: Some(runs) })
+    }
+
+    pub fn is_by(&self, attribute: &str) -> bool {
+        inline(attribute.as_bytes()) == Some(self.attribute)
     }
 
     /// The members of `within` that have this key of the attribute, or `None` if the table can't
     /// tell.
     pub fn holders(&self, attribute: &str, key: &[u8], within: &DocSet) -> Option<DocSet> {
-        if inline(attribute.as_bytes())? != self.attribute {
+        if !self.is_by(attribute) {
             return None;
         }
-        let run = self.runs.get(&inline(key)?);
+        let run = self.runs.as_ref()?.get(&inline(key)?);
         Some(run.map_or_else(DocSet::default, |&(first, last)| within.within(first..last + 1)))
     }
 
     pub fn heap_bytes(&self) -> u64 {
-        (self.runs.capacity() * size_of::<(Inline, (u32, u32))>()) as u64
+        (self.runs.as_ref().map_or(0, HashMap::capacity) * size_of::<(Inline, (u32, u32))>()) as u64
     }
 }

@@ -8,20 +8,21 @@
 
 use std::borrow::Cow;
 use std::ops::{Bound, Range};
+use std::sync::OnceLock;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
 
-use super::span;
+use super::{ByOrdinal, span};
 
 /// A binary search for one key takes about as long as stepping through this many keys in sequence.
 const STEPS_A_SEARCH: usize = 32;
 
 /// The index of one attribute in one segment. It maps each value's key to the documents that hold
 /// the value.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Column {
     /// The distinct keys in ascending order, stored end to end.
     #[serde(with = "serde_bytes")]
@@ -31,6 +32,8 @@ pub(crate) struct Column {
     holders: Vec<u32>,
     /// The index in `holders` at which each key's holders begin.
     starts: Vec<u32>,
+    #[serde(skip)]
+    by_ordinal: OnceLock<ByOrdinal>,
 }
 
 /// The keys under which a column lists a document that has `value`.
@@ -83,6 +86,41 @@ impl Column {
         column
     }
 
+    /// The column turned round. The first call takes a few passes over the holders, and no key may be pushed after it.
+    pub fn by_ordinal(&self) -> &ByOrdinal {
+        self.by_ordinal.get_or_init(|| ByOrdinal::new(self))
+    }
+
+    /// A column with only the values of these documents. It takes time by their number.
+    pub fn only(&self, documents: &DocSet) -> Self {
+        let by_ordinal = self.by_ordinal();
+        let mut pairs = Vec::with_capacity(documents.len() as usize);
+        documents.iter().for_each(|ordinal| {
+            pairs.extend(by_ordinal.places(ordinal).map(|place| (place as u64) << 32 | u64::from(ordinal)));
+        });
+        pairs.sort_unstable();
+        let lists = || pairs.chunk_by(|a, b| a >> 32 == b >> 32);
+        // The keys are found before any is copied, so that the cache misses overlap.
+        let keys = Vec::from_iter(lists().map(|list| self.key((list[0] >> 32) as usize)));
+        let mut column = Self {
+            keys: Vec::with_capacity(keys.iter().map(|key| key.len()).sum()),
+            key_ends: Vec::with_capacity(keys.len()),
+            holders: Vec::with_capacity(pairs.len()),
+            starts: Vec::with_capacity(keys.len()),
+            by_ordinal: OnceLock::new(),
+        };
+        for (key, list) in keys.into_iter().zip(lists()) {
+            column.push(key, list.iter().map(|&pair| pair as u32));
+        }
+        column
+    }
+
+    /// The place of a document's value, in the column by which the segment is sorted. The documents without a
+    /// value come first there.
+    pub fn place_in_sorted(&self, ordinal: u32) -> Option<usize> {
+        Some(self.place_of_holder(ordinal.checked_sub(*self.holders.first()?)? as usize, 0))
+    }
+
     /// Appends a key, which must be greater than all the others. A key without holders is left out.
     pub fn push(&mut self, key: &[u8], holders: impl Iterator<Item = u32>) {
         let start = self.holders.len();
@@ -113,9 +151,14 @@ impl Column {
             && (0..keys).all(is_in_order)
     }
 
-    /// The memory that the distinct keys take.
+    pub fn mean_key_bytes(&self) -> usize {
+        self.keys.len() / self.starts.len().max(1)
+    }
+
+    /// The memory of all but the holders: the distinct keys, and their places by ordinal.
     pub fn key_bytes(&self) -> usize {
-        self.keys.len() + size_of_val(&self.key_ends[..]) + size_of_val(&self.starts[..])
+        let by_ordinal = self.by_ordinal.get().map_or(0, ByOrdinal::heap_bytes);
+        self.keys.len() + size_of_val(&self.key_ends[..]) + size_of_val(&self.starts[..]) + by_ordinal
     }
 
     pub fn heap_bytes(&self) -> usize {

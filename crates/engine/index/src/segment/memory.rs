@@ -22,8 +22,9 @@ pub(super) const BYTES_PER_MERGED_ROW: u64 = 160;
 const COPIES_OF_POSTINGS: u64 = 3;
 /// A merge holds the old column and the new one, which are about twice as large in memory as they are stored.
 const COPIES_OF_COLUMNS: u64 = 5;
-/// While a column is read, it is in memory as it is stored, and as it is kept. The latter takes this much more for each row.
-const COLUMN_BYTES_PER_ROW: u64 = 8;
+/// While a column is read, it is in memory as it is stored, and as it is kept. The latter takes this much more for each row,
+/// with its places by ordinal.
+const COLUMN_BYTES_PER_ROW: u64 = 12;
 /// While rows of format 1 are read, they are in memory as they are stored, and twice that size as they are decoded.
 const COPIES_OF_OLD_ROWS: u64 = 3;
 
@@ -39,7 +40,7 @@ impl Segment {
                 it.postings.copied_bytes()
                     + it.codes.as_ref().filter(|_| self.file.is_some()).map_or(0, Codes::heap_bytes)
             }),
-            self.purges.peek().map(|purges| size_of_val(&purges[..])),
+            self.purges.peek().map(|purges| purges.heap_bytes()),
             Some(self.removals.heap_bytes()),
         ];
         let columns = resident.columns.values().filter_map(|cached| Some(cached.peek()?.heap_bytes()));

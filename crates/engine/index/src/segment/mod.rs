@@ -5,6 +5,7 @@
 //! follow: see `rows`. `resident` says what is in memory.
 
 mod build;
+mod by_ordinal;
 mod cached;
 mod clusters;
 mod codes;
@@ -42,9 +43,11 @@ use self::removals::Removals;
 use self::resident::Resident;
 use self::rows::{RECORDS, REMOVALS, RowList, RowReader};
 use self::vector_files::VectorFiles;
+use crate::purge::Purges;
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
+pub(crate) use by_ordinal::ByOrdinal;
 pub(crate) use clusters::Clusters;
 pub(crate) use codes::intern;
 pub(crate) use column::{Column, keys_of, places_within};
@@ -97,7 +100,7 @@ pub(crate) struct Segment {
     /// process did not write the file.
     is_untrusted: AtomicBool,
     resident: Resident,
-    purges: Cached<Vec<(DocId, Snapshot)>>,
+    purges: Cached<Purges>,
 }
 
 impl Segment {
@@ -183,11 +186,8 @@ impl Segment {
     }
 
     /// The segment's purges as `find` lists them. They stay in memory while they are being asked for.
-    pub fn purges(
-        &self,
-        find: impl FnOnce() -> Result<Vec<(DocId, Snapshot)>>,
-    ) -> Result<Arc<Vec<(DocId, Snapshot)>>> {
-        self.purges.get_or_load(find)
+    pub fn purges(&self, find: impl FnOnce() -> Result<Vec<(DocId, Snapshot)>>) -> Result<Arc<Purges>> {
+        self.purges.get_or_load(|| find().map(Purges::new))
     }
 
     /// Sets [`Self::clusters`], unless that has been done.

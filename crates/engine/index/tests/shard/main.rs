@@ -8,6 +8,7 @@ mod effort;
 mod formats;
 mod hidden;
 mod last_versions;
+mod matters;
 mod overlaps;
 mod patches;
 mod purges;

@@ -27,6 +27,22 @@ fn for_many_views(mut check: impl FnMut(&mut World, &View, &Filter)) {
             check(&mut world, &view, &filter);
         }
     }
+    for_few_of_many_documents(check);
+}
+
+/// The same with filters that pass few of a segment's documents, whose values are then looked up by ordinal.
+fn for_few_of_many_documents(mut check: impl FnMut(&mut World, &View, &Filter)) {
+    let limits = Limits { ids: 2000, changes_per_write: 800, ..Limits::SMALL };
+    let mut world = World::with(6, limits, Settings { max_segment_bytes: 1 << 30, ..Settings::small() });
+    let shard = world.open(&MemoryDisk::default()).unwrap();
+    world.grow(&shard, 4);
+    for round in 0..120 {
+        let view = shard.view(world.any_snapshot());
+        let ids = (0..[8, 40, 200][round % 3]).map(|_| Value::Keyword(world.adversary.id().as_str().into()));
+        let mut parts = vec![Filter::In { attribute: Filter::ID.into(), values: ids.collect() }];
+        parts.extend((round % 2 == 1).then(|| world.adversary.filter()));
+        check(&mut world, &view, &Filter::And(parts));
+    }
 }
 
 fn passing<'a>(world: &'a World, view: &View, filter: &Filter) -> Vec<&'a Document> {

@@ -45,12 +45,17 @@ fn unpack(bytes: &[u8]) -> u64 {
 }
 
 /// An array in memory.
-pub(super) struct Integers {
+pub(crate) struct Integers {
     bytes: Bytes,
     width: usize,
 }
 
 impl Integers {
+    pub fn of(values: &[u32]) -> Self {
+        let bytes = pack(values.iter().map(|&value| value.into()));
+        Self { width: width(bytes.len(), values.len() as u32), bytes: bytes.into() }
+    }
+
     pub fn read(sections: &Sections, name: &str, count: u32) -> Result<Self> {
         sections.read(name).map(|bytes| Self { width: width(bytes.len(), count), bytes })
     }

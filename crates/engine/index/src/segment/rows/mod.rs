@@ -35,6 +35,7 @@ use tideline_model::{Author, Digest, Error, Result, Snapshot};
 pub(crate) use authors::AuthorReader;
 pub(crate) use id_filter::HashedId;
 pub(crate) use integers::IntegerCursor;
+pub(super) use integers::Integers;
 pub(crate) use list::{ByWrite, RowList, Tombstone};
 pub(crate) use patch_rows::PatchRows;
 pub(crate) use reader::RowReader;
