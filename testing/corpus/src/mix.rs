@@ -1,4 +1,4 @@
-//! Generates the mix of searches that a day of review sends to a [`Corpus`].
+//! Generates the mix of ranked searches of a [`Corpus`].
 
 use std::fmt;
 

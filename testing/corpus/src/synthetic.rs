@@ -38,6 +38,16 @@ pub(crate) enum Purpose {
     Revision,
     Search,
     Embeddings,
+    Box,
+    Attachment,
+    Mail,
+    Scan,
+    Matter,
+    Coding,
+    Tags,
+    Task,
+    MatterAsked,
+    Request,
 }
 
 /// Everything that determines a corpus. The same settings always give the same documents.

@@ -15,13 +15,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tideline_client::SearchOptions;
-use tideline_corpus::Corpus;
+use tideline_corpus::{Corpus, Request};
 use tideline_model::{
     Answer, DocId, Document, Filter, Include, RankKey, Ranking, Schema, Search, Snapshot, Statistics, Value,
 };
 use tideline_reference::{Analyzed, Member, SharedPass, StatisticsCollector, Vocabulary};
 
 use crate::traffic::RateStep;
+use crate::workload::{Asked, Response};
 use crate::{Bench, Target};
 
 const DOCUMENTS_AT_ONCE: u64 = 1024;
@@ -40,9 +41,13 @@ pub struct Sample {
 
 /// The answers of `step` that were sampled, each with what is needed to check it.
 pub async fn samples(bench: &Bench, step: &RateStep) -> Result<Vec<Sample>> {
-    let sample = async |(search, answer): &(Search, Answer)| {
+    let sample = async |(asked, response): &(Asked, Response)| {
+        let (Request::Search(search), Response::Search(answer)) = (&asked.request, response) else {
+            bail!("a sample is of another mix");
+        };
+        let answer = Answer::from((**answer).clone());
         Ok(Sample {
-            search: bench.corpus.schema().validate_search(search.clone())?,
+            search: bench.corpus.schema().validate_search((**search).clone())?,
             revisions: revisions(&bench.target, answer.snapshot).await?,
             snapshot: answer.snapshot,
             served: answer.hits.iter().map(|hit| hit.key.clone()).collect(),
@@ -73,7 +78,7 @@ pub async fn check(corpus: Arc<Corpus>, samples: Vec<Sample>) -> Result<usize> {
     tokio::task::spawn_blocking(compare).await?
 }
 
-fn first_difference(served: &[&RankKey], expected: &[RankKey]) -> Option<String> {
+pub fn first_difference(served: &[&RankKey], expected: &[RankKey]) -> Option<String> {
     let pair = |place| (served.get(place).copied(), expected.get(place));
     let place = (0..served.len().max(expected.len())).find(|&place| pair(place).0 != pair(place).1)?;
     let (served, expected) = pair(place);

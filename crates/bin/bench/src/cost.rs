@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_corpus::{Class, Mix};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Bench;
 use crate::traffic::{RateStep, Traffic};
+use crate::workload::Class;
 
 const WARM_UP: Duration = Duration::from_secs(3);
 const WARM_UP_SEARCHES_PER_CORE: f64 = 4.0;
@@ -25,7 +25,7 @@ pub const CLASS_SEARCHES_AT_ONCE: usize = 16;
 pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
     let at_once = ((cores * WARM_UP_SEARCHES_PER_CORE).ceil() as usize).min(MAX_WARM_UP_SEARCHES_AT_ONCE);
     let start = Instant::now();
-    let answered = keep_busy(traffic, &traffic.bench.mix, at_once, WARM_UP).await?;
+    let answered = keep_busy(traffic, None, at_once, WARM_UP).await?;
     ensure!(answered > 0, "the cluster answered no search in time while warming up");
     Ok(answered as f64 / start.elapsed().as_secs_f64())
 }
@@ -34,16 +34,16 @@ pub async fn saturated_rate(traffic: &Arc<Traffic>, cores: f64) -> Result<f64> {
 /// the CPU seconds of all nodes for one search. A warm-up of a quarter of the time opens the
 /// connections, and is not counted.
 pub async fn closed_loop(traffic: &Arc<Traffic>, clients: usize) -> Result<(f64, Option<f64>)> {
-    let Bench { target, mix, step, .. } = &traffic.bench;
-    keep_busy(traffic, mix, clients, *step / 4).await?;
+    let Bench { target, step, .. } = &traffic.bench;
+    keep_busy(traffic, None, clients, *step / 4).await?;
     let before = target.cpu().await;
     let start = Instant::now();
     let writes = tokio::spawn(traffic.clone().offer_writes(start));
-    let answered = keep_busy(traffic, mix, clients, *step).await? as f64;
+    let answered = keep_busy(traffic, None, clients, *step).await? as f64;
     let rate = answered / start.elapsed().as_secs_f64();
     let cpu_seconds = target.cpu().await.seconds_since(&before);
     ensure!(answered > 0.0, "the cluster answered no search in time");
-    ensure!(writes.await?.iter().all(Result::is_ok), "writes failed, so the searches had it too easy");
+    ensure!(writes.await??.iter().all(Result::is_ok), "writes failed, so the searches had it too easy");
     Ok((rate, cpu_seconds.map(|seconds| seconds / answered)))
 }
 
@@ -57,10 +57,8 @@ pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTr
         return Ok(costs);
     }
     for class in step.searches.iter().map(|search| search.class).collect::<BTreeSet<_>>() {
-        let in_one_matter_percent = if class.in_one_matter { 100 } else { 0 };
-        let mix = Mix { kinds: vec![(class.kind, 1)], depths: vec![(class.k, 1)], in_one_matter_percent };
         let before = target.cpu().await;
-        let answered = keep_busy(traffic, &mix, CLASS_SEARCHES_AT_ONCE, time).await?;
+        let answered = keep_busy(traffic, Some(class), CLASS_SEARCHES_AT_ONCE, time).await?;
         if let Some(seconds) = target.cpu().await.seconds_since(&before).filter(|_| answered > 0) {
             costs.insert(class, seconds / answered as f64);
         }
@@ -69,16 +67,20 @@ pub async fn cpu_by_class(traffic: &Arc<Traffic>, step: &RateStep) -> Result<BTr
 }
 
 /// Keeps `at_once` searches in flight for `time`, and returns how many were answered.
-async fn keep_busy(traffic: &Arc<Traffic>, mix: &Mix, at_once: usize, time: Duration) -> Result<usize> {
+async fn keep_busy(
+    traffic: &Arc<Traffic>,
+    only: Option<Class>,
+    at_once: usize,
+    time: Duration,
+) -> Result<usize> {
     let deadline = Instant::now() + time;
     let mut users = JoinSet::new();
     for _ in 0..at_once {
         let traffic = traffic.clone();
-        let mix = mix.clone();
         users.spawn(async move {
             let mut answered = 0;
             while Instant::now() < deadline {
-                answered += usize::from(traffic.search_now(&mix).await?.outcome.is_ok());
+                answered += usize::from(traffic.search_now(only).await?.outcome.is_ok());
             }
             anyhow::Ok(answered)
         });

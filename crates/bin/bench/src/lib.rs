@@ -6,6 +6,7 @@
 
 mod check;
 mod cost;
+mod day_check;
 mod entry_node;
 mod greedy;
 mod load;
@@ -15,6 +16,7 @@ mod report;
 mod schedule;
 mod target;
 mod traffic;
+mod workload;
 mod writes;
 
 use std::path::PathBuf;
@@ -23,12 +25,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use greedy::GreedyWorkload;
-pub use load::{load, numbers_in_shard};
+pub use load::{age, load, numbers_in_shard};
 pub use rate::RateSearch;
 pub use record::{check_records, check_writes};
 pub use schedule::arrivals;
 pub use target::Target;
-use tideline_corpus::{Corpus, Mix};
+use tideline_corpus::Corpus;
+pub use workload::Workload;
 
 use crate::traffic::{RateStep, Traffic};
 
@@ -42,7 +45,7 @@ pub struct Bench {
     pub target: Target,
     /// The corpus that the collection was loaded with.
     pub corpus: Arc<Corpus>,
-    pub mix: Mix,
+    pub workload: Workload,
     /// The searches a second to send. `None` searches for the highest rate that passes.
     pub rate: Option<f64>,
     /// How long each rate is kept up.
@@ -55,7 +58,7 @@ pub struct Bench {
     pub stream: u16,
     /// How many answers to check, in addition to the first of each class. With 0, none is checked.
     pub checks: usize,
-    /// A folder in which to save every latency, and the sampled answers for a later check.
+    /// A folder in which to save every latency, and the sampled answers for a later check. The day has no use for it.
     pub record: Option<PathBuf>,
     /// How long each class of search runs alone to measure its CPU cost. Zero skips that.
     pub class_time: Duration,
@@ -74,7 +77,7 @@ impl Bench {
         report::print_setup(&self, cores).await?;
         let traffic = Traffic::new(self);
         let bench = &traffic.bench;
-        let step = match bench.rate {
+        let mut step = match bench.rate {
             Some(rate) => traffic.run_step(rate).await.inspect(report::print_step)?,
             None => highest_passing_step(&traffic, cores).await?,
         };
@@ -82,13 +85,19 @@ impl Bench {
         report::print_classes(&step, &cpu_by_class);
         report::print_summary(&step);
         report::print_phases(&step);
-        let samples = check::samples(bench, &step).await?;
-        match &bench.record {
-            Some(folder) => {
+        match (&bench.workload, &bench.record) {
+            (Workload::Day(firm), _) => {
+                report::print_checked(day_check::check(&traffic, firm, &mut step).await?)
+            }
+            (Workload::Ranked(_), Some(folder)) => {
+                let samples = check::samples(bench, &step).await?;
                 record::save(folder, &step, &samples, &traffic.acknowledged_writes())?;
                 println!("{} answers are saved, and have yet to be checked with --check", samples.len());
             }
-            None => report::print_checked(check::check(bench.corpus.clone(), samples).await?),
+            (Workload::Ranked(_), None) => {
+                let samples = check::samples(bench, &step).await?;
+                report::print_checked(check::check(bench.corpus.clone(), samples).await?);
+            }
         }
         ensure!(step.passed(), "{:.0} searches a second could not be held", step.rate);
         report::print_headline(&step, cores);

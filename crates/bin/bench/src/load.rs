@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use tideline_corpus::Corpus;
+use tideline_corpus::{Corpus, Firm};
 use tideline_model::{Change, Document, Write};
 use tokio::time::Instant;
 
@@ -17,6 +17,9 @@ use crate::Target;
 const MAX_BATCH_DOCUMENTS: u64 = 2_000;
 /// This keeps a batch well below the limit on a request's body, even with its vectors in base64.
 const MAX_BATCH_BYTES: usize = 16 << 20;
+const CODINGS_PER_BATCH: u64 = 500;
+/// The first coding of [`age`], which is above those of every stream of requests.
+const AGING_CODINGS: u64 = 1 << 56;
 const SIZE_SAMPLES: usize = 64;
 const BATCHES_AT_ONCE: usize = 8;
 /// This is far less than a merged segment holds, so each of those still has every matter.
@@ -29,19 +32,34 @@ pub async fn load(
     numbers: Range<u64>,
     document: impl Fn(u64) -> Document + Send + Sync + 'static,
 ) -> Result<Duration> {
+    let size = batch_size(numbers.clone(), &document);
+    let write = move |batch: Range<u64>| Write::new(batch.map(&document).map(Change::Upsert).collect());
+    write_batches(target, numbers, size, write).await
+}
+
+/// Tags a firm's documents so many times in all, as years of review would have. It returns how long that took.
+pub async fn age(target: &Target, firm: Firm, codings: u64) -> Result<Duration> {
+    write_batches(target, AGING_CODINGS..AGING_CODINGS + codings, CODINGS_PER_BATCH, move |it| firm.write(it))
+        .await
+}
+
+async fn write_batches(
+    target: &Target,
+    numbers: Range<u64>,
+    size: u64,
+    write: impl Fn(Range<u64>) -> Write + Send + Sync + 'static,
+) -> Result<Duration> {
     let started = Instant::now();
     let style =
         ProgressStyle::with_template("loading {bar:40} {human_pos}/{human_len} documents, {eta} left")?;
     let progress = ProgressBar::new(numbers.end - numbers.start).with_style(style);
-    let size = batch_size(numbers.clone(), &document);
     let batches = numbers.clone().step_by(size as usize).map(|first| first..numbers.end.min(first + size));
-    let document = Arc::new(document);
+    let write = Arc::new(write);
     let tasks = batches.map(|batch| {
         let target = target.clone();
-        let document = document.clone();
+        let (write, numbers) = (write.clone(), batch.clone());
         tokio::spawn(async move {
-            let changes = batch.clone().map(move |number| Change::Upsert(document(number)));
-            let write = tokio::task::spawn_blocking(|| Write::new(changes.collect())).await?;
+            let write = tokio::task::spawn_blocking(move || write(numbers)).await?;
             let key = format!("load-{}", write.digest());
             let sent = target
                 .with_retries(batch.start / size, |node| node.write(&target.collection, &write, Some(&key)));

@@ -14,12 +14,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
-use tideline_corpus::{Class, Corpus};
+use tideline_corpus::Corpus;
 
 use crate::check::{Sample, check};
 use crate::traffic::{RateStep, SearchRecord};
+use crate::workload::Class;
 use crate::writes::{Acknowledged, read_back};
 use crate::{Target, report};
 
@@ -47,7 +48,9 @@ fn table_of_searches(searches: &[SearchRecord]) -> Result<String> {
     let mut table =
         format!("due_unix_ms,kind,k,in_one_matter,ms,failure,hits,repairs,{}\n", PHASES.join(","));
     for SearchRecord { class, outcome, due, took, hits, repairs, phases, .. } in searches {
-        let Class { kind, k, in_one_matter } = class;
+        let Class::Ranked(tideline_corpus::Class { kind, k, in_one_matter }) = class else {
+            bail!("only ranked searches can be recorded");
+        };
         let due = (SystemTime::now() - due.elapsed()).duration_since(UNIX_EPOCH)?.as_millis();
         let ms = took.as_secs_f64() * 1e3;
         let failure = outcome.as_ref().err().map_or("", String::as_str);

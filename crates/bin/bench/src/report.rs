@@ -4,18 +4,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use tideline_corpus::Class;
+use tideline_corpus::Mix;
 
 use crate::Bench;
 use crate::cost::CLASS_SEARCHES_AT_ONCE;
 use crate::traffic::{Latency, RateStep, SearchRecord};
+use crate::workload::{Class, Workload};
 
 pub async fn print_setup(bench: &Bench, cores: f64) -> Result<()> {
-    let Bench { target, mix, .. } = bench;
+    let Bench { target, workload, writes_per_second, step, .. } = bench;
     let corpus = bench.corpus.settings();
     let collection = target.with_retries(0, |node| node.collection(&target.collection)).await?;
-    let kinds: Vec<_> = mix.kinds.iter().map(|(kind, share)| format!("{}={share}", kind.name())).collect();
-    let depths: Vec<_> = mix.depths.iter().map(|(k, share)| format!("{k}={share}")).collect();
     println!(
         "corpus   {} documents, {} dimensions, {} words on average, {:?}, seed {}",
         corpus.documents, corpus.dimensions, corpus.words, corpus.shape, corpus.seed
@@ -26,15 +25,18 @@ pub async fn print_setup(bench: &Bench, cores: f64) -> Result<()> {
         collection.shards,
         collection.replicas
     );
-    println!(
-        "mix      {}; k {}; {}% in one matter; {} small writes a second; {:?} a step\n",
-        kinds.join(","),
-        depths.join(","),
-        mix.in_one_matter_percent,
-        bench.writes_per_second,
-        bench.step
-    );
+    let (searches, writes) = match workload {
+        Workload::Ranked(mix) => (shares(mix), "small writes"),
+        Workload::Day(firm) => (format!("a day of review in {} matters", firm.matters()), "fetches and tags"),
+    };
+    println!("mix      {searches}; {writes_per_second} {writes} a second; {step:?} a step\n");
     Ok(())
+}
+
+fn shares(mix: &Mix) -> String {
+    let kinds: Vec<_> = mix.kinds.iter().map(|(kind, share)| format!("{}={share}", kind.name())).collect();
+    let depths: Vec<_> = mix.depths.iter().map(|(k, share)| format!("{k}={share}")).collect();
+    format!("{}; k {}; {}% in one matter", kinds.join(","), depths.join(","), mix.in_one_matter_percent)
 }
 
 pub fn print_step(step: &RateStep) {

@@ -8,20 +8,23 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use tideline_client::{Client, Failure, SearchOptions};
-use tideline_corpus::{Class, Mix, SeededRng};
-use tideline_model::{Answer, Change, Search, Snapshot, Write};
+use tideline_client::{Client, Failure};
+use tideline_corpus::{Corpus, Firm, SeededRng};
+use tideline_model::{Change, Snapshot, Write};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::day_check::check_fetched;
 use crate::schedule::arrivals;
+use crate::workload::{Asked, Class, Response, Workload};
 use crate::writes::Acknowledged;
 use crate::{Bench, LATENCY_LIMIT, MISSES_ALLOWED_PERCENT};
 
 /// This is long enough to show how late a missed search was, and short enough for an overloaded
 /// cluster to recover before the next step.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+const PATIENT_TIMEOUT: Duration = Duration::from_secs(60);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limit on searches in flight, each of which may need a connection. A search that is due
 /// beyond this waits, and the wait counts towards its latency.
@@ -69,7 +72,7 @@ pub struct SearchRecord {
     /// The milliseconds spent in each phase.
     pub phases: BTreeMap<String, f32>,
     /// The search and its answer, if they were sampled to be checked.
-    pub sample: Option<Box<(Search, Answer)>>,
+    pub sample: Option<Box<(Asked, Response)>>,
 }
 
 impl Traffic {
@@ -97,56 +100,56 @@ impl Traffic {
         let writes = tokio::spawn(self.clone().offer_writes(start));
         let searches = self.offer_searches(rate, start).await?;
         let elapsed = start.elapsed().max(self.bench.step);
-        let writes = writes.await?;
+        let writes = writes.await??;
         let cpu_seconds = self.bench.target.cpu().await.seconds_since(&cpu_before);
         Ok(RateStep { rate, searches, writes, elapsed, cpu_seconds })
     }
 
-    /// Generates a search and sends it at once. Its answer is not checked.
-    pub async fn search_now(&self, mix: &Mix) -> Result<SearchRecord> {
-        let number = self.take_number();
-        let (class, search) = self.bench.corpus.search(mix, number);
-        self.search(number, class, search, Instant::now(), false).await
+    /// Generates a search, of any class or `only` of one, and sends it at once. Its answer is not checked.
+    pub async fn search_now(&self, only: Option<Class>) -> Result<SearchRecord> {
+        self.search(self.next_request(only), Instant::now(), false).await
+    }
+
+    /// Generates a request and waits for its answer, without measuring it.
+    pub async fn ask_patiently(&self, class: Class) -> Result<(Asked, Response)> {
+        let (target, asked) = (&self.bench.target, self.next_request(Some(class)));
+        let send = |node| asked.send(node, &target.collection, PATIENT_TIMEOUT);
+        let response = target.with_retries(asked.number, send).await?;
+        Ok((asked, response))
+    }
+
+    fn next_request(&self, only: Option<Class>) -> Asked {
+        self.bench.workload.request(&self.bench.corpus, only, self.take_number())
     }
 
     async fn offer_searches(self: &Arc<Self>, rate: f64, start: Instant) -> Result<Vec<SearchRecord>> {
-        let Bench { corpus, mix, checks, step, .. } = &self.bench;
+        let Bench { checks, step, .. } = &self.bench;
         let schedule = arrivals(rate, *step, SeededRng::new(&[self.take_number()]));
         let total = schedule.len();
         let mut classes_seen = BTreeSet::new();
         let mut tasks = JoinSet::new();
         for (index, due) in schedule.into_iter().map(|offset| start + offset).enumerate() {
-            let number = self.take_number();
-            let (class, search) = corpus.search(mix, number);
+            let asked = self.next_request(None);
             let is_spaced_out = index * checks / total != (index + 1) * checks / total;
-            let is_sample = *checks > 0 && (classes_seen.insert(class) || is_spaced_out);
+            let is_sample = *checks > 0 && (classes_seen.insert(asked.class) || is_spaced_out);
             if due > Instant::now() {
                 sleep_until(due).await;
             }
             let this = self.clone();
-            tasks.spawn(async move { this.search(number, class, search, due, is_sample).await });
+            tasks.spawn(async move { this.search(asked, due, is_sample).await });
         }
         tasks.join_all().await.into_iter().collect()
     }
 
-    async fn search(
-        &self,
-        turn: u64,
-        class: Class,
-        search: Search,
-        due: Instant,
-        is_sample: bool,
-    ) -> Result<SearchRecord> {
-        let target = &self.bench.target;
-        let options = SearchOptions { timeout: Some(SEARCH_TIMEOUT), profile: true, request_id: None };
+    async fn search(&self, asked: Asked, due: Instant, is_sample: bool) -> Result<SearchRecord> {
+        let (target, turn, class) = (&self.bench.target, asked.number, asked.class);
         let must_see = Snapshot(self.acknowledged.load(SeqCst));
         let sent = async {
             let _slot = self.in_flight.acquire().await;
             let send = |node: &Client| {
                 let node = self.as_user(node, turn);
-                let search = &search;
-                let options = &options;
-                async move { node.search(&target.collection, search, options).await }
+                let asked = &asked;
+                async move { asked.send(&node, &target.collection, SEARCH_TIMEOUT).await }
             };
             target.fail_over(turn, send).await
         };
@@ -166,25 +169,22 @@ impl Traffic {
                 });
             }
         };
-        ensure!(
-            answer.snapshot >= must_see,
-            "WRONG ANSWER: snapshot {} after write {must_see}",
-            answer.snapshot
-        );
+        let (snapshot, profile) = (answer.snapshot(), answer.take_profile());
+        ensure!(snapshot >= must_see, "WRONG ANSWER: snapshot {snapshot} after write {must_see}");
         Ok(SearchRecord {
             class,
             outcome: Ok(due.elapsed()),
             due,
             took: due.elapsed(),
-            bytes: answer.profile.bytes_received,
-            hits: answer.profile.hits_received,
-            repairs: answer.profile.repairs,
-            phases: std::mem::take(&mut answer.profile.ms),
-            sample: is_sample.then(|| Box::new((search, answer))),
+            bytes: profile.bytes_received,
+            hits: profile.hits_received,
+            repairs: profile.repairs,
+            phases: profile.ms,
+            sample: is_sample.then(|| Box::new((asked, answer))),
         })
     }
 
-    pub async fn offer_writes(self: Arc<Self>, start: Instant) -> Vec<Latency> {
+    pub async fn offer_writes(self: Arc<Self>, start: Instant) -> Result<Vec<Latency>> {
         let mut tasks = JoinSet::new();
         for offset in
             arrivals(self.bench.writes_per_second, self.bench.step, SeededRng::new(&[self.take_number()]))
@@ -192,28 +192,52 @@ impl Traffic {
             sleep_until(start + offset).await;
             tasks.spawn(self.clone().write(start + offset));
         }
-        tasks.join_all().await
+        tasks.join_all().await.into_iter().collect()
     }
 
-    async fn write(self: Arc<Self>, due: Instant) -> Latency {
-        let Bench { target, corpus, .. } = &self.bench;
-        let turn = self.take_number();
+    async fn write(self: Arc<Self>, due: Instant) -> Result<Latency> {
+        match &self.bench.workload {
+            Workload::Ranked(_) => Ok(self.revise(due).await),
+            Workload::Day(firm) => self.review(firm, due).await,
+        }
+    }
+
+    /// Fetches a document and tags it. It fails if the document is wrong.
+    async fn review(&self, firm: &Firm, due: Instant) -> Result<Latency> {
+        let (target, coding) = (&self.bench.target, self.take_number());
+        let number = firm.coded_by(coding);
+        let id = Corpus::id(number);
+        let fetch = target.fail_over(coding, |node| node.document(&target.collection, &id, None));
+        match within(WRITE_TIMEOUT, due, fetch).await {
+            Ok(document) => check_fetched(firm, number, document)?,
+            Err(why) => return Ok(Err(why)),
+        }
+        Ok(self.commit(coding, &firm.write(coding..coding + 1), due).await.map(|_| due.elapsed()))
+    }
+
+    async fn revise(&self, due: Instant) -> Latency {
+        let (corpus, turn) = (&self.bench.corpus, self.take_number());
         let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| {
             let revision = self.take_number();
             let document = corpus.revision(revision);
             (document.id.clone(), (revision, Change::Upsert(document)))
         });
         let (revisions, changes) = BTreeMap::from_iter(revisions).into_values().unzip();
-        let write = Write::new(changes);
+        let snapshot = self.commit(turn, &Write::new(changes), due).await?;
+        self.writes.lock().expect("nothing panics with the lock").push(Acknowledged { snapshot, revisions });
+        Ok(due.elapsed())
+    }
+
+    async fn commit(&self, turn: u64, write: &Write, due: Instant) -> Result<Snapshot, String> {
+        let target = &self.bench.target;
         // A silent node may still carry out a write that was given up and sent to another. The time
         // keeps the key apart from that of an earlier run with the same stream.
         let key =
             target.health_check.map(|_| format!("{turn}-{:?}", UNIX_EPOCH.elapsed().unwrap_or_default()));
-        let sent = target.fail_over(turn, |node| node.write(&target.collection, &write, key.as_deref()));
+        let sent = target.fail_over(turn, |node| node.write(&target.collection, write, key.as_deref()));
         let snapshot = within(WRITE_TIMEOUT, due, sent).await?;
         self.acknowledged.fetch_max(snapshot.0, SeqCst);
-        self.writes.lock().expect("nothing panics with the lock").push(Acknowledged { snapshot, revisions });
-        Ok(due.elapsed())
+        Ok(snapshot)
     }
 
     fn as_user(&self, node: &Client, turn: u64) -> Client {

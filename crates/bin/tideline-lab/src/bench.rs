@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tideline_bench::{Bench, GreedyWorkload, Target, check_records, check_writes, load, numbers_in_shard};
+use tideline_bench::{
+    Bench, GreedyWorkload, Target, Workload, age, check_records, check_writes, load, numbers_in_shard,
+};
 use tideline_cli::{Login, server_program, stop_signal};
 use tideline_client::{Client, Protocol};
-use tideline_corpus::{Corpus, Kind, Mix, Settings, Shape};
+use tideline_corpus::{Corpus, Firm, Kind, Mix, Settings, Shape};
 use tideline_launcher::LocalCluster;
 
 #[derive(clap::Args)]
@@ -70,6 +72,15 @@ struct ClusterArguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Corpus")]
 struct CorpusArguments {
+    /// Measure a law firm's day of review instead of ranked searches. Give it a collection of its own
+    #[arg(long, conflicts_with_all = ["by_shard", "greedy", "kinds", "k", "in_one_matter", "record", "check", "check_writes"])]
+    day: bool,
+    /// The firm's number of matters
+    #[arg(long, default_value = "2000", requires = "day")]
+    matters: NonZeroU64,
+    /// After loading, tag this many documents at random, as years of review would have
+    #[arg(long, value_name = "TAGS", default_value_t = 0, requires = "day")]
+    age: u64,
     /// The number of documents
     #[arg(long, default_value = "200000")]
     documents: NonZeroU64,
@@ -132,7 +143,7 @@ struct TrafficArguments {
     /// The percentage of searches that are filtered to one matter
     #[arg(long, default_value_t = Mix::default().in_one_matter_percent)]
     in_one_matter: u32,
-    /// The small writes a second to send beside the searches
+    /// The small writes a second to send beside the searches. In a day, each fetches a document and tags it
     #[arg(long, default_value_t = 20)]
     writes: u32,
     /// Selects the sequence of requests. Give each machine that shares the work a different number
@@ -200,6 +211,10 @@ impl CorpusArguments {
         Arc::new(Corpus::new(Settings { seed, documents: documents.get(), dimensions, words, shape }))
     }
 
+    fn firm(&self) -> Option<Firm> {
+        self.day.then(|| Firm::new(self.corpus(), self.matters.get()))
+    }
+
     async fn load(&self, target: &Target) -> Result<()> {
         let corpus = self.corpus();
         let documents = self.documents.get();
@@ -210,7 +225,10 @@ impl CorpusArguments {
             (count, load(target, 0..count, move |place| corpus.document(numbers[place as usize])).await?)
         } else {
             let numbers = documents * index / slices..documents * (index + 1) / slices;
-            (numbers.end - numbers.start, load(target, numbers, move |number| corpus.document(number)).await?)
+            let firm = self.firm();
+            let document =
+                move |it| firm.as_ref().map_or_else(|| corpus.document(it), |firm| firm.document(it));
+            (numbers.end - numbers.start, load(target, numbers, document).await?)
         };
         let seconds = took.as_secs_f64();
         println!("loaded   {count} documents in {seconds:.1} s: {:.0} a second", count as f64 / seconds);
@@ -222,15 +240,20 @@ async fn measure(
     entry_nodes: Vec<Client>,
     Arguments { cluster, corpus: wanted, traffic }: Arguments,
 ) -> Result<()> {
-    let corpus = wanted.corpus();
+    let (corpus, firm) = (wanted.corpus(), wanted.firm());
     let mut target = Target::new(entry_nodes, &cluster.collection).await?;
     target.health_check = cluster.health_check_ms.map(|ms| Duration::from_millis(ms.get()));
     if !traffic.check_writes.is_empty() {
         return check_writes(&target, &corpus, &traffic.check_writes).await;
     }
     if !wanted.skip_load {
-        target.create(corpus.schema(), cluster.shards, cluster.replicas).await?;
+        let schema = firm.as_ref().map_or_else(|| corpus.schema(), Firm::schema);
+        target.create(schema, cluster.shards, cluster.replicas).await?;
         wanted.load(&target).await?;
+    }
+    if let Some(firm) = firm.clone().filter(|_| wanted.age > 0) {
+        let took = age(&target, firm, wanted.age).await?;
+        println!("tagged   {} times in {:.1} s", wanted.age, took.as_secs_f64());
     }
     if wanted.load_only.is_some() {
         return Ok(());
@@ -244,7 +267,7 @@ async fn measure(
     let bench = Bench {
         target,
         corpus,
-        mix,
+        workload: firm.map_or(Workload::Ranked(mix), Workload::Day),
         rate: traffic.rate,
         step: Duration::try_from_secs_f64(traffic.seconds)?,
         writes_per_second: traffic.writes.into(),
