@@ -35,6 +35,22 @@ async fn bench_accepts_a_corpus_loaded_in_slices_only_once_it_is_whole() {
 }
 
 #[tokio::test]
+async fn a_day_is_right_only_on_all_of_the_firms_documents() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), 1).await.unwrap();
+    let firm = "--day --matters 5 --documents 1000 --dimensions 16 --words 60";
+    let bench = format!("bench --url {} {firm}", cluster.nodes()[0].url);
+    for (load, verdict) in
+        [("0/2", "WRONG ANSWER"), ("1/2 --age 1500", "answers checked against the reference")]
+    {
+        let (succeeded, printed) = run(&format!("{bench} --load-only {load}")).await;
+        assert!(succeeded, "{printed}");
+        let (_, printed) = run(&format!("{bench} --skip-load --rate 10 --seconds 2 --class-ms 0")).await;
+        assert!(printed.contains(verdict), "{printed}");
+    }
+}
+
+#[tokio::test]
 async fn clients_in_a_closed_loop_report_a_rate_and_its_cpu() {
     let corpus = "--documents 500 --dimensions 16 --words 20";
     let (succeeded, printed) = run(&format!("bench --nodes 1 {corpus} --clients 2 --seconds 1")).await;
