@@ -17,10 +17,12 @@ pub(crate) struct MembershipBits {
 
 impl MembershipBits {
     pub fn new(holders: &[u32], documents: &DocSet) -> Self {
+        let first = documents.bounds().start / u64::BITS;
         let set: Vec<u64> =
-            (0..documents.bounds().end.div_ceil(u64::BITS)).map(|it| documents.word(it)).collect();
+            (first..documents.bounds().end.div_ceil(u64::BITS)).map(|it| documents.word(it)).collect();
         let bit = |holder: u32| {
-            set.get((holder / u64::BITS) as usize).map_or(0, |word| word >> (holder % u64::BITS) & 1)
+            let index = (holder / u64::BITS).wrapping_sub(first);
+            set.get(index as usize).map_or(0, |word| word >> (holder % u64::BITS) & 1)
         };
         let mut words = Vec::with_capacity(holders.len() / WORD_BITS + 2);
         let mut before = 0;
