@@ -238,22 +238,45 @@ pub(crate) fn missing_at(
     snapshot: Snapshot,
     scope: Option<&Scope>,
 ) -> Result<Vec<ChangeRef>> {
-    let mut versions = Vec::new();
+    let mut missing = some_missing_at(segments, snapshot, scope, usize::MAX)?;
+    missing.sort_unstable();
+    missing.dedup();
+    Ok(missing)
+}
+
+/// Fails with `snapshot_purged` if [`missing_at`] would find a version. It stops at the first.
+pub(crate) fn require_whole(
+    segments: &[Arc<Segment>],
+    snapshot: Snapshot,
+    scope: Option<&Scope>,
+) -> Result<()> {
+    if some_missing_at(segments, snapshot, scope, 1)?.is_empty() { Ok(()) } else { Err(refusal(snapshot)) }
+}
+
+/// Like [`missing_at`], with repeats and in no order. It may stop once it has `enough`.
+fn some_missing_at(
+    segments: &[Arc<Segment>],
+    snapshot: Snapshot,
+    scope: Option<&Scope>,
+    enough: usize,
+) -> Result<Vec<ChangeRef>> {
+    let counts = |(_, place, ordinal): ChangeRef| {
+        scope.map_or(Ok(true), |scope| may_be_in(&segments[place as usize], ordinal, scope))
+    };
+    let mut missing = Vec::new();
     for (id, _) in purges_in(segments, snapshot, scope)? {
-        versions.extend(version_at(segments, id.as_str(), snapshot)?);
+        let Some(version) = version_at(segments, id.as_str(), snapshot)? else { continue };
+        missing.extend(counts(version)?.then_some(version));
+        if missing.len() >= enough {
+            return Ok(missing);
+        }
     }
     for segment in segments {
         for id in once_unexplained(segments, segment)?.iter().map(DocId::as_str) {
             let Some(version) = version_at(segments, id, snapshot)? else { continue };
-            versions.extend(is_erased(segments, id, version, snapshot)?.then_some(version));
+            missing
+                .extend((is_erased(segments, id, version, snapshot)? && counts(version)?).then_some(version));
         }
-    }
-    versions.sort_unstable();
-    versions.dedup();
-    let Some(scope) = scope else { return Ok(versions) };
-    let mut missing = Vec::new();
-    for version @ (_, place, ordinal) in versions {
-        missing.extend(may_be_in(&segments[place as usize], ordinal, scope)?.then_some(version));
     }
     Ok(missing)
 }

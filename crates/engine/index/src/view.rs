@@ -152,7 +152,10 @@ impl View {
     /// since been purged.
     #[inline]
     pub fn segments(&self) -> Result<&[SegmentView]> {
-        self.0.searchable.get_or_init(|| self.searchable(&[])).as_deref().map_err(Clone::clone)
+        let ViewState { segments, snapshot, scope, searchable, .. } = &*self.0;
+        let whole =
+            || purge::require_whole(segments, *snapshot, scope.as_ref()).and_then(|()| self.searchable(&[]));
+        searchable.get_or_init(whole).as_deref().map_err(Clone::clone)
     }
 
     /// A view of the documents that purges have left of this snapshot, and the number that they
@@ -167,10 +170,7 @@ impl View {
     }
 
     fn searchable(&self, withheld: &[ChangeRef]) -> Result<Vec<SegmentView>> {
-        let ViewState { segments, snapshot, scope, settings, .. } = &*self.0;
-        if purge::missing_at(segments, *snapshot, scope.as_ref())? != withheld {
-            return Err(purge::refusal(*snapshot));
-        }
+        let ViewState { segments, snapshot, settings, .. } = &*self.0;
         let mut views = Vec::new();
         for (place, segment) in (0..).zip(&**segments) {
             let Segment { rows, removals, .. } = &**segment;

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 use tideline_index::{RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
 use tideline_model::{
-    Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Snapshot, Value, Write,
+    AttributeKind, Change, Digest, Document, Edit, Filter, Operation, Patch, Schema, Scope, Snapshot, Value,
+    Write,
 };
 use tideline_runtime::{Disk, MemoryDisk, RealDisk, process_cpu_time};
 
@@ -317,6 +318,33 @@ fn purges_that_remove_nothing_leave_their_ids_on_the_disk() {
     apply(&shard, &Vec::from_iter((0..1000).map(|id| Change::Purge(format!("{id:0200}").into()))));
     shard.checkpoint().unwrap();
     assert!(open(&disk).heap_bytes() < 1000 * 100, "purges of absent ids stay in memory");
+}
+
+/// Looking a purged id up allocates, so the allocations show whether that is done.
+#[test]
+fn an_old_snapshot_of_a_matter_does_not_look_up_the_purges_of_another() {
+    let _turn = TURN.lock();
+    let attributes = [("matter".to_owned(), AttributeKind::Keyword)].into();
+    let schema = Schema { attributes, cluster_by: Some("matter".into()), ..Schema::default() };
+    let shard =
+        ShardStore::open(Arc::new(MemoryDisk::default()), "shard", schema.clone(), Settings::default());
+    let shard = shard.unwrap();
+    let matter = |id: usize| Value::Keyword(if id < 10 { "own" } else { "closed" }.into());
+    let upserts = Vec::from_iter((0..5000).map(|id| upsert(id, [("matter".to_owned(), matter(id))])));
+    let purges = Vec::from_iter((10..5000).map(|id| Change::Purge(id.to_string().into())));
+    shard.apply(Snapshot(1), prepare(&schema, &upserts)).unwrap();
+    shard.apply(Snapshot(2), prepare(&schema, &purges)).unwrap();
+    shard.checkpoint().unwrap();
+    while shard.erased_through() < Snapshot(2) {
+        shard.erase_once().unwrap();
+    }
+    let old =
+        |id| shard.view(Snapshot(1)).within(Some(&Scope { attribute: "matter".into(), value: matter(id) }));
+    assert!(old(10).segments().is_err());
+    assert_eq!(old(10).remains().1, 4990);
+    let region = Region::new(HEAP);
+    assert_eq!(old(0).segments().unwrap().iter().map(|it| it.visible().len()).sum::<u32>(), 10);
+    assert!(region.change().allocations < 500, "{:?}", region.change());
 }
 
 /// Most purges here are idle. The others end a version, follow a plain delete, or follow a purge and a new upsert.
