@@ -36,6 +36,8 @@ pub struct Traffic {
     pub bench: Bench,
     /// The number of the next request. Every request is different, so no cache can help.
     next_number: AtomicU64,
+    /// Writes are numbered apart, so that their timing can't change which searches a stream has.
+    next_write: AtomicU64,
     /// The newest write that this process has seen acknowledged. Every later search must include
     /// it.
     acknowledged: AtomicU64,
@@ -77,11 +79,12 @@ pub struct SearchRecord {
 
 impl Traffic {
     pub fn new(bench: Bench) -> Arc<Self> {
-        let next_number = AtomicU64::new(u64::from(bench.stream) << 40);
+        let [next_number, next_write] = [u64::from(bench.stream) << 40; 2].map(AtomicU64::new);
         let in_flight = Semaphore::new(MAX_SEARCHES_IN_FLIGHT);
         Arc::new(Self {
             bench,
             next_number,
+            next_write,
             acknowledged: AtomicU64::new(0),
             writes: Mutex::default(),
             in_flight,
@@ -187,7 +190,7 @@ impl Traffic {
     pub async fn offer_writes(self: Arc<Self>, start: Instant) -> Result<Vec<Latency>> {
         let mut tasks = JoinSet::new();
         for offset in
-            arrivals(self.bench.writes_per_second, self.bench.step, SeededRng::new(&[self.take_number()]))
+            arrivals(self.bench.writes_per_second, self.bench.step, SeededRng::new(&[self.take_write(), 0]))
         {
             sleep_until(start + offset).await;
             tasks.spawn(self.clone().write(start + offset));
@@ -204,7 +207,7 @@ impl Traffic {
 
     /// Fetches a document and tags it. It fails if the document is wrong.
     async fn review(&self, firm: &Firm, due: Instant) -> Result<Latency> {
-        let (target, coding) = (&self.bench.target, self.take_number());
+        let (target, coding) = (&self.bench.target, self.take_write());
         let number = firm.coded_by(coding);
         let id = Corpus::id(number);
         let fetch = target.fail_over(coding, |node| node.document(&target.collection, &id, None));
@@ -216,9 +219,9 @@ impl Traffic {
     }
 
     async fn revise(&self, due: Instant) -> Latency {
-        let (corpus, turn) = (&self.bench.corpus, self.take_number());
+        let (corpus, turn) = (&self.bench.corpus, self.take_write());
         let revisions = (0..=turn % MAX_DOCUMENTS_PER_WRITE).map(|_| {
-            let revision = self.take_number();
+            let revision = self.take_write();
             let document = corpus.revision(revision);
             (document.id.clone(), (revision, Change::Upsert(document)))
         });
@@ -245,6 +248,10 @@ impl Traffic {
             0 => node.clone(),
             users => node.clone().with_user(format!("user-{}", SeededRng::new(&[turn]).below(users))),
         }
+    }
+
+    fn take_write(&self) -> u64 {
+        self.next_write.fetch_add(1, SeqCst)
     }
 
     fn take_number(&self) -> u64 {
