@@ -63,3 +63,9 @@ A search in a scope at an old snapshot looked up every id purged since, and only
 purges by scope, once, when such a search first needs it. Recording that as a purge is applied would need a new format, or the same work at each start.
 After 100,000 purged documents of another matter, a rerun took 1.13 ms against 0.92 before the purge. The first one still looks them all up.
 Without a scope such a snapshot is refused, now at the first missing version. A rerun of it still finds them all, though once instead of twice.
+
+## The default mix, and a false alarm
+
+It first seemed half as slow again: 2.3 to 2.8 ms a search against 1.4 to 2.0. The profile put the gap in a vector kernel that had not changed.
+Rebuilt without incremental compilation, it took 1.46 to 1.56 ms against 1.47 to 1.63, on 60,000 documents of 64 dimensions.
+The column "after" above is from the incremental build, so its small losses need a second look between release builds.
