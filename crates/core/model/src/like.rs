@@ -15,6 +15,8 @@ const LOOKALIKES: [char; 8] = ['⁇', '⁈', '⁉', '︖', '﹖', '﹡', '＊', 
 pub struct Like {
     /// A `*` or `?` that stands for itself is held as `＊` or `？`, which no folded text has.
     folded: String,
+    /// How many of its first bytes, and of its last, are ASCII characters that stand for themselves.
+    plain_ends: [usize; 2],
 }
 
 impl Like {
@@ -25,7 +27,7 @@ impl Like {
     /// The pattern of a [`Filter::Like`](crate::Filter::Like), in which a character that folds to a
     /// wildcard is one too.
     pub fn new(pattern: &str) -> Self {
-        Self { folded: fold_case(pattern).into_owned() }
+        Self::of_folded(fold_case(pattern).into_owned())
     }
 
     /// A pattern in which only `*` and `?` themselves are wildcards.
@@ -34,7 +36,23 @@ impl Like {
             let (text, wildcard) = piece.split_at(piece.trim_end_matches(['*', '?']).len());
             fold_case(text).replace('*', "＊").replace('?', "？") + wildcard
         };
-        Self { folded: pattern.split_inclusive(['*', '?']).map(fold).collect() }
+        Self::of_folded(pattern.split_inclusive(['*', '?']).map(fold).collect())
+    }
+
+    fn of_folded(folded: String) -> Self {
+        let is_plain = |byte: &u8| byte.is_ascii() && !matches!(byte, b'*' | b'?');
+        let plain_ends =
+            [folded.bytes().take_while(is_plain).count(), folded.bytes().rev().take_while(is_plain).count()];
+        Self { folded, plain_ends }
+    }
+
+    /// Whether a keyword of ASCII begins and ends as the pattern does. Most that don't fit fail this at once.
+    #[inline]
+    fn has_plain_ends(&self, keyword: &[u8]) -> bool {
+        let (pattern, [first, last]) = (self.folded.as_bytes(), self.plain_ends);
+        keyword.len() >= first.max(last)
+            && keyword[..first].eq_ignore_ascii_case(&pattern[..first])
+            && keyword[keyword.len() - last..].eq_ignore_ascii_case(&pattern[pattern.len() - last..])
     }
 
     /// Whether [`Self::new`] and [`Self::as_written`] read the pattern differently.
@@ -51,7 +69,12 @@ impl Like {
     /// Like [`Self::fits`], but it counts its effort and memory, and can pause within a long keyword.
     #[inline]
     pub async fn fits_in_steps(&self, keyword: &str, pace: &mut Pacer) -> Result<bool> {
-        let folding = if keyword.is_ascii() { 0 } else { FOLDING_EFFORT * keyword.len() };
+        let is_ascii = keyword.is_ascii();
+        if is_ascii && !self.has_plain_ends(keyword.as_bytes()) {
+            pace.spend(keyword.len()).await;
+            return Ok(false);
+        }
+        let folding = if is_ascii { 0 } else { FOLDING_EFFORT * keyword.len() };
         let effort = wildcards::most_effort(self.folded.len(), keyword.len()) + folding;
         pace.spend(effort).await;
         if effort < MAX_EFFORT_AT_ONCE {
@@ -121,6 +144,20 @@ mod tests {
         );
         assert!(fits("*＊x＊?", "a＊X*b") && !fits("＊x＊", "axb") && fits("⁉", "!?") && !fits("⁉", "!a"));
         assert!(Like::new("＊x？").fits("aaxb") && Like::without_lookalikes("＊X⁉") == "*X!?");
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn looking_at_the_ends_first_changes_nothing(
+            pattern in "[aBk*?？é]{0,4}",
+            keywords in proptest::collection::vec("[aAbB?é\u{212a}]{0,4}", 50),
+        ) {
+            let like = Like::as_written(&pattern);
+            for keyword in keywords {
+                let fits = crate::run_steps(like.fits_in_steps(&keyword, &mut Pacer::default()), &|| false);
+                proptest::prop_assert_eq!(fits, Ok(like.fits(&keyword)), "{}", keyword);
+            }
+        }
     }
 
     #[test]
