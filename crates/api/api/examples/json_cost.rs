@@ -26,7 +26,13 @@ fn main() {
         id: format!("DOC-{rank:09}").into(),
     };
     let hits = (0..HITS)
-        .map(|rank| Hit { key: key(rank), document: None, highlights: Vec::new(), passage: None })
+        .map(|rank| Hit {
+            key: key(rank),
+            document: None,
+            highlights: Vec::new(),
+            anchor: None,
+            passage: None,
+        })
         .collect();
     let answer = Answer { hits, ..Answer::default() };
     let write = || {

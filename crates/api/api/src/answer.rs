@@ -94,8 +94,8 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
-    fn new(text: &str, highlights: &[Range<usize>]) -> Self {
-        let Range { start, end } = excerpt(text, highlights);
+    fn new(text: &str, highlights: &[Range<usize>], anchor: Option<usize>) -> Self {
+        let Range { start, end } = excerpt(text, highlights, anchor);
         let shown = highlights.iter().filter(|it| start < it.end && it.start < end);
         let cuts = shown.flat_map(|it| [it.start.max(start), it.end.min(end)]).chain([end]);
         let parts = cuts.scan(start, |from, to| Some(text[std::mem::replace(from, to)..to].to_owned()));
@@ -295,7 +295,7 @@ impl HitBody {
     pub fn new(hit: Hit, include: Include, form: &HitForm) -> Self {
         let Document { text, vector, passages, attributes, .. } =
             hit.document.map(|it| *it).unwrap_or_default();
-        let excerpt = form.excerpt.then(|| Excerpt::new(&text, &hit.highlights));
+        let excerpt = form.excerpt.then(|| Excerpt::new(&text, &hit.highlights, hit.anchor));
         let encoded = if form.packs_vectors { Vector::Packed } else { Vector::Numbers };
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
             start: span.start,
@@ -334,6 +334,7 @@ impl From<HitBody> for Hit {
             key: RankKey { score: score_bits.0, id },
             document: document.map(Box::new),
             highlights,
+            anchor: None,
             passage: passage.map(|best| Box::new(best.into())),
         }
     }
@@ -351,6 +352,7 @@ mod tests {
             key: RankKey { score: Score::new(score), id: id.into() },
             document: None,
             highlights: Vec::new(),
+            anchor: None,
             passage: None,
         });
         for include in [Include::default(), Include { text: true, attributes: true, ..Include::default() }] {

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Number, Value};
 use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap, Vector};
-use tideline_model::{Document, Hit, HitForm, Include, RankKey, Search, TokenRule, highlights};
+use tideline_model::{Document, Highlighter, Hit, HitForm, Include, Marks, RankKey, Search, TokenRule};
 
 /// A receipt, and the hits that were saved with it.
 pub struct SavedAnswer {
@@ -118,18 +118,27 @@ pub(crate) fn check_content(
     search: &Search,
     rule: TokenRule,
 ) -> Result<()> {
-    let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: true };
-    let highlights = match saved.highlights.is_some() || saved.excerpt.is_some() {
-        true => highlights(&document.text, search, rule, &|| false)?,
-        false => Vec::new(),
+    let check = |wants_anchors| {
+        let marks = match saved.highlights.is_some() || saved.excerpt.is_some() {
+            true => Highlighter::new(search, rule, wants_anchors).marks(&document.text, &|| false)?,
+            false => Marks::default(),
+        };
+        check_marked_content(saved, document, search, marks)
     };
+    // Up to 0.8.0 an excerpt was chosen by its highlights alone.
+    check(saved.excerpt.is_some()).or_else(|error| check(false).map_err(|_| error))
+}
+
+fn check_marked_content(saved: &HitBody, document: &Document, search: &Search, marks: Marks) -> Result<()> {
+    let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: true };
+    let Marks { highlights, anchor } = marks;
     let passage = search.query.vector().and_then(|query| document.best_passage(query)).map(Box::new);
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
     let mut vectors = saved.vector.iter().chain(saved.passages.iter().flatten().map(|it| &it.vector));
     let packs_vectors = vectors.any(|it| matches!(it, Vector::Packed(_)));
     let form = HitForm { excerpt: saved.excerpt.is_some(), packs_vectors, ..search.form.clone() };
     let truth = HitBody::new(
-        Hit { key, document: Some(document.clone().into()), highlights, passage },
+        Hit { key, document: Some(document.clone().into()), highlights, anchor, passage },
         include,
         &form,
     );

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::Deserialize;
 use tideline_index::View;
 use tideline_model::{
-    DocId, Document, Error, ErrorCode, Hit, Include, Pacer, RankKey, Result, Search, ShardId, Snapshot,
-    TokenRule, highlights_in_steps,
+    DocId, Document, Error, ErrorCode, Highlighter, Hit, Include, Marks, Pacer, RankKey, Result, Search,
+    ShardId, Snapshot, TokenRule,
 };
 use tideline_protocol::Task;
 use tideline_scheduler::{Phase, timed};
@@ -100,10 +100,12 @@ async fn highlighted(
     mut reservation: Reservation,
     mut pace: Pacer,
 ) -> Result<Vec<Hit>> {
+    let highlighter = Highlighter::new(&search, rule, search.form.excerpt);
+    pace.spend(highlighter.effort()).await;
     for hit in &mut hits {
-        let marked = highlights_in_steps(text_of(hit), &search, rule, &mut pace).await?;
-        reservation.grow(HIGHLIGHT_BYTES * marked.len())?;
-        hit.highlights = marked;
+        let Marks { highlights, anchor } = highlighter.marks_in_steps(text_of(hit), &mut pace).await?;
+        reservation.grow(HIGHLIGHT_BYTES * highlights.len())?;
+        (hit.highlights, hit.anchor) = (highlights, anchor);
     }
     Ok(hits)
 }
@@ -134,7 +136,7 @@ impl Coordinator<'_> {
 
     /// The winners, with what the search includes, apart from passages.
     pub async fn hits(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {
-        let hit = |key, document| Hit { key, document, highlights: Vec::new(), passage: None };
+        let hit = |key, document| Hit { key, document, highlights: Vec::new(), anchor: None, passage: None };
         let highlights = search.include.highlights || search.form.excerpt;
         let include = Include { highlights, passage: false, ..search.include };
         if include == Include::default() {

@@ -5,22 +5,21 @@ use std::ops::Range;
 
 use crate::gist::body_start;
 
-const EXCERPT_BYTES: usize = 300;
+pub(crate) const EXCERPT_BYTES: usize = 300;
 /// How much is shown before the first highlight.
 const LEAD_BYTES: usize = 44;
+/// So much is shown from the anchor on, wherever the words around it end.
+pub(crate) const ALWAYS_SHOWN_BYTES: usize = EXCERPT_BYTES - 2 * LEAD_BYTES - 2 * char::MAX.len_utf8();
 /// The excerpt is chosen among the highlights that end this near to the start of the body's first one. The rest of
 /// a long text then needn't be analyzed.
 pub(crate) const REACH_BYTES: usize = 16 << 10;
 
-/// The part of the text to show, given its highlights. Of the stretches within reach, it is the first in which the
-/// distinct highlights are longest together. A message's headers are passed over, since a list has columns for them.
-pub fn excerpt(text: &str, highlights: &[Range<usize>]) -> Range<usize> {
+/// The part of the text to show, from just before the `anchor` of its [`Marks`](crate::Marks), or else from the best of
+/// its highlights. A message's headers are passed over, since a list has columns for them.
+pub fn excerpt(text: &str, highlights: &[Range<usize>], anchor: Option<usize>) -> Range<usize> {
     let body = body_start(text);
     let in_body = &highlights[highlights.partition_point(|it| it.start < body)..];
-    let reach = in_body.first().map_or(0, |first| first.start + REACH_BYTES);
-    let near = &in_body[..in_body.partition_point(|it| it.end <= reach)];
-    let best = (0..near.len()).min_by_key(|&first| Reverse(weight(text, &near[first..])));
-    let anchor = best.map_or(body, |first| near[first].start);
+    let anchor = anchor.or_else(|| best_anchor(text, in_body)).unwrap_or(body);
     let start = match text.ceil_char_boundary(anchor.saturating_sub(LEAD_BYTES)) {
         start if start <= body => body,
         start => text[start..anchor].split_once(char::is_whitespace).map_or(start, |it| anchor - it.1.len()),
@@ -32,6 +31,13 @@ pub fn excerpt(text: &str, highlights: &[Range<usize>]) -> Range<usize> {
             start..text[tail..end].rfind(char::is_whitespace).map_or(end, |blank| tail + blank)
         }
     }
+}
+
+/// Of the stretches within reach, the start of the first in which the distinct highlights are longest together.
+pub(crate) fn best_anchor(text: &str, highlights: &[Range<usize>]) -> Option<usize> {
+    let reach = highlights.first()?.start + REACH_BYTES;
+    let near = &highlights[..highlights.partition_point(|it| it.end <= reach)];
+    (0..near.len()).min_by_key(|&first| Reverse(weight(text, &near[first..]))).map(|first| near[first].start)
 }
 
 /// The bytes of the distinct highlights that begin within a line of the first of them. Short words are the
@@ -54,7 +60,7 @@ mod tests {
     fn shown<'a>(text: &'a str, words: &str, stops_early: bool) -> &'a str {
         let mut search = Search::top(1, Ranking::Text(TextQuery::new(words)));
         search.form.excerpt = stops_early;
-        &text[excerpt(text, &highlights(text, &search, TokenRule::V1, &|| false).unwrap())]
+        &text[excerpt(text, &highlights(text, &search, TokenRule::V1, &|| false).unwrap(), None)]
     }
 
     #[test]

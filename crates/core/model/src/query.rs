@@ -260,6 +260,8 @@ pub struct Hit {
     pub document: Option<Box<Document>>,
     /// The byte ranges of the text that matched, ascending and disjoint.
     pub highlights: Vec<Range<usize>>,
+    /// The [anchor](crate::Marks::anchor) of its excerpt.
+    pub anchor: Option<usize>,
     /// Present if the search included it, and the document has passages.
     pub passage: Option<Box<BestPassage>>,
 }

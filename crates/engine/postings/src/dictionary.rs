@@ -17,8 +17,9 @@ use std::sync::OnceLock;
 
 use bytes::{Buf, Bytes};
 use foldhash::quality::RandomState;
+use memchr::memmem::Finder;
 use tideline_kernels::{LINE_BYTES, prefetch};
-use tideline_model::{Error, Result};
+use tideline_model::{Error, Result, partition_point};
 
 use crate::packing::{put_varint, take, take_varint};
 use crate::term_table::TermHashTable;
@@ -161,6 +162,64 @@ impl Dictionary {
         Records { bytes: &self.records, list: 0, positions: 0 }
     }
 
+    /// The terms' places in their order. The last few may have no term.
+    pub fn places(&self) -> Range<u32> {
+        0..(self.heads.len() / HEAD_BYTES * TERMS_PER_SAMPLE) as u32
+    }
+
+    /// Places that begin at a sample, and include those of all terms with this prefix.
+    pub fn places_around(&self, prefix: &[u8]) -> Range<u32> {
+        let heads = self.heads.as_chunks().0;
+        let least = term_key(prefix).0;
+        let most = least | u64::MAX.unbounded_shr(8 * prefix.len().min(HEAD_BYTES) as u32);
+        let first = heads.partition_point(|&head| u64::from_be_bytes(head) < least).saturating_sub(1);
+        let end = heads.partition_point(|&head| u64::from_be_bytes(head) <= most);
+        (first * TERMS_PER_SAMPLE) as u32..(end * TERMS_PER_SAMPLE) as u32
+    }
+
+    pub fn reader(&self) -> PlaceReader<'_> {
+        PlaceReader { dictionary: self, records: self.all(), next: 0 }
+    }
+
+    /// Prefetches what a [`PlaceReader`] needs for these places.
+    pub fn prefetch_places(&self, places: &[u32]) {
+        let samples = places.iter().map(|&it| &self.offsets.as_chunks().0[it as usize / TERMS_PER_SAMPLE]);
+        samples.clone().for_each(prefetch);
+        for sample in samples {
+            self.records_at(sample)
+                .bytes
+                .iter()
+                .step_by(LINE_BYTES)
+                .take(PREFETCHED_LINES)
+                .for_each(prefetch);
+        }
+    }
+
+    /// Visits those of `places` whose terms contain the finder's bytes. The range must begin and end
+    /// at samples. Returns how many bytes were searched.
+    pub fn find_bytes(&self, places: Range<u32>, finder: &Finder, mut visit: impl FnMut(u32)) -> usize {
+        let samples = self.offsets.as_chunks().0;
+        let start_of = |sample: usize| {
+            self.records.len() - samples.get(sample).map_or(0, |it| self.records_at(it).bytes.len())
+        };
+        let [mut sample, end] = [places.start, places.end].map(|it| it as usize / TERMS_PER_SAMPLE);
+        let (bytes, first_byte) = (&self.records[..start_of(end)], start_of(sample));
+        while sample < end
+            && let Some(found) = finder.find(&bytes[start_of(sample)..])
+        {
+            let found = start_of(sample) + found;
+            sample = partition_point(sample + 1..end, |next| start_of(next) <= found) - 1;
+            let records = self.records_at(&samples[sample]).take(TERMS_PER_SAMPLE);
+            for ((term, _), place) in records.zip(sample * TERMS_PER_SAMPLE..) {
+                if finder.find(term).is_some() {
+                    visit(place as u32);
+                }
+            }
+            sample += 1;
+        }
+        bytes.len() - first_byte
+    }
+
     /// The records from the last sample whose term is less than `term` to the end of the
     /// dictionary.
     fn records_before(&self, term: &[u8]) -> Records<'_> {
@@ -217,11 +276,50 @@ impl LookUp<'_> {
     }
 }
 
+/// Reads the records at some ascending places.
+pub struct PlaceReader<'a> {
+    dictionary: &'a Dictionary,
+    records: Records<'a>,
+    next: usize,
+}
+
+impl<'a> PlaceReader<'a> {
+    #[inline]
+    pub fn advance_to(&mut self, place: u32) -> Option<(&'a [u8], TermEntry)> {
+        let (place, sample) = (place as usize, place as usize / TERMS_PER_SAMPLE);
+        if self.next < sample * TERMS_PER_SAMPLE {
+            self.records = self.dictionary.records_at(&self.dictionary.offsets.as_chunks().0[sample]);
+            self.next = sample * TERMS_PER_SAMPLE;
+        }
+        self.records.skip_records(place - std::mem::replace(&mut self.next, place + 1));
+        self.records.next()
+    }
+}
+
 /// Reads the dictionary's records one after another.
 pub struct Records<'a> {
     bytes: &'a [u8],
     list: usize,
     positions: usize,
+}
+
+impl Records<'_> {
+    /// All numbers in a rare term's record have one byte, so it is passed over without a loop.
+    #[inline]
+    fn skip_records(&mut self, count: usize) {
+        for _ in 0..count {
+            if let [size @ ..0x80, rest @ ..] = self.bytes
+                && let Some([..0x80, list @ ..0x80, positions @ ..0x80, rest @ ..]) =
+                    rest.get(usize::from(*size)..)
+            {
+                self.bytes = rest;
+                self.list += usize::from(*list);
+                self.positions += usize::from(*positions);
+            } else {
+                self.next();
+            }
+        }
+    }
 }
 
 impl<'a> Iterator for Records<'a> {

@@ -35,6 +35,7 @@ mod term_table;
 mod tests;
 mod union;
 mod weight;
+mod zones;
 
 pub use build::{add_attribute, build};
 pub use candidates::Scored;

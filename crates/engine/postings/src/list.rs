@@ -202,7 +202,7 @@ impl<'a> List<'a> {
     /// Decodes a block's ordinals, and returns the bytes that follow them, which begin with its
     /// frequencies.
     #[inline]
-    fn unpack_ordinals(&self, block: usize, ordinals: &mut [u32]) -> &[u8] {
+    pub fn unpack_ordinals(&self, block: usize, ordinals: &mut [u32]) -> &[u8] {
         let mut bytes = self.packed_ordinals(block);
         let previous = block.checked_sub(1).map(|before| self.last_ordinal(before));
         packing::take_ascending(self.isa, &mut bytes, previous, ordinals);

@@ -34,6 +34,7 @@ use crate::list::{DecodedBlock, List, UnpackedPostings};
 use crate::list_writer::ListWriter;
 use crate::packing;
 use crate::pages::{PageBuffer, Pages};
+use crate::zones::LazyZones;
 
 const MAGIC: &[u8] = b"TLP2";
 const SPARSE_MAGIC: &[u8] = b"TLS2";
@@ -213,6 +214,7 @@ pub struct Postings {
     resident: Vec<u8>,
     resident_starts: HashMap<usize, usize>,
     pub(crate) common: CommonTerms,
+    pub(crate) zones: LazyZones,
     /// The indexes of the `text` attributes, by ascending name. They have no attributes of their own.
     pub(crate) attributes: Vec<(String, Postings)>,
 }
@@ -256,12 +258,13 @@ impl Postings {
         Ok(self)
     }
 
-    /// The memory that [`Self::open_section`] copied to the heap, plus the bitsets that searches
+    /// The memory that [`Self::open_section`] copied to the heap, plus the bitsets and zones that searches
     /// have cached since.
     pub fn copied_bytes(&self) -> usize {
         let attributes: usize = self.attributes.iter().map(|(_, attribute)| attribute.copied_bytes()).sum();
         let dictionary = self.lists.start - self.stored_lengths.end;
-        self.lengths.heap_bytes() + dictionary + self.resident.len() + self.common.bytes() + attributes
+        let cached = self.common.bytes() + self.zones.heap_bytes();
+        self.lengths.heap_bytes() + dictionary + self.resident.len() + cached + attributes
     }
 
     /// How many of the index's bytes are the lengths of attributes. A merge holds those of only one
@@ -338,6 +341,7 @@ impl Postings {
             resident: Vec::new(),
             resident_starts: HashMap::default(),
             common: CommonTerms::default(),
+            zones: LazyZones::default(),
             attributes: Vec::new(),
         })
     }

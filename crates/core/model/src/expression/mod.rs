@@ -11,6 +11,7 @@ mod dtsearch;
 mod lexer;
 mod parser;
 mod pattern;
+mod sieve;
 mod spelling;
 mod syntax1;
 mod words;
@@ -25,6 +26,7 @@ use crate::{AttributeKind, Error, Result, Schema, TokenRule};
 
 pub use lexer::looks_like_expression;
 pub use pattern::{Pattern, TokenTest};
+pub use sieve::{Sieve, Signature};
 
 /// A Boolean search of the text, with its words already analyzed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

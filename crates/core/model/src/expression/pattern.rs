@@ -6,6 +6,7 @@ use std::borrow::Cow;
 use frostem::{Algorithm, Stemmer};
 use serde::{Deserialize, Serialize};
 
+use super::Sieve;
 use crate::wildcards::{self, MAX_EFFORT_AT_ONCE};
 use crate::{Pacer, analyzer};
 
@@ -68,7 +69,11 @@ impl Pattern {
     }
 }
 
-impl TokenTest<'_> {
+impl<'a> TokenTest<'a> {
+    pub(crate) fn of_term(term: &'a str) -> Self {
+        Self(Test::Term(term))
+    }
+
     /// A prefix that every fitting token has, so that only this part of a dictionary needs to be
     /// read.
     pub fn prefix(&self) -> &str {
@@ -76,6 +81,26 @@ impl TokenTest<'_> {
             Test::Term(prefix) | Test::Fuzzy { prefix, .. } => prefix,
             Test::Wildcard(wildcard) => wildcard.split(WILDCARDS).next().unwrap_or_default(),
             Test::Stem(stem) => unchanged_by_stemming(stem),
+        }
+    }
+
+    /// The longest text that every fitting token is known to contain.
+    pub fn literal(&self) -> &str {
+        match &self.0 {
+            Test::Wildcard(wildcard) => {
+                wildcard.split(WILDCARDS).max_by_key(|part| part.len()).unwrap_or_default()
+            }
+            _ => self.prefix(),
+        }
+    }
+
+    /// A much quicker test, which every fitting token passes.
+    pub fn sieve(&self) -> Sieve {
+        match &self.0 {
+            Test::Term(term) => Sieve::of_word(term, 0),
+            Test::Wildcard(wildcard) => Sieve::of_wildcard(wildcard),
+            Test::Stem(_) => Sieve::default(),
+            Test::Fuzzy { word, edits, .. } => Sieve::of_word(word, *edits),
         }
     }
 

@@ -17,6 +17,7 @@ const MAX_LISTED_TERMS: usize = 1 << 16;
 /// Looks up the words of an expression in one segment's dictionary.
 pub struct Compiler<'a> {
     postings: &'a Postings,
+    within: &'a DocSet,
     pace: &'a mut Pacer,
     field: Field,
     /// Whether the current attribute has no tokens in this segment, so that no word can occur in
@@ -26,8 +27,8 @@ pub struct Compiler<'a> {
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(postings: &'a Postings, pace: &'a mut Pacer) -> Self {
-        Self { postings, pace, field: None, is_field_empty: false, room_for_terms: MAX_LISTED_TERMS }
+    pub fn new(postings: &'a Postings, within: &'a DocSet, pace: &'a mut Pacer) -> Self {
+        Self { postings, within, pace, field: None, is_field_empty: false, room_for_terms: MAX_LISTED_TERMS }
     }
 
     /// The memory of the terms that the compiled words remember.
@@ -53,7 +54,7 @@ impl<'a> Compiler<'a> {
 
     async fn expression(&mut self, expression: &Match) -> Result<Node> {
         if let Some(patterns) = as_one_word(expression) {
-            return Ok(Node::Holds(self.field, self.word(patterns).await));
+            return Ok(Node::Holds(self.field, self.word(patterns).await?));
         }
         match expression {
             Match::And(parts) => self.expressions(parts).await.map(all_of),
@@ -101,10 +102,10 @@ impl<'a> Compiler<'a> {
 
     async fn side(&mut self, side: &Match) -> Result<Side> {
         if let Some(patterns) = as_one_word(side) {
-            return Ok(Side::Phrase(Phrase { words: vec![(Some(self.word(patterns).await), 0)] }));
+            return Ok(Side::Phrase(Phrase { words: vec![(Some(self.word(patterns).await?), 0)] }));
         }
         match side {
-            Match::Phrase(patterns) if !patterns.is_empty() => Ok(Side::Phrase(self.phrase(patterns).await)),
+            Match::Phrase(patterns) if !patterns.is_empty() => Ok(Side::Phrase(self.phrase(patterns).await?)),
             Match::Near { left, right, distance } | Match::Before { left, right, distance } => {
                 let left = Box::new(Box::pin(self.side(left)).await?);
                 let right = Box::new(Box::pin(self.side(right)).await?);
@@ -122,22 +123,23 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    async fn phrase(&mut self, patterns: &[Pattern]) -> Phrase {
+    async fn phrase(&mut self, patterns: &[Pattern]) -> Result<Phrase> {
         let mut words = Vec::with_capacity(patterns.len());
         for (following, pattern) in patterns.iter().rev().enumerate() {
-            let word = if *pattern == Pattern::Any { None } else { Some(self.word(vec![pattern]).await) };
+            let word = if *pattern == Pattern::Any { None } else { Some(self.word(vec![pattern]).await?) };
             words.push((word, following));
         }
         words.sort_by_key(|(word, _)| word.as_ref().map_or(usize::MAX, |word| word.postings()));
-        Phrase { words }
+        Ok(Phrase { words })
     }
 
-    async fn word(&mut self, patterns: Vec<&Pattern>) -> Arc<Word> {
+    async fn word(&mut self, patterns: Vec<&Pattern>) -> Result<Arc<Word>> {
         let mut word = Word::default();
         for pattern in patterns.into_iter().filter(|_| !self.is_field_empty) {
-            word.add(self.postings.field(self.field), pattern, &mut self.room_for_terms, self.pace).await;
+            let postings = self.postings.field(self.field);
+            word.add(postings, pattern, self.within, &mut self.room_for_terms, self.pace).await?;
         }
-        Arc::new(word)
+        Ok(Arc::new(word))
     }
 
     /// A condition that every document in which the side occurs must meet, and that can be checked

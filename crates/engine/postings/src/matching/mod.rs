@@ -10,6 +10,7 @@
 
 mod batch;
 mod compile;
+mod fitting;
 mod places;
 mod plain_phrase;
 mod proximity;
@@ -77,14 +78,26 @@ struct Phrase {
 }
 
 impl Matcher {
-    /// `held` is the memory that has been reserved for the condition's sets.
+    /// A matcher for all of the segment's documents. [`Self::within`] is quicker for a few.
     pub async fn new(
         postings: &Postings,
         condition: Condition<'_>,
+        held: Held,
+        pace: &mut Pacer,
+    ) -> Result<Self> {
+        Self::within(postings, condition, &DocSet::range(0..postings.documents()), held, pace).await
+    }
+
+    /// A matcher that may be asked only about members of `within`. `held` is the memory that has been reserved for the
+    /// condition's sets.
+    pub async fn within(
+        postings: &Postings,
+        condition: Condition<'_>,
+        within: &DocSet,
         mut held: Held,
         pace: &mut Pacer,
     ) -> Result<Self> {
-        let mut compiler = Compiler::new(postings, pace);
+        let mut compiler = Compiler::new(postings, within, pace);
         let root = compiler.condition(condition).await?;
         held.add(compiler.listed_bytes())?;
         Ok(Self { root, _held: held })
@@ -124,7 +137,8 @@ impl Postings {
     ) -> Result<DocSet> {
         let work = async {
             let pace = &mut Pacer::default();
-            let matcher = Matcher::new(self, Condition::Match(expression), Held::default(), pace).await?;
+            let matcher =
+                Matcher::within(self, Condition::Match(expression), within, Held::default(), pace).await?;
             matcher.matching(self, within.clone(), pace).await
         };
         run_steps(work, is_cancelled)

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use tideline_model::{Held, Pattern, Result};
 
+use super::fitting::for_each_fitting;
 use crate::dictionary::TermEntry;
 use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Pacer, Postings};
 
-/// The efforts of testing a term against a pattern and of opening a term's list, in the units of
-/// [`Pacer::spend`].
-const TEST_EFFORT: usize = 60;
+/// The effort of opening a term's list, in the units of [`Pacer::spend`].
 pub const LIST_EFFORT: usize = 150;
 /// What a counted token takes in a map, beside its bytes.
 const COUNTED_TOKEN_BYTES: usize = 80;
@@ -20,22 +19,30 @@ const COUNTED_TOKEN_BYTES: usize = 80;
 #[derive(Default)]
 pub struct Word {
     listed: Vec<TermEntry>,
-    /// Patterns with too many terms to remember. Their terms are looked up again each time.
-    unlisted: Vec<Pattern>,
+    /// Patterns with too many terms to remember. Their terms are looked up again each time, for these documents.
+    unlisted: Vec<(Pattern, DocSet)>,
     terms: usize,
     postings: usize,
 }
 
 impl Word {
-    /// Adds the terms that fit the pattern. If there are at most `room` of them they are
-    /// remembered, and `room` is reduced accordingly.
-    pub async fn add(&mut self, postings: &Postings, pattern: &Pattern, room: &mut usize, pace: &mut Pacer) {
+    /// Adds the terms that fit the pattern, or at least those that a member of `within` holds. If there are at most
+    /// `room` of them they are remembered, and `room` is reduced accordingly.
+    pub async fn add(
+        &mut self,
+        postings: &Postings,
+        pattern: &Pattern,
+        within: &DocSet,
+        room: &mut usize,
+        pace: &mut Pacer,
+    ) -> Result<()> {
         if let Pattern::Term(term) = pattern {
             if let Some(entry) = postings.dictionary.get(term) {
                 self.count(&entry);
                 self.listed.push(entry);
             }
-            return pace.spend(LIST_EFFORT).await;
+            pace.spend(LIST_EFFORT).await;
+            return Ok(());
         }
         let listed_before = self.listed.len();
         let terms_before = self.terms;
@@ -46,15 +53,16 @@ impl Word {
             }
             Ok(0)
         };
-        for_each_fitting(postings, pattern, pace, &mut add).await.expect("adding cannot fail");
+        for_each_fitting(postings, pattern, within, pace, &mut add).await?;
         match room.checked_sub(self.terms - terms_before) {
             Some(rest) => *room = rest,
             None => {
                 self.listed.truncate(listed_before);
                 self.listed.shrink_to_fit();
-                self.unlisted.push(pattern.clone());
+                self.unlisted.push((pattern.clone(), within.clone()));
             }
         }
+        Ok(())
     }
 
     fn count(&mut self, entry: &TermEntry) {
@@ -88,8 +96,8 @@ impl Word {
             let effort = visit(entry)?;
             pace.spend(effort).await;
         }
-        for pattern in &self.unlisted {
-            for_each_fitting(postings, pattern, pace, |_, entry| visit(&entry)).await?;
+        for (pattern, within) in &self.unlisted {
+            for_each_fitting(postings, pattern, within, pace, |_, entry| visit(&entry)).await?;
         }
         Ok(())
     }
@@ -112,26 +120,6 @@ impl Word {
         self.for_each_term(postings, pace, mark).await?;
         Ok(builder.into_subset_of(within))
     }
-}
-
-/// Calls `visit` for each term that fits the pattern, in ascending order. `visit` returns the
-/// effort that it took.
-async fn for_each_fitting(
-    postings: &Postings,
-    pattern: &Pattern,
-    pace: &mut Pacer,
-    mut visit: impl FnMut(&str, TermEntry) -> Result<usize>,
-) -> Result<()> {
-    let test = pattern.token_test();
-    for (term, entry) in postings.dictionary.starting_with(test.prefix().as_bytes()) {
-        let effort = match std::str::from_utf8(term) {
-            Ok(term) if test.matches_in_steps(term, pace).await => visit(term, entry)?,
-            _ => 0,
-        };
-        pace.spend(TEST_EFFORT + term.len() + effort).await;
-    }
-    pace.spend(LIST_EFFORT).await;
-    Ok(())
 }
 
 impl Postings {
@@ -161,6 +149,6 @@ impl Postings {
             }
             Ok(2 * LIST_EFFORT + entry.postings)
         };
-        for_each_fitting(postings, pattern, pace, count).await
+        for_each_fitting(postings, pattern, within, pace, count).await
     }
 }

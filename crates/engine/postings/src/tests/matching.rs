@@ -171,7 +171,8 @@ let mut expected = BTreeMap::new();
 fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some: &DocSet) -> DocSet {
     let work = async {
         let pace = &mut Pacer::default();
-        let matcher = Matcher::new(postings, Condition::Match(expression), Default::default(), pace).await?;
+        let matcher =
+            Matcher::within(postings, Condition::Match(expression), within, Default::default(), pace).await?;
         let candidates = matcher.candidates(postings, within.clone(), pace).await?;
         matcher.confirm(postings, candidates.and(some), pace).await
     };

@@ -5,6 +5,7 @@ mod doc_set;
 mod format;
 mod long_texts;
 mod matching;
+mod patterns;
 mod ranking;
 
 use std::ops::Range;

@@ -1,0 +1,238 @@
+//! Finds the parts of a hit's text that made it match, so that a client can highlight them.
+
+mod focus;
+mod phrases;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use self::focus::Focus;
+use self::phrases::{Phrase, Phrases};
+use crate::excerpt::REACH_BYTES;
+use crate::gist::body_start;
+use crate::{Held, Pacer, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
+
+/// A text is analyzed in pieces of about this size.
+const PIECE_BYTES: usize = 4 << 10;
+/// Efforts, in the units of [`Pacer::spend`]: of analyzing a byte, of preparing a word of the
+/// filter, of handling a token, and of beginning to test a token against a word.
+const BYTE_EFFORT: usize = 5;
+const WORD_EFFORT: usize = 100;
+const TOKEN_EFFORT: usize = 50;
+const TEST_EFFORT: usize = 10;
+
+/// The tokens of one piece of a text. They share one buffer, since most are dropped at once.
+#[derive(Default)]
+struct Tokens {
+    joined: String,
+    /// Where each token lies in `joined`, and the bytes of the text that it came from.
+    places: Vec<[Range<usize>; 2]>,
+}
+
+/// The byte ranges of `text` to highlight, ascending and disjoint. The search must have been
+/// validated for a collection with this `rule`.
+///
+/// They cover each term of the query, and each word or phrase that a `match` filter asks for and
+/// doesn't negate. The sides of a `W/n` are highlighted wherever they occur, whether or not they
+/// are near each other. A search of an attribute highlights nothing in the text.
+///
+/// If the search wants them only for an excerpt, those beyond its reach may be left out.
+pub fn highlights(
+    text: &str,
+    search: &Search,
+    rule: TokenRule,
+    is_cancelled: &impl Fn() -> bool,
+) -> Result<Vec<Range<usize>>> {
+    run_steps(highlights_in_steps(text, search, rule, &mut Pacer::default()), is_cancelled)
+}
+
+/// Like [`highlights`], for a caller that does its own pausing and cancelling.
+pub async fn highlights_in_steps(
+    text: &str,
+    search: &Search,
+    rule: TokenRule,
+    pace: &mut Pacer,
+) -> Result<Vec<Range<usize>>> {
+    let highlighter = Highlighter::new(search, rule, false);
+    pace.spend(highlighter.effort()).await;
+    Ok(highlighter.marks_in_steps(text, pace).await?.highlights)
+}
+
+/// What a search has found in one text.
+#[derive(Debug, Default)]
+pub struct Marks {
+    pub highlights: Vec<Range<usize>>,
+    /// The byte that the excerpt must show, if the highlights alone would mislead it. See [`excerpt`](crate::excerpt).
+    pub anchor: Option<usize>,
+}
+
+/// A search that is prepared for finding the [`highlights`] of many texts.
+pub struct Highlighter<'a> {
+    phrases: Phrases<'a>,
+    longest_phrase: usize,
+    rule: TokenRule,
+    wants_anchors: bool,
+    is_only_for_excerpts: bool,
+}
+
+impl<'a> Highlighter<'a> {
+    pub fn new(search: &'a Search, rule: TokenRule, wants_anchors: bool) -> Self {
+        let phrases = Phrases::of(search);
+        Self {
+            longest_phrase: phrases.all.iter().map(|phrase| phrase.words.len()).max().unwrap_or(0),
+            wants_anchors: wants_anchors && !phrases.proximities.is_empty(),
+            is_only_for_excerpts: search.form.excerpt && !search.include.highlights,
+            phrases,
+            rule,
+        }
+    }
+
+    /// The effort that [`Self::new`] took, in the units of [`Pacer::spend`].
+    pub fn effort(&self) -> usize {
+        WORD_EFFORT * self.phrases.all.iter().map(|it| it.words.len() + it.links.len()).sum::<usize>()
+    }
+
+    pub fn marks(&self, text: &str, is_cancelled: &impl Fn() -> bool) -> Result<Marks> {
+        run_steps(self.marks_in_steps(text, &mut Pacer::default()), is_cancelled)
+    }
+
+    /// A text may have tens of millions of tokens, so only those of one piece are kept, and as many more as the
+    /// longest phrase has.
+    pub async fn marks_in_steps(&self, text: &str, pace: &mut Pacer) -> Result<Marks> {
+        if self.phrases.all.is_empty() {
+            return Ok(Marks::default());
+        }
+        let body = if self.is_only_for_excerpts || self.wants_anchors { body_start(text) } else { 0 };
+        let focus_bytes = if self.wants_anchors { self.phrases.proximities.bytes() } else { 0 };
+        let _held_for_focus = pace.room.hold(focus_bytes)?;
+        pace.spend(focus_bytes / 16).await;
+        let mut pass = Pass {
+            recent: RecentTokens::new(self.longest_phrase),
+            marked: Vec::new(),
+            held: pace.room.held(),
+            focus: self.wants_anchors.then(|| Focus::new(&self.phrases.proximities, body)),
+        };
+        let (mut end, mut position, mut candidates) = (0, 0, Vec::new());
+        while end < text.len() && !(self.is_only_for_excerpts && pass.is_beyond_reach(body, end)) {
+            let piece = end..analyzer::cut_from(text, end + PIECE_BYTES);
+            end = piece.end;
+            pace.spend(BYTE_EFFORT * piece.len()).await;
+            let mut held_for_piece = pace.room.held();
+            let Tokens { joined, places } = tokens_of(text, piece, self.rule, &mut held_for_piece)?;
+            for [token, bytes] in places {
+                let token = &joined[token];
+                pass.recent.push(token, bytes.start);
+                let sifted = self.phrases.ending_in(token, &mut candidates);
+                for &place in &candidates {
+                    pass.try_phrase(&self.phrases.all[place], position, bytes.end, pace).await?;
+                }
+                position += 1;
+                pace.spend(TOKEN_EFFORT + sifted).await;
+            }
+        }
+        Ok(Marks { highlights: pass.marked, anchor: pass.focus.and_then(|focus| focus.anchor(text)) })
+    }
+}
+
+/// The state of reading one text.
+struct Pass<'a> {
+    recent: RecentTokens,
+    marked: Vec<Range<usize>>,
+    held: Held,
+    focus: Option<Focus<'a>>,
+}
+
+impl Pass<'_> {
+    /// Marks the phrase if it ends with the latest token, which has this `position` and ends at the byte `end`.
+    async fn try_phrase(
+        &mut self,
+        phrase: &Phrase<'_>,
+        position: usize,
+        end: usize,
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let Some(start) = self.recent.start_of(&phrase.words, pace).await else { return Ok(()) };
+        self.held.grow_to(2 * size_of_val(&self.marked[..]))?;
+        mark(&mut self.marked, start..end);
+        if let Some(focus) = &mut self.focus {
+            focus.note(phrase, position, start..end);
+            pace.spend(TEST_EFFORT * phrase.links.len()).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the text from `end` on can't change the excerpt.
+    fn is_beyond_reach(&self, body: usize, end: usize) -> bool {
+        // A phrase that has begun may still lengthen a highlight.
+        let settled = self.recent.tokens.back().map_or(end, |&(_, start)| start);
+        if let Some(focus) = &self.focus {
+            return focus.is_settled_at(settled);
+        }
+        let first = self.marked.get(self.marked.partition_point(|it| it.start < body));
+        first.is_some_and(|first| settled >= first.start + REACH_BYTES)
+    }
+}
+
+/// Some texts can't be cut anywhere, so even the tokens of a piece must be reserved.
+fn tokens_of(text: &str, piece: Range<usize>, rule: TokenRule, held: &mut Held) -> Result<Tokens> {
+    held.add(analyzer::memory_for_marks(&text[piece.clone()]))?;
+    let mut tokens = Ok(Tokens::default());
+    rule.for_each_token(&text[piece.clone()], |token, bytes| {
+        let Ok(found) = &mut tokens else { return };
+        match held.add(2 * (size_of::<[Range<usize>; 2]>() + token.len())) {
+            Ok(()) => {
+                let start = found.joined.len();
+                found.joined.push_str(token);
+                found
+                    .places
+                    .push([start..found.joined.len(), piece.start + bytes.start..piece.start + bytes.end]);
+            }
+            Err(error) => tokens = Err(error),
+        }
+    });
+    tokens
+}
+
+/// Adds a range, and merges it with those that it overlaps. It must not end before any earlier
+/// range does.
+fn mark(marked: &mut Vec<Range<usize>>, mut range: Range<usize>) {
+    while let Some(overlapped) = marked.pop_if(|last| range.start < last.end) {
+        range.start = range.start.min(overlapped.start);
+    }
+    marked.push(range);
+}
+
+/// The last few tokens, newest first, each with the byte at which it starts.
+struct RecentTokens {
+    tokens: VecDeque<(String, usize)>,
+    most: usize,
+}
+
+impl RecentTokens {
+    fn new(most: usize) -> Self {
+        Self { tokens: VecDeque::new(), most }
+    }
+
+    fn push(&mut self, token: &str, start: usize) {
+        if self.most > 0 {
+            let oldest = if self.tokens.len() == self.most { self.tokens.pop_back() } else { None };
+            let (mut buffer, _) = oldest.unwrap_or_default();
+            token.clone_into(&mut buffer);
+            self.tokens.push_front((buffer, start));
+        }
+    }
+
+    /// If the most recent tokens form `phrase`, returns the byte at which it starts.
+    async fn start_of(&self, phrase: &[TokenTest<'_>], pace: &mut Pacer) -> Option<usize> {
+        let &(_, start) = self.tokens.get(phrase.len().checked_sub(1)?)?;
+        for (pattern, (token, _)) in phrase.iter().rev().zip(&self.tokens) {
+            pace.spend(TEST_EFFORT).await;
+            if !pattern.matches_in_steps(token, pace).await {
+                return None;
+            }
+        }
+        Some(start)
+    }
+}

@@ -1,0 +1,115 @@
+//! The words and phrases that a search asks for, filed so that a token is tested against only the few that it may end.
+
+use foldhash::HashMap;
+
+use super::focus::{Link, Proximities};
+use crate::{Filter, Match, Pattern, Search, Sieve, Signature, TokenTest};
+
+/// A phrase is filed under up to so many bytes of its last word's prefix.
+const KEY_BYTES: usize = 4;
+
+pub(super) struct Phrase<'a> {
+    pub words: Vec<TokenTest<'a>>,
+    /// Its parts in a `W/n` or `PRE/n`. It has none if it is asked for by itself.
+    pub links: Vec<Link>,
+}
+
+#[derive(Default)]
+pub(super) struct Phrases<'a> {
+    pub all: Vec<Phrase<'a>>,
+    pub proximities: Proximities,
+    /// The places in `all`, each with the sieve of its last word.
+    filed: HashMap<u64, Vec<(Sieve, usize)>>,
+    /// The distinct lengths of the keys, ascending.
+    key_lengths: Vec<usize>,
+}
+
+impl<'a> Phrases<'a> {
+    pub fn of(search: &'a Search) -> Self {
+        let mut phrases = Self::default();
+        for term in search.query.text().into_iter().flat_map(|query| &query.terms) {
+            phrases.add(vec![TokenTest::of_term(&term.term)]);
+        }
+        if let Some(filter) = &search.filter {
+            phrases.add_filter(filter, true);
+        }
+        phrases
+    }
+
+    /// Lists the places of some phrases, among which are all whose last word fits the token. Returns how many it
+    /// had to look at.
+    #[inline]
+    pub fn ending_in(&self, token: &str, places: &mut Vec<usize>) -> usize {
+        places.clear();
+        let (mut signature, mut sifted) = (None, 0);
+        for &length in self.key_lengths.iter().take_while(|&&length| length <= token.len()) {
+            if let Some(filed) = self.filed.get(&key_of(&token.as_bytes()[..length])) {
+                let signature = *signature.get_or_insert_with(|| Signature::of(token));
+                places.extend(filed.iter().filter(|it| it.0.lets_pass(signature)).map(|it| it.1));
+                sifted += filed.len();
+            }
+        }
+        sifted
+    }
+
+    fn add(&mut self, words: Vec<TokenTest<'a>>) {
+        if let Some(last) = words.last() {
+            let prefix = &last.prefix().as_bytes()[..last.prefix().len().min(KEY_BYTES)];
+            self.filed.entry(key_of(prefix)).or_default().push((last.sieve(), self.all.len()));
+            if let Err(place) = self.key_lengths.binary_search(&prefix.len()) {
+                self.key_lengths.insert(place, prefix.len());
+            }
+        }
+        self.all.push(Phrase { words, links: Vec::new() });
+    }
+
+    fn add_filter(&mut self, filter: &'a Filter, is_wanted: bool) {
+        match filter {
+            Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => {}
+            Filter::Exists(_) | Filter::Like { .. } | Filter::LikeAsWritten { .. } => {}
+            Filter::Similar(_) | Filter::Written(_) => {}
+            Filter::And(parts) | Filter::Or(parts) => {
+                parts.iter().for_each(|part| self.add_filter(part, is_wanted))
+            }
+            Filter::Related(related) => self.add_filter(&related.to, is_wanted),
+            Filter::Not(part) => self.add_filter(part, !is_wanted),
+            Filter::Match(expression) => self.add_match(expression, is_wanted),
+        }
+    }
+
+    fn add_match(&mut self, expression: &'a Match, is_wanted: bool) {
+        match expression {
+            Match::Phrase(patterns) if is_wanted => {
+                self.add(patterns.iter().map(Pattern::token_test).collect())
+            }
+            Match::Near { .. } | Match::Before { .. } if is_wanted => {
+                let first = self.all.len();
+                self.add_side(expression);
+                self.proximities.link(expression, Link::WHOLE, &mut self.all[first..]);
+            }
+            Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {}
+            Match::Field { .. } | Match::Uncut { .. } => {}
+            Match::NotNear { left, right, .. } => {
+                self.add_match(left, is_wanted);
+                self.add_match(right, !is_wanted);
+            }
+            Match::And(parts) | Match::Or(parts) => {
+                parts.iter().for_each(|part| self.add_match(part, is_wanted))
+            }
+            Match::Not(part) => self.add_match(part, !is_wanted),
+        }
+    }
+
+    /// Adds the side's phrases in the order in which they are written.
+    fn add_side(&mut self, side: &'a Match) {
+        match side {
+            Match::Phrase(_) => self.add_match(side, true),
+            _ => side.operands().for_each(|part| self.add_side(part)),
+        }
+    }
+}
+
+#[inline]
+fn key_of(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(1, |key, &byte| key << 8 | u64::from(byte))
+}
