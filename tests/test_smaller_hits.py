@@ -37,6 +37,33 @@ def test_excerpts_chosen_attributes_and_packed_vectors_rerun_and_verify(cluster,
     assert "the excerpt of a" in "".join(cluster.spawn(*verify).communicate())
 
 
+def test_the_excerpt_of_a_proximity_shows_where_it_matched_and_an_earlier_one_verifies(cluster, empty):
+    text = (
+        "The price list is attached. " + "Nothing else of note here. " * 1500 + "We fix the price in March."
+    )
+    empty.write([{"id": "a", "text": text}])
+
+    def search(expression):
+        request = {"filter": {"match": expression}, "include": ["excerpt"]}
+        return cluster.http.post(f"{cluster.urls[0]}/v1/collections/{empty.name}/search", json=request).json()
+
+    def verify():
+        Path("saved.json").write_text(json.dumps(saved))
+        return ["verify", "saved.json", "--archive=archive", "--signers=signers.json"]
+
+    saved = search("fix W/3 price")
+    assert saved["hits"][0]["excerpt"]["parts"][1:] == ["fix", " the ", "price", " in March."]
+    cluster.run("backup", empty.name, "--archive=archive")
+    Path("signers.json").write_text(cluster.run("signers"))
+    cluster.run(*verify())
+    # Release 0.8.0 chose as if the sides were lone words.
+    saved["hits"][0]["excerpt"] = search("fix OR price")["hits"][0]["excerpt"]
+    assert saved["hits"][0]["excerpt"]["start"] == 0
+    cluster.run(*verify())
+    saved["hits"][0]["excerpt"] = search("march")["hits"][0]["excerpt"]
+    assert "the excerpt of a" in "".join(cluster.spawn(*verify()).communicate())
+
+
 @pytest.mark.parametrize("file", ["out.jsonl", "out.parquet"])
 def test_exported_vectors_and_passages_can_be_imported(cluster, tmp_path, file):
     first, second = (
