@@ -20,6 +20,8 @@ const FEW_TERMS: usize = 512;
 /// Making zones takes about as long as testing every term, so a pattern starts that only if it would test one in so
 /// many. A search with a long prefix thus never waits for it.
 const TERMS_PER_TESTED_TO_MAKE_ZONES: usize = 64;
+/// A zone's list is read from its beginning, whatever the prefix. So many of its terms cost as much as testing one.
+const LISTED_TERMS_PER_TESTED: usize = 16;
 /// Zones help documents that are in up to this share of them. Below the second share they leave so few terms that a
 /// search for a literal would cost more than it saves.
 const MOST_SHARE_FOR_ZONES: f64 = 1.0 / 3.0;
@@ -92,8 +94,10 @@ async fn candidates(
         return Ok(None);
     }
     let share = share_of_zones(within, postings.documents());
-    let zones = match places.len() * TERMS_PER_TESTED_TO_MAKE_ZONES >= dictionary.places().len() {
-        _ if share > MOST_SHARE_FOR_ZONES => None,
+    let all_terms = dictionary.places().len();
+    let are_zones_long = share * all_terms as f64 > (places.len() * LISTED_TERMS_PER_TESTED) as f64;
+    let zones = match places.len() * TERMS_PER_TESTED_TO_MAKE_ZONES >= all_terms {
+        _ if share > MOST_SHARE_FOR_ZONES || are_zones_long => None,
         true => postings.zones.get_or_make(postings, pace).await?,
         false => postings.zones.get(),
     };
