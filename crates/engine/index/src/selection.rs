@@ -46,7 +46,8 @@ impl SegmentView {
             Condition::And(parts) if let Some(Condition::Among(within)) = parts.last() => within.clone(),
             _ => self.visible().clone(),
         };
-        Ok(Selection { within, matcher: Some(Matcher::new(self.postings(), condition, held, pace).await?) })
+        let matcher = Matcher::within(self.postings(), condition, &within, held, pace).await?;
+        Ok(Selection { within, matcher: Some(matcher) })
     }
 
     /// Translates a filter into the condition that a member of `within` must meet. For a filter

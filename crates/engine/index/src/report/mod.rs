@@ -89,10 +89,10 @@ impl TermCounter {
     pub async fn count(&self, term: usize, expression: &Match, pace: &mut Pacer) -> Result<TermHits> {
         let mut hits = DocSet::default();
         if !self.searched.is_empty() {
+            let (postings, condition) = (self.view.postings(), Condition::Match(expression));
             let matcher =
-                Matcher::new(self.view.postings(), Condition::Match(expression), pace.room.held(), pace)
-                    .await?;
-            hits = matcher.matching(self.view.postings(), self.searched.clone(), pace).await?;
+                Matcher::within(postings, condition, &self.searched, pace.room.held(), pace).await?;
+            hits = matcher.matching(postings, self.searched.clone(), pace).await?;
         }
         if !hits.is_empty() {
             self.overlap.lock().add(term as u32, &hits, self.searched.bounds().start);
