@@ -21,6 +21,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
 - [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
+- [Ticks](ticks.md): a few coordinators that send in shared packets, in place of hubs.
 - [Zones on the grid](zones-on-the-grid.md): columns within a zone, so that losing one cuts no other route.
 - [Large fetches](large-fetches.md): they leave the async threads.
 - [Collapse and batches](collapse.md): groups from pages of the ordinary ranking, with no new proof.
@@ -45,6 +46,10 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
 - [A full shard, measured again](full-shard-measured-again.md): the new codes and format beside 0.6.0, and the targets that they miss.
 - [Scouting](scouting.md): a cutoff before the first sweep, and the profile of a full shard.
+- [Flat deep searches](flat-deep-searches.md): sweeps in parts, the flat part, and the first run with AMX.
+- [Columns by ordinal](columns-by-ordinal.md): a matter pays only for its own values and purges.
+- [Patterns in a matter](patterns-in-a-matter.md): zones, signatures and literals for patterns without a prefix.
+- [Excerpts of term lists](excerpts-of-term-lists.md): filing phrases by their last word, and finding the passage of a proximity.
 - [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
 - [What a full shard has left](what-a-full-shard-has-left.md): its last measurement, the profiles of the missed targets, and trials that gained nothing.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
@@ -215,5 +220,6 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [The baseline](baseline.md): the first whole version, timed beside the latest.
 - [The first release against its targets](figures-of-the-first-release.md): every row of version 0.1 beside FAISS and tantivy, with the misses.
 - [A benchmark that can't flatter](bench.md): open loop, and answers checked beside writes.
+- [A day of review](a-day-of-review.md): the benchmark's second mix.
 - [What the cures cost](cost-of-the-cures.md): versions 0.3, 0.4 and 0.6 beside `bcd56c1`.
 - [Synthetic corpora](corpus.md): what they imitate, and what they don't.
