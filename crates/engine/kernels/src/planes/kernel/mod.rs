@@ -203,10 +203,6 @@ impl FlatFactors<'_> {
     /// Multiplies `ROWS` rows at a time, by `STEP` dimensions. `widen` loads those of a row, once for all queries. `add`
     /// multiplies them into some lanes, and `totals` adds up those of each query.
     #[inline(always)]
-    #[expect(
-        clippy::needless_range_loop,
-        reason = "the loops must unroll, so that the lanes stay in registers"
-    )]
     fn multiply<const ROWS: usize, const STEP: usize, Wide: Copy, Lanes: Zeroable + Copy>(
         self,
         sums: &mut FlatSums,
