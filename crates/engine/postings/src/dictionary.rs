@@ -308,8 +308,8 @@ impl Records<'_> {
     #[inline]
     fn skip_records(&mut self, count: usize) {
         for _ in 0..count {
-            if let [size @ ..0x80, rest @ ..] = self.bytes
-                && let Some([..0x80, list @ ..0x80, positions @ ..0x80, rest @ ..]) =
+            if let [size @ 0..0x80, rest @ ..] = self.bytes
+                && let Some([0..0x80, list @ 0..0x80, positions @ 0..0x80, rest @ ..]) =
                     rest.get(usize::from(*size)..)
             {
                 self.bytes = rest;
