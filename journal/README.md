@@ -114,6 +114,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Explicit founding](explicit-founding.md): why no file lets a seed found a cluster, and why one node stays one. It replaces setup ids.
 - [A command that is too large for a link](a-command-too-large-for-a-link.md): a follower falls back on the state in pieces.
 - [A load's first answer](a-loads-first-answer.md): the voters keep it with the idempotency key.
+- [Records that name no scope](records-without-a-scope.md): they change no document that has one.
 - [Founding with an id](founding-with-an-id.md): a random id in the first log entries, and no more comparing of logs.
 - [Setup ids](setup-ids.md): a random text beside the configuration lets a node refuse both folders of another cluster.
 - [Unproven marks](unproven-marks.md): a lone voter waits unless its configuration, another node or an operator vouches for its folders.

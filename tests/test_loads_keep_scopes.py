@@ -40,6 +40,26 @@ def test_import_leaves_out_another_matters_id_and_offers_no_flag_that_takes_it(c
     assert firm.document("REL1").attributes == ACME | {"matter": "bolt"}
 
 
+def test_a_record_that_names_no_matter_changes_no_matters_document(cluster, firm):
+    Path("bolt.csv").write_text("Control Number,Extracted Text\nREL1,complaint\n")
+    words = ["import", firm.name, "bolt.csv", "--replace"]
+    assert "give --set matter=VALUE" in cluster.refuse(*words)
+    with pytest.raises(tideline.NotAllUploaded, match="name a record's scope"):
+        firm.upload([{"id": "REL1", "text": "complaint"}], replace=True)
+    assert firm.upload([{"id": "REL1", "text": "minutes"}], replace=True).unchanged == 1
+    assert firm.document("REL1").text == "minutes"
+    cluster.run(*words, "--set=matter=acme")
+    assert (firm.document("REL1").text, firm.document("REL1").attributes) == ("complaint", ACME)
+
+
+@pytest.mark.parametrize("scopes, text", [(["acme"], "agenda"), (["acme", "bolt"], "minutes")])
+def test_a_key_of_one_matter_need_not_name_it(cluster, firm, scopes, text):
+    key = cluster.new_key(firm.name, role="write", scopes=scopes)
+    body = {"documents": [{"id": "REL1", "text": "agenda"}], "replace": True}
+    assert send(cluster, key, f"POST /v1/collections/{firm.name}/load", body).status_code == 200
+    assert (firm.document("REL1").text, firm.document("REL1").attributes) == (text, ACME)
+
+
 def test_import_refuses_an_id_that_comes_again_in_another_matter(cluster, firm):
     Path("both.csv").write_text("id,text,matter\nREL2,prices,acme\nREL2,invoice,bolt\nREL3,memo,bolt\n")
     assert "line 3" in cluster.refuse("import", firm.name, "both.csv")
@@ -76,9 +96,10 @@ def test_no_load_gives_an_id_another_scope_or_none(cluster, firm, removal):
     for options in {}, EVERY_WAY, EVERY_WAY | {"dry_run": True}:
         assert load(cluster, firm, {"matter": "bolt"}, **options)["different"] == OTHER_SCOPE
         assert load(cluster, firm, {}, columns=["matter"], **options)["different"] == OTHER_SCOPE
+    assert load(cluster, firm, {"notes": "overlay"}, **EVERY_WAY)["different"] == OTHER_SCOPE
     assert firm.describe()["snapshot"] == before
 
-    load(cluster, firm, {"notes": "overlay"}, **EVERY_WAY)
+    load(cluster, firm, {"notes": "overlay"}, **EVERY_WAY, move=True)
     assert firm.document("REL1").attributes == {"matter": "acme", "notes": "overlay"}
 
 

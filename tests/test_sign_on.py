@@ -176,7 +176,7 @@ def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(firm):
                 lambda mail: mail.write(delete=["absent", "m1-000"]),
                 lambda mail: mail.write(delete=["m2-000"], if_unchanged_since=mail.describe()["snapshot"]),
                 lambda mail: mail.write([{"id": "m2-001", "text": "forged", "tags": ["junk"]}]),
-                lambda mail: mail.upload([{"id": "m1-000", "text": "forged"}], replace=True),
+                lambda mail: mail.upload([{"id": "m1-000", "text": "forged", "matter": "m1"}], replace=True),
             ]:
                 with pytest.raises(tideline.Forbidden, match="only by your own patch"):
                     change(client.collection("junk"))
@@ -184,7 +184,7 @@ def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(firm):
             both.as_group("cleaners").collection("junk").patch(JUNK, set={"tags": ["junk"]})
 
     assert_refused()
-    everything.upload([{"id": "m1-000", "text": "corrected"}], replace=True)
+    everything.upload([{"id": "m1-000", "text": "corrected", "matter": "m1"}], replace=True)
     everything.split(2 * everything.describe()["shards"])
     eventually("the split to end", lambda: not everything.describe().get("splitting"))
     assert_refused()

@@ -176,7 +176,7 @@ class Upload:
             id for id, it in self._different.items() if self._scope and f"attributes.{self._scope}" in it
         }
         reasons = [
-            f"the id {id!r} is taken by a document of another `{self._scope}`"
+            f"the id {id!r} is taken by a document of another `{self._scope}` than its record names"
             if id in taken
             else f"{id!r} is there, and differs in {', '.join(fields)}"
             for id, fields in self._different.items()
@@ -187,5 +187,5 @@ class Upload:
         if self._options["replace"]:
             hint = ". Those may undo a patch: leave them out, or `override` them with an unconfined key"
         if taken:
-            hint = ". All scopes share the collection's ids, so give such records ids of their own"
+            hint = ". All scopes share the collection's ids, so name a record's scope, or give it its own id"
         return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"

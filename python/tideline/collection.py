@@ -159,7 +159,7 @@ class AsyncCollection:
         the input has no column for. It skips an id that was removed, unless told to `bring_back` those. If a
         skipped record differs from its document, it raises `NotAllUploaded` once the others are in. One that
         would undo a patch is skipped even with `replace`, unless that attribute is among those to `override`.
-        So is one whose id belongs to another scope, unless it is told to `move` documents.
+        So is one whose id belongs to a scope that it doesn't name, unless it is told to `move` documents.
 
         `vectors` has one row for each document. Unless `embed` is false, the collection's model, if it has
         one, embeds each that has a text and no vector. With `replace` and `reembed`, it also embeds those

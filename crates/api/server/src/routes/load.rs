@@ -35,9 +35,12 @@ pub async fn load(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (((load, is_dry_run, key), share), permit) =
+    let (((mut load, is_dry_run, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     app.responses.check_overdraft()?;
+    // A person's grant is chosen by the documents, so it doesn't say which scope was meant.
+    load.has_one_scope =
+        matches!(caller, Caller::Key(_)) && caller.grant().scopes.as_ref().is_some_and(|it| it.len() == 1);
     let touched = || load.records.iter().map(|it| (it.document().id.clone(), it.document())).unzip();
     let caller = caller.for_documents(&app, &name, touched).await?;
     let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
@@ -75,6 +78,7 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         replaces: replace,
         overrides: overrides.into_iter().collect(),
         moves,
+        has_one_scope: false,
         brings_back_deleted: bring_back.contains(&Removal::Deleted),
         brings_back_purged: bring_back.contains(&Removal::Purged),
         embeds: embed.unwrap_or(true),

@@ -11,6 +11,7 @@
 //!
 //! An id belongs to the scope of its last version, even one that was removed. A record of another scope is most likely
 //! another document under the same id, so it is left out as different unless the load is told to move documents.
+//! A record that names no scope may be such a one too, so it changes no document that has a scope.
 
 mod from_version_6;
 mod kept;
@@ -45,8 +46,10 @@ pub struct Load {
     pub replaces: bool,
     /// The attributes in which a load that replaces may undo a patch, by a value that is not outdated.
     pub overrides: BTreeSet<String>,
-    /// Whether a load that replaces may give an id another scope.
+    /// Whether a load that replaces may change a document of a scope that its record doesn't name.
     pub moves: bool,
+    /// Whether the key is confined to one scope, which its records then need not name.
+    pub has_one_scope: bool,
     pub brings_back_deleted: bool,
     pub brings_back_purged: bool,
     /// Whether the caller gives the documents of each plan the vectors that they lack, if there is a model.
@@ -96,7 +99,7 @@ pub enum Verdict {
     Overruled,
     /// It is skipped, and these of its fields differ from those with which its document was upserted. In a
     /// load that writes such records, they are those in which it would undo a patch, if the load doesn't override
-    /// them or the key can't see whether the record is outdated there. If its id is in another scope, they include that field.
+    /// them or the key can't see whether the record is outdated there. If its id is in a scope that it doesn't name, they include that field.
     Different(Vec<String>),
     Deleted,
     Purged,
@@ -252,11 +255,19 @@ impl Load {
         fields
     }
 
-    /// The field of the scope, if the record gives another than the one `held` by its id, and may not.
-    fn moved_field(&self, record: &Record, held: Option<&Value>, schema: &Schema) -> Option<Vec<String>> {
+    /// The field of the scope, if the record may be of another than the one `held` by its id. One that names none is
+    /// left out only if it `would_change` the document.
+    fn foreign_field(
+        &self,
+        record: &Record,
+        held: Option<&Value>,
+        would_change: bool,
+        schema: &Schema,
+    ) -> Option<Vec<String>> {
         let name = schema.scoped_by()?.0.to_owned();
-        let is_other = self.owns(record, &name) && record.document.attributes.get(&name) != held;
-        (is_other && !self.moves).then(|| vec![format!("attributes.{name}")])
+        let may_be_other = record.document.attributes.get(&name) != held
+            && (self.owns(record, &name) || would_change && !self.has_one_scope);
+        (may_be_other && !self.moves).then(|| vec![format!("attributes.{name}")])
     }
 
     /// The record's own fields but for the `outdated` attributes, and the others of `stored`. Neither passages nor
@@ -540,12 +551,12 @@ impl<'a> Loader<'a> {
         }
     }
 
-    /// The scope is all that is left of a purged version, and a record that says nothing about it gets it back.
+    /// The scope is all that is left of a purged version, and a record that may leave it out gets it back.
     fn judge_purged(&self, record: &Record, scope: ErasedScope) -> Judgement {
         let (load, schema) = (&self.load, self.schema());
         let mut remains = Document { id: record.document.id.clone(), ..Document::default() };
         if let (ErasedScope::Known(held), Some((name, _))) = (scope, schema.scoped_by()) {
-            if let Some(field) = load.moved_field(record, held.as_ref(), schema) {
+            if let Some(field) = load.foreign_field(record, held.as_ref(), load.brings_back_purged, schema) {
                 return Judgement::plain(Verdict::Different(field), None);
             }
             remains.attributes.extend(held.map(|value| (name.to_owned(), value)));
@@ -574,10 +585,11 @@ impl<'a> Loader<'a> {
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
         let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
         let scope = self.schema().scoped_by().and_then(|(name, _)| stored.attributes.get(name));
-        let moved = load.moved_field(record, scope, self.schema());
+        let would_change = !is_same && (!is_deleted || load.brings_back_deleted);
+        let foreign = load.foreign_field(record, scope, would_change, self.schema());
         let verdict = match is_deleted {
             false if !is_same && !load.replaces => Verdict::Different(differences),
-            _ if moved.is_some() => Verdict::Different(moved.unwrap_or_default()),
+            _ if foreign.is_some() => Verdict::Different(foreign.unwrap_or_default()),
             true if !load.brings_back_deleted => Verdict::Deleted,
             _ if !doubtful.is_empty() => Verdict::Different(doubtful),
             true => Verdict::Inserted,

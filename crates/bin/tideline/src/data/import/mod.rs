@@ -85,7 +85,7 @@ pub struct Arguments {
     overrides: Vec<String>,
     // Gains: documents that were loaded into the wrong matter can be corrected; there is nothing to measure. Off because
     // matters reuse control numbers, and one would lose its documents and notes to the other. See journal/loads.md.
-    /// With --replace: a record may move its document to another scope, with all its tags and notes
+    /// With --replace: a record may change its id's document in any scope, and move it to its own, with all its tags and notes
     #[arg(long = "move", requires = "replace")]
     moves: bool,
     // Gains: documents get passages, or vectors after a change to the model's settings. Off because it calls the

@@ -43,6 +43,8 @@ struct Batch {
 
 struct Sent {
     places: BTreeMap<DocId, BadRecord>,
+    /// The records that have no value for `cluster_by`.
+    unscoped: BTreeSet<DocId>,
     last_number: u64,
     /// Whether it is mail that isn't meant to replace anything.
     only_adds_mail: bool,
@@ -118,16 +120,20 @@ impl<'a> Sender<'a> {
         if self.in_flight.len() == BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;
         }
+        let scope = self.remote.schema.scoped_by().map(|(name, _)| name);
+        let unscoped =
+            records.iter().filter(|it| scope.is_some_and(|name| !it.document.attributes.contains_key(name)));
+        let unscoped = unscoped.map(|it| it.document.id.clone()).collect();
         let bodies = records.into_iter().map(Record::into_body);
         let (places, documents) = bodies.map(|(body, place)| ((body.id.clone(), place), body)).unzip();
         let request = LoadRequest { documents, columns, ..self.template.clone() };
         let loaded = tokio::spawn(load_all(self.remote.clone(), self.history.clone(), request));
-        self.in_flight.push_back(Sent { places, last_number, only_adds_mail, loaded });
+        self.in_flight.push_back(Sent { places, unscoped, last_number, only_adds_mail, loaded });
         Ok(())
     }
 
     async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { places, last_number, only_adds_mail, loaded } =
+        let Sent { places, unscoped, last_number, only_adds_mail, loaded } =
             self.in_flight.pop_front().expect("a batch is in flight");
         let Loaded { answers, snapshot, chain } =
             loaded.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
@@ -135,12 +141,17 @@ impl<'a> Sender<'a> {
             if only_adds_mail {
                 overlook(&self.surroundings, &mut answer);
             }
-            self.count(answer, &places)?;
+            self.count(answer, &places, &unscoped)?;
         }
         if self.has_named_a_record { Ok(()) } else { self.progress.advance(last_number, snapshot, chain) }
     }
 
-    fn count(&mut self, answer: LoadResponse, places: &BTreeMap<DocId, BadRecord>) -> Result<()> {
+    fn count(
+        &mut self,
+        answer: LoadResponse,
+        places: &BTreeMap<DocId, BadRecord>,
+        unscoped: &BTreeSet<DocId>,
+    ) -> Result<()> {
         let totals = &mut *self.totals;
         totals.snapshot = totals.snapshot.max(Some(answer.snapshot));
         totals.inserted += answer.inserted.len() as u64;
@@ -158,6 +169,10 @@ impl<'a> Sender<'a> {
         for it in answer.different {
             let other_scope = scope.filter(|name| it.fields.contains(&format!("attributes.{name}")));
             let reason = match other_scope {
+                Some(name) if unscoped.contains(&it.id) => format!(
+                    "{} is a document of a `{name}` that its record doesn't name. If it is meant, give --set {name}=VALUE",
+                    it.id
+                ),
                 Some(name) => format!("the id {} is taken by a document of another `{name}`", it.id),
                 None => format!("{} is in the collection, and differs in {}", it.id, it.fields.join(", ")),
             };

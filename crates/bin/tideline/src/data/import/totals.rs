@@ -91,8 +91,8 @@ impl Totals {
     pub fn check_success(&self) -> Result<()> {
         ensure!(
             self.of_other_scopes == 0,
-            "{}, named {}, left out for having an id that another scope has or had. All scopes of a collection share \
-             its ids, so give these records ids of their own, or a collection of their own",
+            "{}, named {}, left out for having an id of a scope that the record doesn't name. All scopes of a collection share \
+             its ids, so give another scope's records ids of their own, or a collection of their own",
             counted(self.of_other_scopes, "record"),
             self.place()
         );
