@@ -60,7 +60,26 @@ A rerun is exempt, since its receipt has the chain. The field is signed in later
 Refusing those numbers in *every* restored history would need no field, and would also cover what 0.3.0 to 0.8.0 have restored and sealed anew. But it breaks each program that searches just before a write, to mend a case that needs a restore under 0.2.0 or earlier.
 Listing the gaps in `lost` would take a range for each write.
 
-## Open: bounds on `_written`
+## Bounds on `_written`
 
-Drawn numbers have no order between histories, so a search for what was written since a lost number can miss later writes. `ad670a10` refused a lower bound that the cluster
-had skipped. The simulation's scenario `passages` then failed for seeds 0, 14 and 18, because it takes any bound for valid, also in a skipped stretch. That cure was taken out again.
+Drawn numbers have no order between histories, so a search for what was written since a lost number could miss later writes. `ad670a10` refused every lower bound that the cluster
+had skipped, and the simulation's `passages` then failed for seeds 0, 14 and 18. The simulation was right. Its bounds are below 400, and a plain number that was skipped lies below
+every later write, so it divides them rightly. Only a lost number in the range of the draws can lie above a later write. So only that is refused, as either end of a range, and the simulation is unchanged.
+
+The first cure had also missed upper bounds, batches, a term report's `filter`, and a restored collection's writes below the bound. Reading a lost bound as the point where the histories parted
+would need no refusal, but a cluster doesn't know where a history that it never saw has parted from its own.
+
+## Places that a leader can't check
+
+A place from before the 1,024 leader epochs that are kept used to be believed. It is now refused, at the price of a false alarm for a client that was away for so long.
+
+A leader that is resumed from a copy of its memory goes on in the same leader epoch, and gives the lost positions out again. These cures were worked through on paper, and none was built:
+
+| idea | why it fails |
+|---|---|
+| A running hash of the commands in each place | A node must then know the hash at every position that a client may hold. A window ends, and refusing older places would refuse any client that pauses on a busy cluster. |
+| A Merkle tree, whose peaks the client holds | The proof that one tree extends another needs inner nodes that neither side keeps. |
+| A new leader epoch every few seconds | The epoch in which the copy was made stays shared, and the 1,024 would last an hour. |
+| A new epoch when the time of day jumps | The clock is resumed with the memory, and is put right only later, if at all. |
+
+Keeping 8 bytes for every command for good, on every node, would cure it. That is a new store with its own recovery, so the issue stays open.

@@ -4,8 +4,6 @@ import json
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support import ROOT, Cluster
 from test_archives import Case
 
@@ -42,15 +40,25 @@ def test_two_restores_at_the_same_time_by_their_clocks_share_no_number(tmp_path,
         assert copy.found(number) == "snapshot_purged"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_filter_for_what_was_written_since_a_lost_number_misses_no_document(tmp_path):
     with Cluster(tmp_path / "first", nodes=1) as first, Cluster(tmp_path / "second", nodes=1) as second:
         cases = [restore(cluster, OLD / "archive") for cluster in (first, second)]
         # The draws have no order, so either cluster may be the one that was lost.
         by_number = {case.write("new"): case for case in cases}
-        since = {"filter": {"range": {"_written": {"gt": max(by_number)}}}}
-        answer = by_number[min(by_number)].send("POST", "/search", since)
-        assert answer.is_client_error or [hit["id"] for hit in answer.json()["hits"]] == ["new"]
+        own, lost = sorted(by_number)
+        case = by_number[own]
+        for bounds in {"gt": lost}, {"gte": lost}, {"lte": lost}:
+            filter = {"not": {"not": {"range": {"_written": bounds}}}}
+            for route, body in [
+                ("/search", {"filter": filter}),
+                ("/searches", {"searches": [{"filter": filter}]}),
+                ("/terms", {"terms": ["a"], "filter": filter}),
+            ]:
+                assert "is of another history" in case.send("POST", route, body).text
+        # The writes that the archive lacks are below every draw, and the greatest number is above.
+        for bounds in {"gte": own}, {"gt": own - 1, "lte": 2**53}, {"gt": 1000, "lt": own + 1000}:
+            answer = case.send("POST", "/search", {"filter": {"range": {"_written": bounds}}})
+            assert [hit["id"] for hit in answer.json()["hits"]] == ["new"]
 
 
 def test_a_seal_from_before_version_4_answers_only_the_numbers_of_its_writes(tmp_path):

@@ -25,7 +25,7 @@ impl Node {
         }
         self.locate(place).ok_or_else(|| {
             let message = format!(
-                "this client has seen position {} of a history that the cluster lacks, so the cluster may have been \
+                "this client has seen position {} of a history that the cluster lacks or has forgotten, so it may have been \
                  put back from a copy: see \"A client that has seen more\" in the runbook",
                 place.position
             );

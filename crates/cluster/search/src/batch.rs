@@ -65,6 +65,9 @@ impl Searcher {
 impl Coordinator<'_> {
     /// All are validated before any is run, so that a bad one costs no work.
     async fn validated(&self, searches: Vec<BatchedSearch>) -> Result<Vec<BatchedSearch>> {
+        for (place, BatchedSearch { search, .. }) in searches.iter().enumerate() {
+            self.require_own_bounds(search.filter.as_ref()).map_err(|error| error.in_batch_at(place))?;
+        }
         let collection = self.collection.clone();
         let validate = move |(place, BatchedSearch { search, options })| {
             let search =

@@ -112,6 +112,7 @@ impl<'a> Coordinator<'a> {
         coordinator.is_rerun = asker.is_rerun;
         coordinator.is_confined = asker.grant.is_some();
         coordinator.require_known_snapshot().await?;
+        coordinator.require_own_bounds(search.filter.as_ref())?;
         Ok(coordinator)
     }
 

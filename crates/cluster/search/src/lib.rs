@@ -52,7 +52,7 @@ use serde::{Deserialize, Serialize};
 use tideline_consensus::Log;
 use tideline_model::{
     Answer, DocId, Document, Error, ErrorCode, Grant, LeftOut, NodeId, Report, ReportResult, Result, Search,
-    ShardId, Snapshot,
+    ShardId, Snapshot, Subject,
 };
 use tideline_protocol::{Frame, TallySizes, name_shards};
 use tideline_replication::Replication;
@@ -369,6 +369,10 @@ impl Searcher {
             coordinator.salvage = salvage;
             coordinator.is_rerun = is_rerun;
             coordinator.require_known_snapshot().await?;
+            coordinator.require_own_bounds(report.within.as_ref())?;
+            if let Subject::Terms(terms) = &report.subject {
+                coordinator.require_own_bounds(terms.filter.as_ref())?;
+            }
             loop {
                 match Box::pin(coordinator.report(report.clone())).await {
                     Ok(result) => return Ok(result),

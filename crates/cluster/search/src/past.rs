@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_index::View;
 use tideline_model::{
-    Digest, DocId, Error, ErrorCode, NoAdvice, Result, ShardHits, ShardQuery, Snapshot, StatedStatistics,
-    Statistics, TextQuery,
+    Digest, DocId, Error, ErrorCode, Filter, NoAdvice, Result, ShardHits, ShardQuery, Snapshot,
+    StatedStatistics, Statistics, TextQuery,
 };
 use tideline_protocol::Task;
 use tideline_runtime::Env;
@@ -84,6 +84,14 @@ impl Coordinator<'_> {
             collection.name
         );
         Err(Error::new(ErrorCode::SnapshotPurged, message))
+    }
+
+    /// Refuses a range of `_written` by a lost number. A rerun gives its receipt's answer all the same.
+    pub fn require_own_bounds(&self, filter: Option<&Filter>) -> Result<()> {
+        let filter = filter.filter(|_| !self.is_rerun);
+        filter.map_or(Ok(()), |_| {
+            self.searcher.log.cluster_state().require_own_bounds(&self.collection, filter)
+        })
     }
 
     pub async fn salvaged(&self, query: ShardQuery, salvage: &Salvage) -> Result<Winners> {

@@ -85,16 +85,13 @@ impl ClusterState {
     }
 
     /// How much of this history, which is of `lineage`, a client has seen that states `place`. Returns `None` if the
-    /// history lacks the place. One that an operator has left behind, by a force or with its whole cluster, gives 0.
+    /// history lacks the place, or no longer remembers it. One that an operator has left behind, by a force or with its whole cluster, gives 0.
     pub fn locate(&self, lineage: Lineage, Place { position, history }: Place) -> Option<Snapshot> {
         let Some(tag) = history else { return (position <= self.position).then_some(position) };
         let cluster = self.cluster_id()?;
         let (stated, own) = (tag.log.wrapping_sub(cluster_tag(cluster)), u64::from(lineage.0));
         let is_same = |moment| moment_tag(cluster, moment) == tag.moment && self.includes(moment);
-        // Beyond the leader epochs that are kept, only a place of this very lineage gets the benefit of the doubt.
-        let is_included =
-            position <= self.position && self.moment_at(position).map_or(stated == own, is_same);
-        if is_included && stated <= own {
+        if self.moment_at(position).is_some_and(is_same) && stated <= own {
             return Some(position);
         }
         (!(own..MAX_LINEAGES).contains(&stated)).then_some(Snapshot(0))
@@ -213,6 +210,13 @@ mod tests {
         }
         assert_eq!(locate(history([(2, 9)]), 0), Some(0), "another cluster");
         assert_eq!(locate(ClusterState::default(), 0), None, "a node that has yet to read the log");
+    }
+
+    #[test]
+    fn a_lost_place_is_lacked_after_any_number_of_elections() {
+        let lost = place_in(history([(2, 1), (5, 2)]), 0);
+        let later = (0..LEADER_EPOCHS_KEPT as u64).map(|election| (6 + election, 7 + election));
+        assert_eq!(history([(2, 1)].into_iter().chain(later)).locate(Lineage(0), lost), None);
     }
 
     /// A known issue: see docs/known-issues.md.

@@ -46,6 +46,7 @@ mod split_records;
 mod tickets;
 mod uid;
 mod version;
+mod written_bounds;
 
 pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};

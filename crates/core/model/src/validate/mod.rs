@@ -65,7 +65,8 @@ impl Schema {
         }
     }
 
-    fn names_written(&self, name: &str) -> bool {
+    /// Whether a filter's attribute of this name is [`Written`].
+    pub fn names_written(&self, name: &str) -> bool {
         name == Written::NAME && !self.attributes.contains_key(name)
     }
 
