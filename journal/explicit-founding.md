@@ -39,12 +39,14 @@ A lone node must restart without an operator, and its old copy is the same resta
 - So nothing new is recorded, and no rule of the state changes. The lone leader refuses `AddNodes`.
 - Growing on one machine only would keep `cluster up --nodes 1` growable. We left that out, since one node's folder can go back there too.
 - An operator's word at the upgrade of each one-node cluster would also cover copies that 0.8.0 made. It would stop every such upgrade, so those logs keep the five seconds of listening instead, in `voter/from_version_6.rs`.
-  A lone node at version 7 starts without that wait.
+  A lone node at version 7 starts without that wait. A second look found no other witness: a copy of a whole machine of 0.8.0 holds that program, and with the new one it is byte for byte a one-node cluster
+  that is being upgraded. The lone node also takes version 7 at once, so the word can't be put off until it grows.
 
 ## Whose folders they are
 
 `cluster-id` existed, as the third of three records. Alone it suffices if a lone voter *needs* it. The node writes it before `data/identity`, so a power cut leaves no lone voter with data and without the file.
-A log below version 6 is from before the file, and is adopted. That gives up what setup ids did for folders of 0.7.0, until a node's first start with a later release.
+A log below version 6 is from before the file, and is adopted. At first that was unconditional, so a new configuration served any old lone voter's folders, which 0.8.0 had refused.
+Adopting nothing would stop each such upgrade. So `cluster init` draws a `setup-id` again, and old folders are adopted only if their copy of it is the same, or if neither side has one.
 
 The tests of foreign disks all passed at once, and proved less: the file now refused every disk before the recovery saw it. They now run without the file.
 

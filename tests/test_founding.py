@@ -3,10 +3,16 @@
 import re
 import shutil
 import signal
+import ssl
 import subprocess
 import time
+from types import SimpleNamespace
 
-from support import Cluster, eventually
+import httpx
+import pytest
+
+from old_clusters import STAGED, stopped_cluster
+from support import PROGRAM, Cluster, eventually
 from zones import ZonedCluster
 
 ASKS = "run `tideline cluster found` on node 1"
@@ -101,6 +107,27 @@ def test_a_node_refuses_the_folders_of_another_clusters_only_voter(tmp_path):
         (home / "cluster-id").write_text(line)
         cluster.wait_until_ready()
         cluster.client().collection("foreign").describe()
+
+
+@pytest.mark.parametrize("has_setup_id", [True, False], ids=["0.7.0", "0.6.0"])
+def test_a_new_configuration_refuses_the_folders_of_an_old_only_voter(has_setup_id):
+    with stopped_cluster(STAGED / "unmasked.tar.gz") as old:
+        host = re.search(r'^listen = "(.*)"', (old / "n1/node.toml").read_text(), re.M)[1]
+        subprocess.run([PROGRAM, "cluster", "init", "--folder", "new", host], check=True)
+        new = old.with_name("new")
+        if not has_setup_id:
+            (old / "n1/marks/setup-id").unlink()
+        for name in "data", "marks":
+            shutil.copytree(old / "n1" / name, new / "n1" / name, dirs_exist_ok=True)
+        command = [PROGRAM, "node", "--config", new / "n1/node.toml"]
+        trust = ssl.create_default_context(cafile=new / "authority.pem")
+        with subprocess.Popen(command) as node, httpx.Client(verify=trust) as http:
+            try:
+                lone = SimpleNamespace(http=http, urls=[f"https://{host}"])
+                eventually("the node", lambda: Cluster.answers(lone, 0, "/livez"))
+                assert "doesn't name its cluster" in verdict(lone)
+            finally:
+                node.kill()
 
 
 def test_a_node_refuses_the_folders_of_another_cluster_that_its_configuration_founded(tmp_path):

@@ -9,6 +9,8 @@ use crate::durable::{ANYONE_READS, replace};
 use crate::node_file::read;
 
 const CLUSTER_ID: &str = "cluster-id";
+/// Random text that names a configuration from release 0.7.0 on. That release copied it into the node's marks.
+const SETUP_ID: &str = "setup-id";
 
 pub struct ClusterIdFile {
     pub path: PathBuf,
@@ -40,6 +42,18 @@ impl ClusterIdFile {
     pub fn write(&self, cluster: ClusterId) -> Result<()> {
         replace(&self.path, &format!("{}\n", cluster.0), ANYONE_READS)
     }
+}
+
+/// Names a new configuration, so that it can't pass for the one of folders from before `cluster-id`.
+pub(crate) fn draw_setup_id(home: &Path) -> Result<()> {
+    replace(&home.join(SETUP_ID), &format!("{:032x}\n", rand::random::<u128>()), ANYONE_READS)
+}
+
+/// Whether a configuration and marks from before `cluster-id` have the same setup id, or are both too old for one.
+pub fn are_of_one_setup(home: &Path, marks: &Path) -> bool {
+    let id_in =
+        |folder: &Path| Some(read(&folder.join(SETUP_ID)).ok()?.split_whitespace().next()?.to_owned());
+    id_in(home) == id_in(marks)
 }
 
 #[cfg(test)]

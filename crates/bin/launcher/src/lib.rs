@@ -14,7 +14,7 @@ mod peers;
 mod ports;
 
 pub use access::Access;
-pub use cluster_id::ClusterIdFile;
+pub use cluster_id::{ClusterIdFile, are_of_one_setup};
 pub use durable::sync_name;
 pub use embeddings::EmbeddingSettings;
 pub use folder::{ClusterFolder, Security, Site, write_new_secret};

@@ -6,7 +6,9 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result};
 use tideline_cli::stop_signal;
-use tideline_launcher::{Access, ClusterIdFile, FoundingRequest, Member, NodeFile, read_peers};
+use tideline_launcher::{
+    Access, ClusterIdFile, FoundingRequest, Member, NodeFile, are_of_one_setup, read_peers,
+};
 use tideline_migration::NodeFolders;
 use tideline_node::{ClusterRecord, Config, Node};
 use tideline_runtime::RealDisk;
@@ -57,7 +59,11 @@ async fn start(file: NodeFile, config: &Path, tuning: Tuning, models: ModelFlags
     let network = TlsNetwork::bind(file.node.id, &file.peer_listen, credentials).await;
     let network = network.with_context(|| format!("can't listen on {}", file.peer_listen))?;
 
-    let record = RecordInFile { file: ClusterIdFile::beside(config), request: FoundingRequest::to(&file)? };
+    let record = RecordInFile {
+        file: ClusterIdFile::beside(config),
+        request: FoundingRequest::to(&file)?,
+        is_of_other_setup: !are_of_one_setup(home, &file.marks),
+    };
     if record.read().is_some() {
         record.request.withdraw();
     }
@@ -85,6 +91,7 @@ struct RecordInFile {
     file: ClusterIdFile,
     /// It lasts until there is a cluster, so that a seed which is killed earlier still founds one.
     request: FoundingRequest,
+    is_of_other_setup: bool,
 }
 
 impl ClusterRecord for RecordInFile {
@@ -95,6 +102,10 @@ impl ClusterRecord for RecordInFile {
     fn write(&self, cluster: ClusterId) -> io::Result<()> {
         self.request.withdraw();
         self.file.write(cluster).map_err(|error| io::Error::other(format!("{error:#}")))
+    }
+
+    fn disowns_old_folders(&self) -> bool {
+        self.is_of_other_setup
     }
 }
 

@@ -15,4 +15,9 @@ pub trait ClusterRecord: Display + Send + Sync {
 
     /// It fails if the configuration is read-only.
     fn write(&self, cluster: ClusterId) -> io::Result<()>;
+
+    /// Whether the node's folders were plainly used with another configuration, by a release from before this record.
+    fn disowns_old_folders(&self) -> bool {
+        false
+    }
 }

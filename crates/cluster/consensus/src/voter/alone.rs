@@ -40,15 +40,17 @@ impl Voter {
     }
 
     /// Whether this node votes alone in a cluster that its configuration doesn't name. It names the cluster itself if the
-    /// log has no history yet, or is from before configurations did.
+    /// log has no history yet, or is from before configurations did and may be this one's.
     pub(super) async fn has_unproven_folders(&self) -> bool {
         let context = &*self.context;
         let cluster = context.tail.cluster_id();
         let is_unnamed = async || configured_cluster(context).await != cluster;
-        if context.config.cluster_record.is_none() || !self.votes_alone() || !is_unnamed().await {
+        let Some(record) = &context.config.cluster_record else { return false };
+        if !self.votes_alone() || !is_unnamed().await {
             return false;
         }
-        if self.store.tip() <= Some(Tip::FOUNDED) || self.votes_alone_below(Version::V6).await {
+        let is_upgrade = self.votes_alone_below(Version::V6).await && !record.disowns_old_folders();
+        if self.store.tip() <= Some(Tip::FOUNDED) || is_upgrade {
             configure_cluster(context).await;
         }
         is_unnamed().await
