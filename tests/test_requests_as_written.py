@@ -48,6 +48,10 @@ def test_null_lifts_no_guard(cluster, mail):
         ("POST", f"collections/{mail.name}/write", {"delete": ["1"]}, "if_unchanged_since"),
         ("PUT", "keys/expert", {"role": "read"}, "expires_at"),
         ("PUT", "keys/expert", {"role": "read"}, "scopes"),
+        ("PUT", "keys/expert", {"role": "read"}, "filter"),
+        ("PUT", "keys/expert", {"role": "read"}, "collections"),
+        ("PUT", "grants/experts", {"role": "read"}, "filter"),
+        ("PUT", "grants/experts", {"role": "read"}, "collections"),
     ]:
         reply = send(cluster, method, path, body | {guard: None})
         assert reply.status_code == 400 and guard in reply.text

@@ -18,12 +18,13 @@ pub struct KeySettings {
     pub role: AccessRole,
     /// The collections that the key may use. Leave it out for all collections, including those that
     /// are created later.
-    #[schema(value_type = Option<Vec<String>>)]
-    #[serde(default)]
+    #[schema(value_type = Option<Vec<String>>, nullable = false)]
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub collections: Option<BTreeSet<String>>,
     /// The key can see and change only the documents that pass this filter. It may test only
     /// attributes.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub filter: Option<FilterBody>,
     /// Values of `cluster_by` that the key is confined to. Each search must name one of them as its
     /// `scope`, and the key can see and change only documents that have one of them.

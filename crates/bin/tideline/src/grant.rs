@@ -85,11 +85,12 @@ pub struct GrantArguments {
 impl GrantArguments {
     pub fn into_settings(self) -> Result<KeySettings> {
         let Self { role, may_patch, collections, filter, scopes, weight, expires } = self;
-        let settings = json!({"role": role, "collections": collections, "may_patch": may_patch}).to_string();
+        let settings = json!({"role": role, "may_patch": may_patch}).to_string();
         let filter = filter.map(|filter| parse(filter.as_bytes())).transpose().context("--filter")?;
         let scopes = scopes.map(|scopes| scopes.into_iter().map(scope).collect());
         let expires_at = expires.map(|end| end.to_string());
-        Ok(KeySettings { filter, scopes, weight, expires_at, ..parse(settings.as_bytes())? })
+        let collections = collections.map(|names| names.into_iter().collect());
+        Ok(KeySettings { collections, filter, scopes, weight, expires_at, ..parse(settings.as_bytes())? })
     }
 }
 
