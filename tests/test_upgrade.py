@@ -365,3 +365,15 @@ def test_a_write_that_waited_in_a_paused_node_undoes_no_purge_during_an_upgrade(
                 os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
             late.recv(12)
         assert cases.document("a").text == "redacted"
+
+
+def test_a_client_that_knows_an_upgraded_node_places_a_hold_of_any_label(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=2, program=previous) as cluster:
+        cluster.client().create_collection("cases")
+        install(cluster, 1, PROGRAM)
+        with pytest.raises(tideline.Conflict, match="upgraded node"):
+            cluster.client(cluster.urls[:1]).collection("cases").place_hold("Case 1")
+        # Each client begins at a random node.
+        for _ in range(10):
+            cluster.client().collection("cases").place_hold("Case 1")
+            cluster.run("hold", "cases", "Case 2")

@@ -19,13 +19,25 @@ from typing import Any, Self
 import numpy as np
 
 from ._io import BlockingIo, Io, finish
-from .errors import BY_CODE, Conflict, Error, Incomplete, InvalidRequest, NoAnswer, NotSent, OutcomeUnknown
+from .errors import (
+    BY_CODE,
+    Conflict,
+    Error,
+    Incomplete,
+    InvalidRequest,
+    NoAnswer,
+    NotFound,
+    NotSent,
+    OutcomeUnknown,
+)
 
 DEFAULT_URL = "http://127.0.0.1:7700"
 #: It stands for a vector within `encoded`. It never leaves this process, so no text has it.
 PLACEHOLDER = uuid.uuid4().hex
 GROUP_HEADER = "Tideline-Group"
 POSITION_HEADER = "Tideline-Position"
+#: How a node of release 0.8.0 refuses a name in the query. It has done nothing, and another may be upgraded.
+NO_ROUTE = re.compile("there is no route /|the Allow header says what it takes")
 #: A position in the log, perhaps with the names of that log and of its moment.
 PLACE = re.compile(r"[0-9]+(\.\w+\.\w+)?")
 #: A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
@@ -160,8 +172,13 @@ class Transport:
             except Error as failure:
                 failures.append(failure)
                 dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES) and is_keyed
-                if failure.retryable:
+                is_old = "?" in path and isinstance(failure, NotFound) and NO_ROUTE.search(str(failure))
+                if failure.retryable or is_old:
                     self._nodes.current = (node + 1) % len(self._nodes.urls)
+                if is_old and len(failures) < len(self._nodes.urls):
+                    continue
+                if is_old:
+                    raise Conflict(f"only an upgraded node takes this request: {failure}") from None
                 if not failure.retryable or isinstance(failure, final):
                     raise
                 if len(failures) % len(self._nodes.urls) != 0:

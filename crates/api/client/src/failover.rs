@@ -58,12 +58,20 @@ impl Failure {
     /// Chooses which failure to report. An earlier error from a live node is more informative than
     /// a failure to connect to a dead one.
     fn after(self, earlier: Option<Failure>) -> Failure {
-        earlier.filter(|_| matches!(self, Failure::NotSent(_))).unwrap_or(self)
+        earlier.filter(|_| matches!(self, Failure::NotSent(_)) || self.lacks_route()).unwrap_or(self)
     }
 
     fn into_doubt(self) -> Failure {
         let message = format!("it may have taken effect; the last try said: {self}");
         Failure::Refused(Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
+    /// Whether the node has no such route, and so did nothing. One that has been upgraded may have it.
+    fn lacks_route(&self) -> bool {
+        let is_unrouted = |it: &str| {
+            it.starts_with("there is no route ") || it.ends_with("the Allow header says what it takes")
+        };
+        matches!(self, Failure::Refused(error) if error.code == ErrorCode::NotFound && is_unrouted(&error.message))
     }
 
     fn leaves_doubt(&self) -> bool {
@@ -223,7 +231,9 @@ impl Failover {
                 _ = in_doubt_since.set(sent);
             }
             match outcome {
-                Err(failure) if may_go_on(&failure) => reason = Some(failure.after(reason)),
+                Err(failure) if may_go_on(&failure) || failure.lacks_route() => {
+                    reason = Some(failure.after(reason))
+                }
                 outcome => return outcome,
             }
         }
