@@ -118,6 +118,8 @@ fn dtsearch_is_translated() {
             r#""abc 123" OR "house near river" OR "form w2 filed""#,
         ),
         ("see \"ABC/123\" there", r#""see abc 123 there""#),
+        ("form w2 or n95 mask order", r#""form w2" OR "n95 mask order""#),
+        ("price w5 fixing", r#""price w5 fixing""#),
         ("(subject CONTAINS (a b or c)) and d", r#"subject:("a b" OR c) AND d"#),
     ];
     require_readings(Syntax::DtSearch, &examples);
