@@ -31,8 +31,8 @@ Mail that is given by another of its folders used to keep its id if a custodian 
 The first stem was the hash that 0.8.0's ids use, of a lone file's raw bytes. A byte order mark, lone returns or a kept `>From ` then gave a purged message another stem. It is now of the bytes as they are read,
 without any `>` before `From `, and the older hash is kept beside it to find stored ids.
 
-`--new-mail` at first overrode every doubt, and so brought back purged mail from a renamed mailbox, which 0.8.0 had kept out. Refusing the flag would leave a key with a filter no way to add mail after any purge.
-So with that flag, the ids are also tried under the names of the custodian's mailboxes that share a message with the file. A mailbox that shares none, a renamed folder, and a numbered message that has moved stay open.
+`--new-mail` at first overrode every doubt, and so brought back purged mail from a renamed mailbox, which 0.8.0 had kept out. It no longer counts for a key with a filter, since a key without one can look the stems up.
+For older ids no key can, and refusing the flag would close the collection to mail for good. So with that flag, the ids are also tried under the names of the custodian's mailboxes that share a message with the file. A mailbox that shares none, a renamed folder, and a numbered message that has moved stay open.
 
 ## Threads
 
@@ -43,13 +43,14 @@ So with that flag, the ids are also tried under the names of the custodian's mai
 | **Store the earliest id that a message names, and follow the links in the client** | Chosen. `--conversation` ends in a plain filter on `thread`, so receipts need nothing new. It needs no new attribute, and works on stored collections. |
 
 The tutorial's 6,046 messages have 4,788 threads where they had 4,267. One of the old ones was `claw@kanga.nu`, with 23 messages: an address in `In-Reply-To: Message from X <address>` had been taken for an id.
-The last id of that header now counts, unless it is one of the message's own addresses. A link that only the middle of `References` shows is not followed, as before.
+The last id of that header now counts, unless it is one of the message's own addresses. A reply with trimmed `References` was then parted from its own parent. So the other cited ids go into `thread_links`, which the client follows too. Its first name, `cited_ids`, stopped every export,
+since the vocabulary of privilege knew no such metadata.
 
 ## Joints
 
 [An earlier try](bugs/import-and-export/bug-b-joint-reads-as-ordinary-mail.md) at doubting every `From ` before headers failed because each message had to be edited by hand. With `--from-lines` that cost is gone.
-Of the tutorial's 5,453 files that begin with an envelope, one has such a line: list mail that quotes raw mail. So a list's footer still shows a lone file to be one message, and counts for nothing in a mailbox.
-Among a message's own headers only an envelope's usual form or a repeated header raises a doubt, or `Subject: News From Ken` would.
+Of the tutorial's 5,453 files that begin with an envelope, one has such a line: list mail that quotes raw mail. For its sake a list's footer was taken to show that a lone file is one message. That let a joint through, and the tutorial's mail turned out to import whole without it, so it is gone.
+Among a message's own headers a repeated header raises a doubt, and so does a `From ` with a date, an address or one word in lower case. A bare name can't, or `Subject: News From Ken` would, so that joint stays open.
 
 Pasted mail with an unescaped envelope stays split. Take any two plain messages in a mailbox, without lengths: the same bytes are one message whose author pasted the second. So whatever refuses or keeps the one does so for every mailbox.
 

@@ -304,8 +304,10 @@ def test_a_filtered_key_sets_aside_the_mail_that_may_have_been_purged(cluster, r
     cluster.run("import", cases.name, file, LAY, key, ASIDE)
     assert not texts(cases, text="clawback") and len(rejects()) == 8
     assert all("key without a filter" in it["reason"] for it in rejects())
-    cluster.run("import", cases.name, save("Sent.mbox", mailbox(b"golf")), LAY, key, "--new-mail")
-    assert texts(cases, text="golf")
+    words = ["import", cases.name, LAY, "--new-mail"]
+    assert "key without a filter" in cluster.refuse(*words, save("Sent.mbox", mailbox(b"golf clawback")), key)
+    cluster.run(*words, save("Sent.mbox", mailbox(b"golf")))
+    assert texts(cases, text="golf") and not texts(cases, text="clawback")
 
 
 @pytest.mark.parametrize("flags", [[], ["--replace"]])
@@ -403,4 +405,4 @@ def test_new_mail_in_a_renamed_mailbox_brings_no_purged_mail_with_it(cluster, re
     flags = [LAY, ASIDE, "--new-mail", *[new_key(cluster, filter=UNMARKED)] * is_filtered]
     cluster.run("import", held.name, save("Old.mbox", mailbox(b"golf advice clawback lunch")), *flags)
     assert not texts(held, text="clawback")
-    assert texts(held, text="golf")
+    assert bool(texts(held, text="golf")) != is_filtered

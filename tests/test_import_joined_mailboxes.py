@@ -97,9 +97,10 @@ def test_the_headers_of_a_forwarded_message_are_text_if_that_is_said(cluster, ca
     assert len(texts(cases)) == 1
 
 
-def test_a_lone_message_of_a_list_may_quote_raw_mail(cluster, cases):
+def test_a_lone_message_of_a_list_may_quote_raw_mail_if_that_is_said(cluster, cases):
     Path("box/1.txt").write_bytes(ENVELOPE + HEADERS + LIST + b"\n>" + ENVELOPE + SECOND + FOOTER)
-    cluster.run("import", cases.name, "box", "--create")
+    assert "--from-lines text" in cluster.refuse("import", cases.name, "box", "--create")
+    cluster.run("import", cases.name, "box", "--create", "--from-lines=text")
     [text] = texts(cases).values()
     assert (ENVELOPE + SECOND).decode().strip() in text
 
@@ -149,6 +150,9 @@ def test_a_message_gets_no_words_of_the_next_senders_name(cluster, cases):
 UNMARKED_JOINTS = {
     "subject": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + HEADERS + b"\nPrivileged\n"),
     "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
+    "login": (b"Cc: lunch@x.com\nX-Note: ", b"From root\n" + SECOND),
+    "address": (b"Cc: lunch@x.com\nX-Note: ", b"From Ken@x.com\n" + SECOND),
+    "other date": (b"Cc: lunch@x.com\nX-Note: ", b"From Ken 2001-12-07 13:14:00\n" + SECOND),
     "footer": (HEADERS + LIST + b"\nLunch?\n>", ENVELOPE + SECOND + FOOTER),
 }
 

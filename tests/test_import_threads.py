@@ -174,3 +174,15 @@ def test_a_tag_in_a_subject_makes_no_reply(into, subject, expected):
 
 def test_a_conversation_is_found_although_a_word_of_its_subject_is_no_token(into):
     assert conversations_after(into, {"a": "عقد ـ بيع", "b": "Re: عقد ـ بيع", "c": "ـ"}) == ["ab", "c"]
+
+
+@pytest.mark.parametrize(
+    "headers",
+    ["<absent@x> <a@x>\nIn-Reply-To: <a@x>", "<absent@x>\nIn-Reply-To: <a@x>", "<absent@x> <a@x> <gone@x>"],
+)
+def test_a_conversation_has_the_parent_of_a_reply_whose_references_are_trimmed(into, headers):
+    start = "From a@x.com Fri Dec  7 10:00:00 2001\nFrom: a@x.com\nSubject: Re: Deal\nMessage-ID: "
+    references = {"a": "<root@x>", "b": headers, "other": "<elsewhere@x>"}
+    content = "".join(f"{start}<{id}@x>\nReferences: {it}\n\nHello\n\n" for id, it in references.items())
+    ids = {it["message_id"]: id for id, it in into.read("in.mbox", content).items()}
+    assert conversation(into, ids["a@x"]) == conversation(into, ids["b@x"]) == {ids["a@x"], ids["b@x"]}

@@ -24,16 +24,20 @@ const ENCODED_DEPTH: usize = 20;
 const MAX_QUOTED_CHARACTERS: usize = 100;
 /// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
 const MAX_THREAD_BYTES: usize = 998;
+/// Only the latest of a message's cited ids are kept. Mail programs trim `References` long before this.
+const MAX_THREAD_LINKS: usize = 100;
 /// With these 128 bits, no two bodies share a digest by chance.
 const DIGEST_DIGITS: usize = 32;
 
 /// The attribute that copies of a message or of an attachment share.
 pub const BODY_DIGEST: &str = "body_digest";
+/// The attribute with the other messages that a message names, besides its `thread`.
+pub const THREAD_LINKS: &str = "thread_links";
 /// The attributes that only group messages, or say where one lies. A message that has other values for them is still the same.
-pub const MAIL_SURROUNDINGS: [&str; 3] = ["thread", BODY_DIGEST, "source"];
+pub const MAIL_SURROUNDINGS: [&str; 4] = ["thread", THREAD_LINKS, BODY_DIGEST, "source"];
 
 /// Every attribute that a member of a family can have.
-pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
+pub const ATTRIBUTES: [(&str, AttributeKind); 17] = [
     ("from", AttributeKind::Keyword),
     ("to", AttributeKind::Keywords),
     ("cc", AttributeKind::Keywords),
@@ -42,6 +46,7 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 16] = [
     ("sent", AttributeKind::Date),
     ("message_id", AttributeKind::Keyword),
     ("thread", AttributeKind::Keyword),
+    (THREAD_LINKS, AttributeKind::Keywords),
     (BODY_DIGEST, AttributeKind::Keyword),
     ("family", AttributeKind::Keyword),
     ("family_date", AttributeKind::Date),
@@ -67,10 +72,13 @@ pub fn records(
     ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
     let mut family = Family { members: Vec::new(), uuencoded: Vec::new(), unread_dates: Vec::new(), zones };
     family.add_message(&part, 0)?;
+    let (thread, mut cited) = thread_and_cited(&message);
+    cited.truncate(MAX_THREAD_LINKS);
+    family.members[0].extend((!cited.is_empty()).then(|| (THREAD_LINKS.to_owned(), json!(cited))));
     let shared = fields(json!({
         "family": id,
         "family_date": sent(&message, zones)?,
-        "thread": thread(&message).unwrap_or(Identity::stem_of(&id).unwrap_or(&id)),
+        "thread": thread.unwrap_or(Identity::stem_of(&id).unwrap_or(&id)),
         "source": source,
     }));
     let unread_dates = family.unread_dates;
@@ -83,8 +91,9 @@ pub fn records(
     Ok((family, unread_dates))
 }
 
-/// The earliest message that it names, or else its own Message-ID. See journal/mail-depends-on-itself.md.
-fn thread<'a>(message: &'a Message) -> Option<&'a str> {
+/// The earliest message that it names, or else its own Message-ID, and then the others that it names, the latest first.
+/// See journal/mail-depends-on-itself.md.
+fn thread_and_cited<'a>(message: &'a Message) -> (Option<&'a str>, Vec<&'a str>) {
     let people = ADDRESS_HEADERS.into_iter().flat_map(|name| message.header_values(name));
     let people = BTreeSet::from_iter(parsed_addresses(people.filter_map(HeaderValue::as_address)));
     let is_id = |id: &&str| !id.trim().is_empty() && id.len() <= MAX_THREAD_BYTES;
@@ -94,8 +103,10 @@ fn thread<'a>(message: &'a Message) -> Option<&'a str> {
     let ids = |header: &'a HeaderValue| {
         header.as_text_list().into_iter().flatten().map(AsRef::as_ref).filter(names_message)
     };
-    let cited = ids(message.references()).next().or_else(|| ids(message.in_reply_to()).next_back());
-    cited.or(message.message_id().filter(is_id))
+    let mut cited = ids(message.references()).chain(ids(message.in_reply_to()).next_back());
+    let thread = cited.next().or(message.message_id().filter(is_id));
+    let mut seen = BTreeSet::from_iter(thread);
+    (thread, cited.rev().filter(|id| seen.insert(*id)).collect())
 }
 
 /// The subject without prefixes such as `RE:` and `Fwd:`.

@@ -123,7 +123,7 @@ impl Messages {
                  --content-lengths right if the line is its own, or --content-lengths stale if not"
             );
         }
-        if let Some((line, _)) = message.doubtful_line {
+        if let Some(line) = message.doubtful_line {
             bail!(
                 "its line {line:?} may begin another message. Give --from-lines text if all such lines are their \
                  messages' own, or --from-lines envelopes if each begins another"

@@ -84,8 +84,8 @@ pub struct Message {
     pub id_length: usize,
     /// Whether the file ends with it.
     pub is_last: bool,
-    /// The first of its lines that may be the envelope of another message, and where that lies in its bytes.
-    pub doubtful_line: Option<(String, usize)>,
+    /// The first of its lines that may be the envelope of another message.
+    pub doubtful_line: Option<String>,
     /// The first envelope that is its own only if its length is right.
     pub spanned_line: Option<String>,
     /// The envelopes that don't begin a line. Each begins another message, which older versions didn't count.
@@ -175,7 +175,7 @@ impl Mailbox {
                 }
             }
             let end = bytes.len() + text.len();
-            let doubt_at = |start: usize| (excerpt(&text[start..]), end - text.len() + start);
+            let doubt_at = |start: usize| excerpt(&text[start..]);
             let (of_line, (of_end, start)) = verdicts;
             match (self.settled(of_line), (self.settled(of_end), start)) {
                 (FromLine::Envelope, _) if own_lines > 0 => own_envelopes.push((self.from_lines, end)),
@@ -323,10 +323,12 @@ impl Mailbox {
         let Some(start) = start else { return Ok(TEXT) };
         let (before, end) = line.split_at(start);
         let names = self.headers_at(0)?;
-        // Among the headers, only an envelope's form or a header that comes twice gives another message away. Some
+        // Among the headers, only an envelope's form, its date or its login, or a header that comes twice gives another message away. Some
         // servers leave an escaped envelope there.
         let is_past_headers = is_in_body || names.iter().any(|name| own_headers.contains(name));
-        let is_among_own = !is_past_headers && (before.is_empty() || !has_usual_form(end));
+        let may_be_envelope =
+            has_usual_form(end) || is_dated(end) || is_sender_alone(end) || is_login_alone(end);
+        let is_among_own = !is_past_headers && (before.is_empty() || !may_be_envelope);
         // "From : Ken" is itself a header.
         if is_among_own || mime::header_name(end).is_some() {
             return Ok(TEXT);
@@ -376,9 +378,8 @@ pub fn has_several_messages(
     doubtful_lines: Option<FromLines>,
 ) -> Result<bool> {
     let first = Mailbox::new(lines, None, doubtful_lines)?.next_message()?;
-    Ok(first.is_some_and(|Message { bytes, is_last, joints, doubtful_line, spanned_line, .. }| {
-        let is_in_doubt = doubtful_line.is_some_and(|(_, place)| !ends_in_its_footer(&bytes, place));
-        !is_last || !joints.is_empty() || is_in_doubt || spanned_line.is_some()
+    Ok(first.is_some_and(|Message { is_last, joints, doubtful_line, spanned_line, .. }| {
+        !is_last || !joints.is_empty() || doubtful_line.is_some() || spanned_line.is_some()
     }))
 }
 
@@ -400,19 +401,6 @@ fn opens_parts(bytes: &[u8], end: &str) -> bool {
     boundaries.any(|boundary| format!("--{}--", boundary.trim()) == end)
 }
 
-/// Whether the headers before `place` name a mailing list whose footer is the last line. A file that nothing else shows
-/// to be a mailbox is then one message.
-fn ends_in_its_footer(bytes: &[u8], place: usize) -> bool {
-    let part = mime::Part::parse(&bytes[..place]);
-    let headers = part.headers();
-    let rest = String::from_utf8_lossy(&bytes[place..]);
-    let footer = rest.trim_end().lines().next_back().filter(|line| line.starts_with("http"));
-    let list = footer.and_then(|line| line.rfind("/listinfo/").map(|start| format!("{}>", &line[start..])));
-    let own_list = headers.header_raw("List-Subscribe").unwrap_or_default();
-    // A later message from the same list would name it too.
-    list.is_some_and(|list| own_list.contains(&list) && !rest.contains(&list))
-}
-
 /// The blank line before the next envelope isn't counted.
 fn has_true_length(part: &mime::Part, body_length: usize) -> bool {
     announced_length(part).is_some_and(|length| matches!(body_length.checked_sub(length), Some(0 | 1)))
@@ -424,6 +412,11 @@ fn announced_length(part: &mime::Part) -> Option<usize> {
 
 fn is_one_word(line: &[u8]) -> bool {
     !line[ENVELOPE_START.len()..].trim_ascii().contains(&b' ') && !line.contains(&b':')
+}
+
+/// Whether one word in lower case follows "From ". A title that has that capital has one for the next word too.
+fn is_login_alone(line: &[u8]) -> bool {
+    is_one_word(line) && line.get(ENVELOPE_START.len()).is_some_and(u8::is_ascii_lowercase)
 }
 
 fn excerpt(line: &[u8]) -> String {

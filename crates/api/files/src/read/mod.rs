@@ -40,7 +40,7 @@ pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
 pub use exports::Provenance;
-pub use family::{MAIL_SURROUNDINGS, bare_subject};
+pub use family::{MAIL_SURROUNDINGS, THREAD_LINKS, bare_subject};
 pub use fields::{AsExported, Doubts, Fields, UntidyCell};
 pub use identity::{Identity, MailFile, Place};
 pub use mailbox::{ContentLengths, FromLines};
@@ -355,10 +355,13 @@ impl Reader {
             let has_column = || self.format != Format::Mail && self.records.columns().contains(text);
             self.has_text =
                 !self.fields.ignored.contains(text) && (record.contains_key(text) || has_column());
-            // A collection that was made without this attribute still takes mail.
-            let digest = self.fields.attribute_of(BODY_DIGEST);
-            if self.format == Format::Mail && !self.schema.attributes.contains_key(digest) {
-                record.remove(BODY_DIGEST);
+            // A collection that was made without these attributes still takes mail.
+            for name in [BODY_DIGEST, THREAD_LINKS] {
+                if self.format == Format::Mail
+                    && !self.schema.attributes.contains_key(self.fields.attribute_of(name))
+                {
+                    record.remove(name);
+                }
             }
             let mut untyped = self.fields.split_record(record, self.records.is_exact())?;
             if self.format.is_table() {

@@ -1,7 +1,7 @@
 //! Finds the conversation of an imported message, among the documents of one snapshot.
 //!
 //! A message's `thread` is the earliest message that it names, which may be only its parent. So a conversation is all
-//! that `thread` and `message_id` lead to. Some programs leave reply headers out. A reply that names no message is
+//! that `thread`, `thread_links` and `message_id` lead to. Some programs leave reply headers out. A reply that names no message is
 //! taken to answer every message of its subject that names none.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tideline_api::{Attribute, FilterBody, HitBody, SearchRequest};
-use tideline_files::{Identity, bare_subject};
+use tideline_files::{Identity, THREAD_LINKS, bare_subject};
 
 use super::values::Values;
 
@@ -19,6 +19,7 @@ const HITS_A_PAGE: u32 = 5000;
 struct Message {
     thread: String,
     message_id: Option<String>,
+    cited: Vec<String>,
     subject: String,
 }
 
@@ -31,17 +32,24 @@ pub async fn conversation_of(id: &str, values: &Values<'_>) -> Result<FilterBody
     let (mut threads, mut subjects) = (BTreeSet::new(), BTreeSet::new());
     let mut next = BTreeSet::from([first.thread]);
     while !next.is_empty() {
-        let is_linked = json!({"or": [{"in": {"thread": next}}, {"in": {"message_id": next}}]});
+        let links = ["thread", "message_id"].into_iter().chain(thread_links(values));
+        let is_linked = json!({"or": Vec::from_iter(links.map(|name| json!({"in": {name: next}})))});
         let mut found = find_messages(is_linked, values).await?;
         threads.append(&mut next);
         let unlinked = found.iter().filter(|it| it.names_none()).map(Message::topic);
         for topic in Vec::from_iter(unlinked.filter(|it| subjects.insert(it.clone()))) {
             found.extend(linked_by_subject(&topic, values).await?);
         }
-        let ids = found.into_iter().flat_map(|it| it.message_id.into_iter().chain([it.thread]));
+        let ids =
+            found.into_iter().flat_map(|it| it.message_id.into_iter().chain([it.thread]).chain(it.cited));
         next.extend(ids.filter(|id| !threads.contains(id)));
     }
     Ok(serde_json::from_value(json!({"in": {"thread": threads}}))?)
+}
+
+/// The attribute, unless the collection was made without it.
+fn thread_links(values: &Values<'_>) -> Option<&'static str> {
+    values.remote.schema.attributes.contains_key(THREAD_LINKS).then_some(THREAD_LINKS)
 }
 
 /// The messages with this topic that name no other, if one of them is a reply or a forward.
@@ -80,7 +88,7 @@ async fn find(filter: serde_json::Value, values: &Values<'_>) -> Result<Vec<Mess
         filter: Some(serde_json::from_value(filter)?),
         scope: values.scope.clone(),
         snapshot: values.snapshot,
-        attributes: Some(ATTRIBUTES.map(str::to_owned).into()),
+        attributes: Some(ATTRIBUTES.into_iter().chain(thread_links(values)).map(str::to_owned).collect()),
         k: Some(HITS_A_PAGE),
         ..Default::default()
     };
@@ -100,7 +108,11 @@ impl Message {
             _ => None,
         };
         let subject = value("subject").unwrap_or_default();
-        Some(Self { thread: value("thread")?, message_id: value("message_id"), subject })
+        let cited = match hit.attributes.as_ref()?.get(THREAD_LINKS) {
+            Some(Attribute::Keywords(ids)) => ids.clone(),
+            _ => Vec::new(),
+        };
+        Some(Self { thread: value("thread")?, message_id: value("message_id"), cited, subject })
     }
 
     /// Release 0.8.0 named the threads of such replies after their subjects.

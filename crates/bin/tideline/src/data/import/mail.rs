@@ -196,7 +196,7 @@ impl<'a> MailCheck<'a> {
         records: &[Record],
         standings: &BTreeMap<DocId, Standing>,
     ) -> Result<BTreeSet<DocId>> {
-        if !self.is_new_mail || self.purged.as_ref().is_none_or(|it| it.doubt.is_none()) {
+        if !self.is_new_mail || self.purged.as_ref().is_none_or(|it| it.doubt.is_none() || it.is_hidden) {
             return Ok(BTreeSet::new());
         }
         let messages = Vec::from_iter(records.chunk_by(is_same_family).map(|family| &family[0]));
@@ -337,7 +337,7 @@ impl<'a> MailCheck<'a> {
         let may_have_been_one =
             origin.whole_file.is_some() && origin.identity.file.is_in_maildir && !purged.is_empty();
         let doubt = purged.doubt.or(may_have_been_one.then_some(MAY_BE_PURGED));
-        doubt.filter(|_| !self.is_new_mail).map(|reason| Verdict::Doubtful(reason.into()))
+        doubt.filter(|_| purged.is_hidden || !self.is_new_mail).map(|reason| Verdict::Doubtful(reason.into()))
     }
 
     async fn kept_texts(

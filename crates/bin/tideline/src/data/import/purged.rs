@@ -15,7 +15,7 @@ use crate::data::Remote;
 const OLDER: &str = "it may be mail that was purged under an id of release 0.8.0 or earlier, which is known only by \
                      its first file and --set. If no message with this reason was purged, give --new-mail";
 const HIDDEN: &str = "the collection has had a purge, and this key may not ask whether that was of this mail. Use a key \
-                      without a filter, or give --new-mail if no message with this reason was purged";
+                      without a filter";
 
 /// The mail that has been purged from one scope, or from a whole collection.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct PurgedMail {
     by_content: HashMap<String, Vec<DocId>>,
     /// Why other mail may have been purged too.
     pub doubt: Option<&'static str>,
+    /// Whether the key may not list it. Another key can, so the user's word doesn't settle that doubt.
+    pub is_hidden: bool,
 }
 
 impl PurgedMail {
@@ -35,7 +37,7 @@ impl PurgedMail {
                 VersionsRequest { purged_after: after, purged_in: scope.clone(), ..Default::default() };
             let page = match remote.versions(&request).await {
                 Err(failure) if failure.code() == Some(ErrorCode::Forbidden) => {
-                    return Ok(Self { doubt: Some(HIDDEN), ..purged });
+                    return Ok(Self { doubt: Some(HIDDEN), is_hidden: true, ..purged });
                 }
                 answer => answer?.purged.unwrap_or_default(),
             };

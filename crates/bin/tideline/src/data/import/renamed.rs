@@ -1,4 +1,4 @@
-//! Finds purged mail in a renamed mailbox where stems can't: the purged id has none, or the key may not list it.
+//! Finds purged mail in a renamed mailbox if the purged id has no stem.
 //!
 //! The mail that is left of the mailbox shows its former name, and the ids that follow from that name are asked for.
 
