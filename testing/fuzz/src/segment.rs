@@ -122,8 +122,11 @@ fn forge(ValidShard { format, sections, .. }: &ValidShard, edits: &[u8]) -> File
 
 fn import(files: &[File]) -> Result<ShardStore> {
     let disk = Arc::new(MemoryDisk::default());
-    let listing =
-        FileListing { durable: LAST_WRITE, files: files.iter().map(|it| it.0).collect(), uid: None };
+    let listing = FileListing {
+        durable: LAST_WRITE,
+        files: files.iter().map(|it| it.0).collect(),
+        ..FileListing::default()
+    };
     let mut import = CheckpointImport::begin(disk.clone(), "shard", listing)?;
     while let Some((digest, _)) = import.wanted() {
         import.append(&files.iter().find(|(listed, _)| listed.digest == digest).expect("it is listed").1)?;

@@ -1,12 +1,10 @@
-//! Reads the patches and the versions that shards have left in their files, for the searches of old snapshots.
+//! Reads the versions that shards have left in their files, for the searches of old snapshots.
 
 use tideline_index::View;
-use tideline_model::{Error, ErrorCode, Pacer, Result, Room, Snapshot};
+use tideline_model::{Error, ErrorCode, Result};
 use tideline_runtime::Env;
 use tideline_scheduler::Lane;
 use tokio::sync::Semaphore;
-
-use crate::turns::in_turns_of;
 
 /// Each read holds a file's rows. Were all shards to read at once, one search could be refused the memory
 /// that they can well have in turn. So a node has one reader for so many bytes of its limit.
@@ -16,15 +14,13 @@ const MAX_READERS: u64 = Lane::SPARE_LONG_THREADS as u64;
 
 pub(crate) struct Shelves {
     env: Env,
-    readers: Semaphore,
-    /// The same for files of history, which should not wait for a long replay.
     loaders: Semaphore,
 }
 
 impl Shelves {
     pub fn new(env: Env) -> Self {
         let readers = (env.memory.limit_bytes() / LIMIT_BYTES_PER_READER).clamp(1, MAX_READERS);
-        Self { env, readers: Semaphore::new(readers as usize), loaders: Semaphore::new(readers as usize) }
+        Self { env, loaders: Semaphore::new(readers as usize) }
     }
 
     /// Brings in the files of history that a scan of the view reads. They outlast the search, so they get nothing
@@ -54,16 +50,5 @@ impl Shelves {
             memory.note_cached();
         }
         Ok(())
-    }
-
-    /// Lets the view read attributes as of `snapshot` without first having to replay its patches.
-    pub async fn replay(&self, view: &View, snapshot: Snapshot, room: &Room) -> Result<()> {
-        if !view.must_replay_patches(snapshot) {
-            return Ok(());
-        }
-        let _reader = self.readers.acquire().await.expect("the semaphore is never closed");
-        let (view, mut pace) = (view.clone(), Pacer::within(room));
-        in_turns_of(&self.env, Lane::Long, async move { view.replay_patches(snapshot, &mut pace).await })
-            .await
     }
 }

@@ -393,9 +393,7 @@ impl LeafTask {
         let is_usable = self.check_lineage().is_ok();
         let is_ready = |view: &View| match text {
             Some(text) => is_quick(view, text),
-            None => {
-                view.is_in_memory() || !(view.must_replay_patches(view.snapshot()) || view.may_load_history())
-            }
+            None => view.is_in_memory() || !view.may_load_history(),
         };
         for (part, view) in self.ask.shard_requests.iter().zip(views) {
             let view = view.filter(|_| is_usable).and_then(|view| self.scoped(view).ok());
@@ -514,12 +512,6 @@ impl LeafTask {
         Ok(())
     }
 
-    async fn view(&self, part: &ShardRequest) -> Result<View> {
-        let view = self.bare_view(part).await?;
-        self.worker.shelves.replay(&view, view.snapshot(), &self.room).await?;
-        Ok(view)
-    }
-
     /// A view for work that goes through all of its segments.
     async fn view_to_scan(&self, part: &ShardRequest) -> Result<View> {
         let view = self.view(part).await?;
@@ -528,8 +520,7 @@ impl LeafTask {
         Ok(view)
     }
 
-    /// A view for work that reads no attributes.
-    async fn bare_view(&self, part: &ShardRequest) -> Result<View> {
+    async fn view(&self, part: &ShardRequest) -> Result<View> {
         let coordinator = self.channel.coordinator.node;
         let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.

@@ -89,7 +89,7 @@ impl View {
     }
 
     fn patched(&self, mut document: Document, (place, ordinal): Location) -> Result<Document> {
-        self.patch_log(place, self.snapshot())?.apply(ordinal, self.snapshot(), &mut document.attributes);
+        self.patches_of(place, ordinal)?.apply(ordinal, self.snapshot(), &mut document.attributes);
         Ok(document)
     }
 }

@@ -3,7 +3,8 @@
 //! ```text
 //! manifest           "TLMF", version (u32), a stored `FileListing`, CRC-32 of all that; little-endian
 //! <digest>.segment   a segment or a file of its vectors, named by the BLAKE3 hash of its bytes
-//! <count>.draft      a segment that is being written
+//! <digest>.patched   the settled part of one segment's log of patches, named in the same way
+//! <count>.draft      a file that is being written
 //! <digest>.part      a segment that is being copied from a peer
 //! ```
 
@@ -27,6 +28,7 @@ const VERSION: u32 = 1;
 pub const MANIFEST: &str = "manifest";
 const NEXT_MANIFEST: &str = "manifest.draft";
 pub(crate) const SEGMENT: &str = ".segment";
+const SAVED_LOG: &str = ".patched";
 pub(crate) const DRAFT: &str = ".draft";
 pub(crate) const PART: &str = ".part";
 
@@ -39,6 +41,37 @@ pub struct FileListing {
     /// The collection that the files belong to. Files from before cluster version 5 don't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uid: Option<CollectionUid>,
+    /// Only the replica's own manifest has these. They are not copied.
+    #[serde(default, skip_serializing_if = "SavedLogs::say_nothing")]
+    pub saved_logs: SavedLogs,
+}
+
+/// What a start need not replay. Release 0.8.0 drops this when it writes the manifest, and all is replayed then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedLogs {
+    /// The files have what every patch up to this write has done. A segment without one had no such patch.
+    pub complete_through: Snapshot,
+    pub files: Vec<SavedLog>,
+}
+
+/// The file with the settled part of a segment's log of patches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedLog {
+    pub segment: Digest,
+    pub digest: Digest,
+    pub length: u64,
+}
+
+impl SavedLogs {
+    fn say_nothing(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl SavedLog {
+    pub fn name(&self) -> String {
+        format!("{}{SAVED_LOG}", self.digest)
+    }
 }
 
 /// Identifies a segment's file by its content.
@@ -98,6 +131,12 @@ impl FileListing {
     pub(crate) fn names(&self, name: &str, suffix: &str) -> bool {
         self.files.iter().any(|file| file.name(suffix) == name)
     }
+
+    /// Whether `name` is that of a segment or a saved log, and the listing lacks it.
+    fn omits(&self, name: &str) -> bool {
+        name.ends_with(SEGMENT) && !self.names(name, SEGMENT)
+            || name.ends_with(SAVED_LOG) && self.saved_logs.files.iter().all(|file| file.name() != name)
+    }
 }
 
 /// The folder that holds one replica's files.
@@ -150,14 +189,14 @@ impl Folder {
     }
 
     /// Commits a new set of files. It renames each file in `arrivals`, which must be synced, to its
-    /// name as a segment, makes `listing` the manifest, and removes the segments that `listing`
+    /// name as a segment, makes `listing` the manifest, and removes the files that `listing`
     /// omits. Calls must not overlap.
     ///
     /// After a failure or a crash, the folder has either the old manifest or the new one, with all
     /// of its files.
     pub fn commit(&self, listing: &FileListing, arrivals: &[(String, SegmentFile)]) -> Result<()> {
         self.replace_manifest(listing, arrivals).map_err(unwritable(&self.path))?;
-        self.remove_where(|name| name.ends_with(SEGMENT) && !listing.names(name, SEGMENT));
+        self.remove_where(|name| listing.omits(name));
         Ok(())
     }
 
@@ -192,14 +231,12 @@ impl Folder {
         }
     }
 
-    /// Removes the segments that are neither in the manifest nor in `in_use`. No commit may run at
+    /// Removes the files that are neither in the manifest nor in `in_use`. No commit may run at
     /// the same time.
     pub fn remove_orphans(&self, in_use: &FileListing) -> Result<()> {
         let saved = self.listing()?;
         let mut names = self.disk.list(&self.path).map_err(unwritable(&self.path))?;
-        names.retain(|name| {
-            name.ends_with(SEGMENT) && !saved.names(name, SEGMENT) && !in_use.names(name, SEGMENT)
-        });
+        names.retain(|name| saved.omits(name) && in_use.omits(name));
         if names.is_empty() {
             return Ok(());
         }

@@ -64,14 +64,18 @@ impl View {
         for (place, segment) in (0..).zip(segments).filter(|(_, it)| it.rows.first_number <= earlier) {
             let removed = segment.removals.between(earlier, now)?.into_iter().map(|(_, ordinal)| ordinal);
             let removed: DocSet = removed.collect();
-            let changed = self.patch_log(place, now)?.patched_between(&attributes, earlier, now).or(&removed);
+            let log = segment.patch_log();
+            if removed.is_empty() && !log.has_any_after(earlier) {
+                continue;
+            }
+            let run = scope.map_or(Ok(0..u32::MAX), |it| segment.run_of(&it.attribute, &it.value.key()))?;
+            let changed = log.patched_between(&attributes, run.clone(), earlier, now).or(&removed);
             if changed.is_empty() {
                 continue;
             }
             let loading = pace.room.hold_for_cache(segment.memory_to_load() as usize)?;
             let upserts = segment.upserts()?;
             drop(loading);
-            let run = scope.map_or(Ok(0..u32::MAX), |it| segment.run_of(&it.attribute, &it.value.key()))?;
             let existed =
                 changed.iter().filter(|it| run.contains(it) && upserts.number(*it) <= earlier).collect();
             for ordinal in self.passing_at(place, existed, earlier, filter, pace).await?.iter() {

@@ -122,7 +122,7 @@ impl View {
     ) -> Result<Vec<Decision>> {
         let segments = self.all_segments();
         let mut attributes = segments[fate.place as usize].read_attributes(fate.ordinal)?.attributes;
-        self.patch_log(fate.place, self.snapshot())?.apply(fate.ordinal, self.snapshot(), &mut attributes);
+        self.patches_of(fate.place, fate.ordinal)?.apply(fate.ordinal, self.snapshot(), &mut attributes);
         let mut all = Vec::new();
         for name in protections.attributes() {
             pace.spend(JUDGING_EFFORT * attributes.get(name).map_or(0, Value::bytes)).await;
@@ -148,7 +148,7 @@ impl View {
     /// A version as it was upserted, and what its patches have done.
     fn with_patches(&self, place: u32, ordinal: u32) -> Result<(Document, Patches)> {
         let upserted = self.all_segments()[place as usize].document(ordinal)?;
-        let log = self.patch_log(place, self.snapshot())?;
+        let log = self.patches_of(place, ordinal)?;
         let mut patched = Patches::default();
         let names = log.names_patched(ordinal, self.snapshot());
         if !names.is_empty() {
@@ -190,7 +190,7 @@ impl View {
             if rows.kind(ordinal) == Kind::Purge {
                 break;
             } else if rows.is_upsert(ordinal) {
-                let log = self.patch_log(place, self.snapshot())?;
+                let log = self.patches_of(place, ordinal)?;
                 patched.extend(log.names_patched(ordinal, self.snapshot()));
                 versions.push((place, ordinal));
             }
@@ -224,7 +224,7 @@ impl View {
         if let Some(removed) = fate.purged.or(fate.deleted) {
             return Ok(removed);
         }
-        let patched = self.patch_log(fate.place, self.snapshot())?.last_patch(fate.ordinal, self.snapshot());
+        let patched = self.patches_of(fate.place, fate.ordinal)?.last_patch(fate.ordinal, self.snapshot());
         Ok(patched.unwrap_or(fate.upserted))
     }
 

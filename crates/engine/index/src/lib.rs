@@ -9,18 +9,19 @@
 //!
 //! A segment's file is never modified. It records which of its versions had been replaced when it was written.
 //! Later replacements follow from the next change to the same id, and are worked out again whenever the shard
-//! opens. The same goes for the effect of patches on a version's attributes.
+//! opens. The same goes for the effect of patches on a version's attributes, as far as no saved log has it.
 //!
 //! # What a checksum covers, and when
 //!
 //! | data | held | checked |
 //! |---|---|---|
 //! | the manifest, and each file's directory and summary | on the heap | as it is read, at open |
+//! | saved logs of patches | on the heap | as it is read, at open; a damaged one is made again |
 //! | ids, numbers, codes, terms and long lists of a segment with live documents | on the heap | as it is read, at open |
 //! | those of a segment with none | on the heap while old snapshots use them | as it is read |
 //! | an attribute's column | on the heap once it has been used | as it is read |
 //! | f32 vectors, stored text, short lists, positions, digests, deletes, purges and patches | in the file | each page, on each read |
-//! | every byte of every file | | by [`ShardStore::scrub`] and by [`CheckpointImport`], past the page cache |
+//! | every byte of every segment | | by [`ShardStore::scrub`] and by [`CheckpointImport`], past the page cache |
 //!
 //! A checksum is always verified on a copy of the data, never on the page cache, which could change
 //! afterwards. For a vector that is being scored, the copy is the one in the CPU's registers.
@@ -38,7 +39,6 @@ mod hidden;
 mod history;
 mod history_files;
 mod last_versions;
-mod past_patches;
 mod policy;
 mod purge;
 mod report;
@@ -58,7 +58,7 @@ mod view;
 
 pub use copy::{CheckpointExport, CheckpointImport};
 pub use cost::{RewriteCost, memory_to_prepare};
-pub use folder::{FileListing, MANIFEST, SegmentFile};
+pub use folder::{FileListing, MANIFEST, SavedLog, SavedLogs, SegmentFile};
 pub use history_files::HistoryFile;
 pub use report::{TermCounter, TermHits};
 pub use segment::{CommittedWrite, Dots, PreparedWrite, prepare};

@@ -64,7 +64,7 @@ impl SegmentView {
             return Ok(Condition::Among(DocSet::default()));
         }
         if let Some(attribute) = attribute_of(filter) {
-            self.fold_patches(attribute, pace).await?;
+            self.fold_patches(attribute, within, pace).await?;
         }
         // A filter can have thousands of clauses, and each may read every row, so each one counts
         // as effort.

@@ -23,9 +23,12 @@ pub struct Settings {
     pub min_dead_versions: u32,
     /// Patches are replayed, and hash chains computed, in batches that take about this much memory.
     pub sweep_bytes: usize,
-    /// An attribute's log keeps this many of its newest operations, and one more for each document of its
-    /// segment, even if later ones have replaced them. Snapshots from before those are slower to search.
+    /// Logs of patches are settled only once they have more than this many unsettled operations. A start replays those.
     pub recent_patches: usize,
+    /// Whether settled logs are saved, until
+    /// [`ShardStore::allow_saved_patch_logs`](crate::ShardStore::allow_saved_patch_logs) says so. Release 0.8.0 would
+    /// not erase purged tags from their files, so it must be off while a node can go back to that.
+    pub saves_patch_logs: bool,
     /// The document frequency of a term is cached if at least this many of a segment's documents
     /// hold it.
     pub common_term_documents: u32,
@@ -52,7 +55,8 @@ impl Default for Settings {
             min_vector_file_bytes: 16 << 20,
             min_dead_versions: 256,
             sweep_bytes: 16 << 20,
-            recent_patches: 256,
+            recent_patches: 4096,
+            saves_patch_logs: true,
             common_term_documents: 256,
             max_unfolded_patches: 256,
             min_vectors_for_basis: 98_304,
@@ -74,7 +78,8 @@ impl Settings {
             min_vector_file_bytes: 512,
             min_dead_versions: 2,
             sweep_bytes: 200,
-            recent_patches: 0,
+            recent_patches: 6,
+            saves_patch_logs: true,
             common_term_documents: 3,
             max_unfolded_patches: 2,
             min_vectors_for_basis: 32,

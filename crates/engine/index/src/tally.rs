@@ -107,8 +107,8 @@ impl SegmentView {
 }
 
 async fn fold_patches(counted: &[(&SegmentView, DocSet)], attribute: &str, pace: &mut Pacer) -> Result<()> {
-    for (segment, _) in counted {
-        segment.fold_patches(attribute, pace).await?;
+    for (segment, documents) in counted {
+        segment.fold_patches(attribute, documents, pace).await?;
     }
     Ok(())
 }

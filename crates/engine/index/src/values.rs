@@ -59,7 +59,13 @@ impl Layer {
 
 impl SegmentView {
     fn patched(&self) -> Patched<'_> {
-        Patched { segment: &self.segment, log: &self.patch_log }
+        Patched {
+            segment: &self.segment,
+            log: &self.patch_log,
+            snapshot: self.snapshot,
+            shard: self.shard.as_deref().unwrap_or_default(),
+            max_unfolded: self.max_unfolded_patches,
+        }
     }
 
     /// Whether so many patches have changed the attribute that it should get [`Self::fold_patches`] before
@@ -68,25 +74,26 @@ impl SegmentView {
     pub fn must_fold(&self, attribute: &str) -> bool {
         const LARGE_COLUMN_BYTES: u64 = 64 << 10;
         self.segment.memory_to_read_column(attribute) > LARGE_COLUMN_BYTES
-            || self.patched().must_fold(attribute, self.snapshot, self.max_unfolded_patches)
+            || self.patched().must_fold(attribute)
     }
 
-    /// Works those patches into a column, in steps. Reading the attribute would do the same, but couldn't
+    /// Works those patches into a column for at least the documents of `within`, in steps.
+    /// Reading the attribute would do the same, but couldn't
     /// pause or stop, nor reserve the memory for the column.
-    pub async fn fold_patches(&self, attribute: &str, pace: &mut Pacer) -> Result<()> {
+    pub async fn fold_patches(&self, attribute: &str, within: &DocSet, pace: &mut Pacer) -> Result<()> {
         if let Some(_reading) =
             pace.room.hold_for_cache(self.segment.memory_to_read_column(attribute) as usize)?
         {
             self.segment.column(attribute)?;
         }
-        self.patched().fold_in_steps(attribute, self.snapshot, self.max_unfolded_patches, pace).await
+        self.patched().fold_in_steps(attribute, within, pace).await
     }
 
     /// Divides `within` into disjoint layers, each with the column to read for it. A document that
     /// is in no layer has no value.
     pub(crate) fn layers(&self, attribute: &str, within: &DocSet) -> Result<Vec<Layer>> {
         let upserted = self.segment.column(attribute)?;
-        let patched = self.patched().patched_columns(attribute, self.snapshot, self.max_unfolded_patches)?;
+        let patched = self.patched().patched_columns(attribute, within)?;
         let Some(PatchedColumns { fold, overlaid, overlay }) = patched else {
             return Ok(upserted
                 .map(|column| Layer { column, documents: within.clone() })

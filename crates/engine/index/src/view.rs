@@ -1,22 +1,19 @@
 //! A read-only view of a shard as it was at one snapshot. All searches, fetches and backups read
 //! through one.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use tideline_kernels::Isa;
 use tideline_model::scope_chain::ScopeKeys;
 use tideline_model::{
-    Change, DocId, Filter, Held, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
+    Change, DocId, Filter, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
-use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists, run_steps};
+use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists};
 use tideline_runtime::{read_many_here, with_neighbours};
 use tideline_vectors::Codes;
 
 use crate::Settings;
-use crate::past_patches::{Logs, PastPatches};
 use crate::purge::{self, ChangeRef};
 use crate::segment::patched::PatchLog;
 use crate::segment::removals::Visible;
@@ -36,16 +33,11 @@ struct ViewState {
     segments: Arc<[Arc<Segment>]>,
     searchable: Arc<Searchable>,
     found_terms: OnceLock<FoundTerms>,
-    past_patches: Arc<PastPatches>,
-    past_logs: OnceLock<Arc<PastLogs>>,
     key_source: Option<KeySource>,
 }
 
 /// Gives the collection's newest keys, if its scopes have hash chains.
 pub type KeySource = Arc<dyn Fn() -> Option<Arc<ScopeKeys>> + Send + Sync>;
-
-/// The logs of patches for those snapshots that have turned out to be older than a segment's own.
-type PastLogs = Mutex<BTreeMap<Snapshot, (Logs, Held)>>;
 
 /// Where the terms of the first query whose statistics were taken are. A search takes a shard's statistics
 /// and then scans it with the same view, and a second look-up would cost it as many cache misses as the first.
@@ -75,6 +67,8 @@ pub struct SegmentView {
     readers: Arc<Readers>,
     visible: Visible,
     pub(crate) patch_log: Arc<PatchLog>,
+    /// All segments of the shard, if the snapshot needs patches that the log has forgotten.
+    pub(crate) shard: Option<Arc<[Arc<Segment>]>>,
     pub(crate) snapshot: Snapshot,
     pub(crate) max_unfolded_patches: usize,
 }
@@ -86,7 +80,6 @@ impl View {
         snapshot: Snapshot,
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
-        past_patches: Arc<PastPatches>,
         key_source: Option<KeySource>,
     ) -> Self {
         Self(Arc::new(ViewState {
@@ -97,8 +90,6 @@ impl View {
             segments,
             searchable,
             found_terms: OnceLock::new(),
-            past_patches,
-            past_logs: OnceLock::new(),
             key_source,
         }))
     }
@@ -121,16 +112,8 @@ impl View {
     /// A view of the same files at an earlier snapshot.
     pub fn earlier(&self, snapshot: Snapshot) -> View {
         assert!(snapshot <= self.0.snapshot, "a view can't look ahead");
-        let ViewState { schema, settings, segments, past_patches, key_source, .. } = &*self.0;
-        Self::new(
-            schema.clone(),
-            settings,
-            snapshot,
-            segments.clone(),
-            Arc::default(),
-            past_patches.clone(),
-            key_source.clone(),
-        )
+        let ViewState { schema, settings, segments, key_source, .. } = &*self.0;
+        Self::new(schema.clone(), settings, snapshot, segments.clone(), Arc::default(), key_source.clone())
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -185,15 +168,7 @@ impl View {
             let visible = removals.narrowed(&upserts, visible, run, settings.common_term_documents)?;
             if visible.documents > 0 {
                 segment.find_clusters(self.0.schema.cluster_by.as_deref())?;
-                views.push(SegmentView {
-                    segment: segment.clone(),
-                    upserts,
-                    readers: segment.readers()?,
-                    visible,
-                    patch_log: self.patch_log(place, *snapshot)?,
-                    snapshot: *snapshot,
-                    max_unfolded_patches: settings.max_unfolded_patches,
-                });
+                views.push(self.segment_view(segment, upserts, visible, *snapshot)?);
             }
         }
         Ok(views)
@@ -213,45 +188,30 @@ impl View {
         }
     }
 
-    /// A log of the patches of one of [`Self::all_segments`] that is right for `snapshot`, which must not be
-    /// after the view's. If nobody has called [`Self::replay_patches`] for an old one, that is done here, without a pause.
-    pub(crate) fn patch_log(&self, place: u32, snapshot: Snapshot) -> Result<Arc<PatchLog>> {
-        if let Some(own) = self.0.segments[place as usize].patch_log_for(snapshot) {
-            return Ok(own);
-        }
-        run_steps(self.replay_patches(snapshot, &mut Pacer::default()), &|| false)?;
-        Ok(self.past_logs().lock()[&snapshot].0[place as usize].clone())
+    /// A log that is right for one version in one of [`Self::all_segments`] at the view's snapshot. For an old
+    /// snapshot, this may read the version's patches from their files.
+    pub(crate) fn patches_of(&self, place: u32, ordinal: u32) -> Result<Arc<PatchLog>> {
+        self.0.segments[place as usize].patches_of(ordinal, self.0.snapshot, &self.0.segments)
     }
 
-    /// Whether reading attributes as of `snapshot`, which must not be after the view's, needs
-    /// [`Self::replay_patches`] first.
-    pub fn must_replay_patches(&self, snapshot: Snapshot) -> bool {
-        let ViewState { segments, past_patches, .. } = &*self.0;
-        if segments.iter().all(|segment| segment.patch_log_for(snapshot).is_some()) {
-            return false;
-        }
-        let mut own = self.past_logs().lock();
-        if !own.contains_key(&snapshot) {
-            own.extend(
-                past_patches.known(segments, snapshot).map(|logs| (snapshot, (logs, Held::default()))),
-            );
-        }
-        !own.contains_key(&snapshot)
-    }
-
-    /// Reads the shard's patches up to `snapshot` from their files, in steps. The longest step reads one file or
-    /// thins one log. If this is stopped, the next call for that snapshot goes on from there, with any view.
-    pub async fn replay_patches(&self, snapshot: Snapshot, pace: &mut Pacer) -> Result<()> {
-        let ViewState { segments, settings, past_patches, .. } = &*self.0;
-        if self.must_replay_patches(snapshot) {
-            let made = past_patches.make(segments, snapshot, settings, pace).await?;
-            self.past_logs().lock().insert(snapshot, made);
-        }
-        Ok(())
-    }
-
-    fn past_logs(&self) -> &PastLogs {
-        self.0.past_logs.get_or_init(Arc::default)
+    fn segment_view(
+        &self,
+        segment: &Arc<Segment>,
+        upserts: Arc<Upserts>,
+        visible: Visible,
+        snapshot: Snapshot,
+    ) -> Result<SegmentView> {
+        let patch_log = segment.patch_log();
+        Ok(SegmentView {
+            segment: segment.clone(),
+            upserts,
+            readers: segment.readers()?,
+            visible,
+            shard: (snapshot < patch_log.floor).then(|| self.0.segments.clone()),
+            patch_log,
+            snapshot,
+            max_unfolded_patches: self.0.settings.max_unfolded_patches,
+        })
     }
 
     pub(crate) fn scope_keys(&self) -> Option<Arc<ScopeKeys>> {
@@ -270,16 +230,8 @@ impl View {
     /// A view that shows just these versions of one of [`Self::all_segments`], with their patches up
     /// to `snapshot`. Use it only for filtering.
     pub(crate) fn showing(&self, place: u32, versions: DocSet, snapshot: Snapshot) -> Result<SegmentView> {
-        let segment = self.0.segments[place as usize].clone();
-        Ok(SegmentView {
-            upserts: segment.upserts()?,
-            readers: segment.readers()?,
-            visible: Visible::for_filtering(versions),
-            patch_log: self.patch_log(place, snapshot)?,
-            segment,
-            snapshot,
-            max_unfolded_patches: self.0.settings.max_unfolded_patches,
-        })
+        let segment = &self.0.segments[place as usize];
+        self.segment_view(segment, segment.upserts()?, Visible::for_filtering(versions), snapshot)
     }
 
     /// The number of documents in all segments, visible or not. It is an upper bound on the work of
@@ -292,11 +244,9 @@ impl View {
     /// doesn't change first.
     pub fn is_in_memory(&self) -> bool {
         let ViewState { segments, snapshot, searchable, .. } = &*self.0;
-        let is_ready =
-            |segment: &Segment| segment.is_resident() && segment.patch_log_for(*snapshot).is_some();
         searchable.get().is_some()
             || !purge::any_after(segments, *snapshot)
-                && segments.iter().all(|it| it.removals.hides_all_at(*snapshot) || is_ready(it))
+                && segments.iter().all(|it| it.removals.hides_all_at(*snapshot) || it.is_resident())
     }
 
     /// This shard's share of the corpus statistics.

@@ -18,6 +18,8 @@ use tideline_model::{
 };
 use tideline_runtime::{Disk, MemoryDisk, RealDisk, process_cpu_time};
 
+#[path = "limits/history.rs"]
+mod history;
 #[path = "limits/reservations.rs"]
 mod reservations;
 

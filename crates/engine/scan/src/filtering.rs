@@ -113,10 +113,10 @@ impl Shared {
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {
                 Task::Segment(segment) => {
-                    if let Some(attribute) = self.sorted_attribute() {
-                        segments[segment].fold_patches(attribute, pace).await?;
-                    }
                     let selection = segments[segment].select(filter, pace).await?;
+                    if let Some(attribute) = self.sorted_attribute() {
+                        segments[segment].fold_patches(attribute, &selection.within, pace).await?;
+                    }
                     let mut state = self.state.lock();
                     self.add_selection(&mut state, segment, selection);
                     state

@@ -35,8 +35,18 @@ impl Replication {
     /// The settings with which to open an index. Replicas copy each other's files, so those keep the old format
     /// until no node can go back to a program that knows no other.
     pub(crate) fn index_settings(&self) -> tideline_index::Settings {
-        let format = if self.log.cluster_state().version() < Version::V5 { Format::One } else { Format::Two };
-        tideline_index::Settings { format, ..self.settings.index }
+        let version = self.log.cluster_state().version();
+        let format = if version < Version::V5 { Format::One } else { Format::Two };
+        tideline_index::Settings { format, saves_patch_logs: version >= Version::V7, ..self.settings.index }
+    }
+
+    /// Lets an open index write what the cluster's version now allows.
+    fn allow_formats(&self, index: &Index) {
+        let settings = self.index_settings();
+        index.allow_format(settings.format);
+        if settings.saves_patch_logs {
+            index.allow_saved_patch_logs();
+        }
     }
 
     /// Writes a checkpoint whenever one is due, and at the latest `checkpoint_age` after the first unsaved write.
@@ -62,7 +72,7 @@ impl Replication {
 
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
-        index.allow_format(self.index_settings().format);
+        self.allow_formats(index);
         let (memory, tight_checkpoints) = (&self.env.memory, &self.work_limits.tight_checkpoints);
         let beside_others = tight_checkpoints.read().await;
         let (_memory, _turn) = match memory.reserve(index.memory_to_checkpoint(), Purpose::Maintenance) {
@@ -130,7 +140,7 @@ impl Replication {
     async fn merge(&self, replica: &Replica) -> Result<()> {
         while let Some(index) = replica.serving_index() {
             replica.update_memory();
-            index.allow_format(self.index_settings().format);
+            self.allow_formats(&index);
             if index.erased_through() < index.durable() {
                 let began = Instant::now();
                 self.erase_through(replica, index.durable()).await;

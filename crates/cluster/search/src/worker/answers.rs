@@ -22,8 +22,7 @@ impl LeafTask {
             Task::Statistics(_) | Task::StatisticsWithin(..) | Task::Salvage(_) => {
                 self.view_to_scan(part).await?
             }
-            _ if needs_patches(task) => self.view(part).await?,
-            _ => self.bare_view(part).await?,
+            _ => self.view(part).await?,
         };
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
@@ -47,7 +46,6 @@ impl LeafTask {
             Task::Lives(_) => self.look_back(view, part, task).await?,
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
             Task::HidesAnyOf(earlier, filter) => {
-                worker.shelves.replay(&view, *earlier, &self.room).await?;
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
             Task::HiddenSince(..) | Task::Revisions(_) | Task::ScopesToErase | Task::SelfAdmitted(_) => {
@@ -88,9 +86,6 @@ impl LeafTask {
     }
 
     async fn look_back(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {
-        if let Task::HiddenSince(earlier, ..) = task {
-            self.worker.shelves.replay(&view, *earlier, &self.room).await?;
-        }
         let answer = super::pasts::answer(view, task.clone(), part.ids.clone(), Pacer::within(&self.room));
         in_turns(&self.worker.env, Box::pin(answer)).await
     }
@@ -137,13 +132,4 @@ impl LeafTask {
             report::count_terms(&self.worker.env, self.view_to_scan(part).await?, asked.clone()).await?;
         Ok((encode(&answer), Held::default()))
     }
-}
-
-/// Whether the task reads attributes as they are at the request's snapshot.
-fn needs_patches(task: &Task) -> bool {
-    use Task::*;
-    !matches!(
-        task,
-        Lifetimes | Revisions(_) | ScopesToErase | SelfAdmitted(_) | Presence(None) | WriteSize | Chain
-    )
 }

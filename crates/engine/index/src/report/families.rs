@@ -39,7 +39,7 @@ impl Families {
         let mut numbers = vec![NO_FAMILY; documents.bounds().len()];
         let mut is_in_partition = vec![partition.is_first(); numbers.len()];
         let mut members_groups = Vec::new();
-        view.fold_patches(attribute, pace).await?;
+        view.fold_patches(attribute, documents, pace).await?;
         let mut held = pace.room.held();
         for layer in view.layers_to_walk(attribute, documents, &mut held, pace).await? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {

@@ -38,7 +38,7 @@ impl Groups {
         let mut values = vec![None];
         let mut numbers = BTreeMap::new();
         let mut pairs = Vec::new();
-        view.fold_patches(&split.by, pace).await?;
+        view.fold_patches(&split.by, documents, pace).await?;
         let mut held = pace.room.held();
         for layer in view.layers_to_walk(&split.by, documents, &mut held, pace).await? {
             for place in layer.column.held(layer.column.places(), &layer.documents) {

@@ -75,6 +75,7 @@ impl Segment {
             + codes::memory_to_rewrite(&self.sections)
             + COPIES_OF_POSTINGS * (self.sections.bytes(POSTINGS) - self.attribute_length_bytes())
             + self.patch_log().heap_bytes()
+            + self.patch_log().memory_to_repack()
     }
 
     /// About the most memory that [`Self::open`] takes.

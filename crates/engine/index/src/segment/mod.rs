@@ -75,7 +75,7 @@ pub(crate) struct Segment {
     pub rows: Rows,
     pub sections: Sections,
     pub removals: Removals,
-    /// The patches that later writes have applied to this segment's documents. Thinning replaces
+    /// The patches that later writes have applied to this segment's documents. Settling replaces
     /// the log, and leaves the old one to the views that have it.
     patch_log: Mutex<Arc<PatchLog>>,
     /// The segment's file. It is `None` until a checkpoint has saved the segment.
@@ -150,11 +150,6 @@ impl Segment {
 
     pub fn patch_log(&self) -> Arc<PatchLog> {
         self.patch_log.lock().clone()
-    }
-
-    /// The log, unless it has forgotten patches that `snapshot` needs.
-    pub fn patch_log_for(&self, snapshot: Snapshot) -> Option<Arc<PatchLog>> {
-        Some(self.patch_log()).filter(|log| log.floor() <= snapshot || snapshot < self.rows.first_number)
     }
 
     /// Nothing may be appending to the old log meanwhile.

@@ -29,7 +29,10 @@ impl Segment {
             Rows::id_bytes(&self.sections, &Kind::ALL) - Rows::id_bytes(&self.sections, &[Kind::Upsert]);
         let row_bytes = BYTES_PER_MERGED_ROW + 2 * other_id_bytes / others.len().max(1) as u64;
         let log = self.patch_log();
-        let rest_bytes = row_bytes * others.len() as u64 + 2 * self.rows.patch_bytes + log.heap_bytes();
+        let rest_bytes = row_bytes * others.len() as u64
+            + 2 * self.rows.patch_bytes
+            + log.heap_bytes()
+            + log.memory_to_repack();
         let upsert_bytes = self.memory_to_rewrite().saturating_sub(rest_bytes);
         let count = upsert_bytes.div_ceil(piece_bytes).clamp(1, documents.max(1).into());
         let length = documents.div_ceil(count as u32).max(1) as usize;

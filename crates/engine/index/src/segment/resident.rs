@@ -184,6 +184,7 @@ impl Segment {
     /// Like [`Self::release_if_history`], unless a view has searched the segment since the last call.
     pub fn release_if_idle(&self) {
         self.purges.release_if_idle();
+        self.patch_log().release_idle();
         if self.file.is_some() && self.removals.is_history() {
             self.resident.readers.release_if_idle();
             if !self.is_resident() {

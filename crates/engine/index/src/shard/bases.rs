@@ -317,7 +317,10 @@ mod tests {
         let listed = old.file.as_ref().unwrap().listed;
         shard
             .folder
-            .commit(&FileListing { durable: Snapshot(1), files: vec![listed], uid: None }, &[(path, listed)])
+            .commit(
+                &FileListing { durable: Snapshot(1), files: vec![listed], ..FileListing::default() },
+                &[(path, listed)],
+            )
             .unwrap();
 
         let shard = open();

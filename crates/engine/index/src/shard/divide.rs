@@ -94,7 +94,7 @@ impl ShardStore {
             share = (share.0 + own.len() as u64, share.1 + u64::from(segment.rows.changes()));
             vectors += segment.vector_count() * own.len() / segment.rows.changes().max(1) as usize;
         }
-        let listing = FileListing { durable, files: Vec::new(), uid: self.uid() };
+        let listing = FileListing { durable, uid: self.uid(), ..FileListing::default() };
         let export = CheckpointExport { listing, contents: Vec::new() };
         Ok(Division { shard: self, child, steps, share, vectors, bases: Vec::new(), export })
     }

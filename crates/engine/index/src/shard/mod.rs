@@ -6,12 +6,14 @@ mod divide;
 mod erase;
 mod memory;
 mod open;
+mod patch_logs;
 mod pins;
+mod replay;
 mod rewrite;
 mod scrub;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
@@ -26,7 +28,6 @@ pub use self::memory::RemovalBytes;
 use self::open::{Reserve, load};
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
-use crate::past_patches::PastPatches;
 use crate::segment::{SavedFile, Segment, build_run, check_open, removals};
 use crate::view::{KeySource, Searchable};
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
@@ -39,7 +40,9 @@ pub struct ShardStore {
     pub(crate) schema: Arc<Schema>,
     pub(crate) settings: Settings,
     bases: Bases,
-    past_patches: Arc<PastPatches>,
+    saves_patch_logs: AtomicBool,
+    /// About how many patches the next start would read.
+    patches_to_replay: AtomicUsize,
     pub(crate) closed: AtomicBool,
     uid: OnceLock<CollectionUid>,
     key_source: OnceLock<KeySource>,
@@ -105,7 +108,12 @@ impl State {
     }
 
     pub fn listing(&self, uid: Option<CollectionUid>) -> FileListing {
-        FileListing { durable: self.durable, files: self.files().map(|file| file.listed).collect(), uid }
+        FileListing { saved_logs: self.saved_logs(), ..self.listing_to_copy(uid) }
+    }
+
+    fn listing_to_copy(&self, uid: Option<CollectionUid>) -> FileListing {
+        let files = self.files().map(|file| file.listed).collect();
+        FileListing { durable: self.durable, files, uid, ..FileListing::default() }
     }
 }
 
@@ -127,14 +135,15 @@ impl ShardStore {
     ) -> Result<Self> {
         let folder = Folder::new(disk, folder);
         let listing = folder.listing()?;
-        let segments = load(&folder, &listing, &schema, &settings, reserve)?;
+        let (segments, replayed) = load(&folder, &listing, &schema, &settings, reserve)?;
         folder.remove_leftovers(&listing);
         Ok(Self {
             folder,
             schema: Arc::new(schema),
             settings,
             bases: Bases::default(),
-            past_patches: Arc::default(),
+            saves_patch_logs: settings.saves_patch_logs.into(),
+            patches_to_replay: replayed.into(),
             closed: AtomicBool::new(false),
             uid: listing.uid.map_or_else(OnceLock::new, OnceLock::from),
             key_source: OnceLock::new(),
@@ -173,16 +182,8 @@ impl ShardStore {
         let open = |&file: &SegmentFile| Segment::open(&folder, &folder.path_of(&file.name(SEGMENT)), file);
         let dimensions = listing.segments().last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
-        let segments = load(&folder, &listing, &schema, &settings, reserve)?;
-        Ok(View::new(
-            Arc::new(schema),
-            &settings,
-            listing.durable,
-            segments,
-            Arc::default(),
-            Arc::default(),
-            None,
-        ))
+        let (segments, _) = load(&folder, &listing, &schema, &settings, reserve)?;
+        Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default(), None))
     }
 
     /// The collection that the shard belongs to, if its manifest or [`Self::adopt_uid`] has said.
@@ -291,13 +292,13 @@ impl ShardStore {
 
     /// About how much disk the shard takes, counting what the next checkpoint will write.
     pub fn stored_bytes(&self) -> u64 {
-        self.state().segments.iter().map(|segment| segment.bytes).sum()
+        let log_bytes = |segment: &Segment| segment.patch_log().file.get().map_or(0, |file| file.length);
+        self.state().segments.iter().map(|segment| segment.bytes + log_bytes(segment)).sum()
     }
 
     /// About how much memory the segments take, not counting mapped files.
     pub fn heap_bytes(&self) -> u64 {
-        let segment_bytes: u64 = self.state().segments.iter().map(|segment| segment.heap_bytes()).sum();
-        segment_bytes + self.past_patches.heap_bytes()
+        self.state().segments.iter().map(|segment| segment.heap_bytes()).sum()
     }
 
     /// The shard as it was at `snapshot`. The caller must have applied every write to this shard up
@@ -313,7 +314,6 @@ impl ShardStore {
             snapshot,
             segments,
             searchable,
-            self.past_patches.clone(),
             self.key_source.get().cloned(),
         )
     }
@@ -323,7 +323,7 @@ impl ShardStore {
     pub fn export(&self) -> CheckpointExport {
         let state = self.state();
         let contents = state.files().map(|file| file.content.clone());
-        CheckpointExport { listing: state.listing(self.uid()), contents: contents.collect() }
+        CheckpointExport { listing: state.listing_to_copy(self.uid()), contents: contents.collect() }
     }
 
     /// Stops any running merge or checkpoint and waits for it to end. After this nothing writes to
@@ -337,7 +337,6 @@ impl ShardStore {
     /// no clock, so checkpoints and scrubs call this as a timer would.
     pub(crate) fn release_idle_history(&self) {
         self.state().segments.iter().for_each(|segment| segment.release_if_idle());
-        self.past_patches.release_idle();
     }
 
     /// Folds the patches of every attribute now, so that the next search doesn't have to.

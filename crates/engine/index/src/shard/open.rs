@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tideline_model::{Error, Result, Schema, Snapshot};
 
+use super::{patch_logs, replay};
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
 use crate::segment::{HashedId, Kind, Segment, Upserts};
-use crate::{Format, Settings, past_patches, purge};
+use crate::{Format, Settings, purge};
 
 /// Reserves the bytes of memory that a shard holds so far, and the most that its next step adds, or fails.
 pub(super) type Reserve<'a> = &'a (dyn Fn([u64; 2]) -> Result<()> + Sync);
@@ -17,13 +18,14 @@ pub(super) type Reserve<'a> = &'a (dyn Fn([u64; 2]) -> Result<()> + Sync);
 /// A shard gets one thread for so many bytes of files, up to [`Settings::open_threads`].
 const BYTES_PER_THREAD: u64 = 64 << 20;
 
+/// Returns the segments, and how many patches had to be replayed.
 pub(super) fn load(
     folder: &Folder,
     listing: &FileListing,
     schema: &Schema,
     settings: &Settings,
     reserve: Option<Reserve>,
-) -> Result<Arc<[Arc<Segment>]>> {
+) -> Result<(Arc<[Arc<Segment>]>, usize)> {
     let most_threads = if reserve.is_some() { 1 } else { settings.open_threads };
     let threads = most_threads.min((listing.bytes() / BYTES_PER_THREAD) as usize);
     let held_bytes = AtomicU64::new(0);
@@ -50,7 +52,9 @@ pub(super) fn load(
         in_parallel(&Vec::from_iter(listing.segments().copied()), if has_old { 1 } else { threads }, open)?
             .into();
     log_later_removals(&segments, threads)?;
-    past_patches::fill_logs(&segments, listing.durable, settings)?;
+    let load_log = |it: &Arc<Segment>| Ok(patch_logs::load(folder, &listing.saved_logs, it, listing.durable));
+    let known = in_parallel(&segments, threads, load_log)?;
+    let replayed = replay::replay_patches(&segments, &known, listing.durable, settings)?;
     let reserve_more = |bytes| match reserve {
         Some(reserve) => reserve([segments.iter().map(|it| it.heap_bytes()).sum(), bytes]),
         None => Ok(()),
@@ -62,7 +66,7 @@ pub(super) fn load(
         segment.fold_patches(listing.durable)
     })?;
     reserve_more(0)?;
-    Ok(segments)
+    Ok((segments, replayed))
 }
 
 /// A segment whose file leaves some documents live, with the first write found so far that ends each.

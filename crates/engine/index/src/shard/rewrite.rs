@@ -11,13 +11,14 @@ use tideline_container::Format;
 use tideline_model::{ErrorCode, Result, Snapshot};
 use tideline_postings::DocSet;
 
-use crate::folder::{PART, SegmentFile};
+use crate::folder::{PART, SavedLog, SegmentFile};
 use crate::policy::{self, Size};
+use crate::segment::patched::PatchLog;
 use crate::segment::{
-    BYTES_PER_ROW, FileSink, FittedBasis, MemorySink, Merge, Segment, Source, VectorFile, Vectors,
+    BYTES_PER_ROW, FileSink, FittedBasis, Kind, MemorySink, Merge, Segment, Source, VectorFile, Vectors,
     check_open, moved_removals,
 };
-use crate::shard::State;
+use crate::shard::{State, patch_logs};
 use crate::{RewriteCost, Settings, ShardStore, purge};
 
 /// Files of history are merged only while their changes other than upserts take less memory than this, and less
@@ -31,14 +32,16 @@ struct Output {
     inputs: Vec<Arc<Segment>>,
     new_ordinals: Vec<Vec<u32>>,
     carried_through: Snapshot,
+    /// The draft with the settled part of its log of patches.
+    log_draft: Option<(String, SavedLog)>,
 }
 
 /// Reserves some segments for one rewrite, so that no other takes them. If it is dropped before its
 /// commit, it removes the files that it has written.
-struct RewriteGuard<'a> {
+pub(super) struct RewriteGuard<'a> {
     shard: &'a ShardStore,
     segments: Vec<Arc<Segment>>,
-    drafts: Vec<String>,
+    pub drafts: Vec<String>,
     /// The drafts that are complete.
     arrivals: Vec<(String, SegmentFile)>,
 }
@@ -69,34 +72,16 @@ impl ShardStore {
         files.iter().try_for_each(|file| file.make_resident())?;
         self.folder.remove_where(|name| name.ends_with(PART));
         self.release_idle_history();
-        self.thin_patch_logs();
+        let patches = files.iter().map(|file| file.rows.count(Kind::Patch) as usize).sum();
+        self.patches_to_replay.fetch_add(patches, Ordering::Relaxed);
+        self.settle_patch_logs()?;
         self.fold_patches()?;
         Ok(applied)
     }
 
-    /// Makes the files' logs forget old patches that later ones have replaced. A file that is being merged is
-    /// left to the merge, which is copying its log.
-    fn thin_patch_logs(&self) {
-        let is_due = |it: &&Arc<Segment>| {
-            it.file.is_some() && !it.patch_log().next_floors(it, &self.settings).is_empty()
-        };
-        for segment in self.state().segments.iter().filter(is_due) {
-            let claim = self.claim_file(segment);
-            if claim.segments.is_empty() {
-                continue;
-            }
-            let log = segment.patch_log();
-            let thinned = log.thinned_up_to_floors(segment, &self.settings);
-            let _changing = self.changing.lock();
-            segment.set_patch_log(log.resumed(thinned).into());
-            // The state's cached views would keep the old log alive.
-            self.swap(&[], Vec::new(), Snapshot::default());
-        }
-    }
-
     /// Does one merge of files if any is due, and returns whether it did. Versions that have been
     /// replaced or deleted go to a separate segment, which searches of the present can skip.
-    /// Rewriting a file to give it a basis or the new format also counts as a merge.
+    /// Rewriting a file to give it a basis or the new format also counts as a merge, and so does saving logs of patches.
     /// Several calls may run at once.
     pub fn merge_once(&self) -> Result<bool> {
         self.merge_once_within(|_| Ok(()))
@@ -112,7 +97,7 @@ impl ShardStore {
         if claim.segments.is_empty() {
             let due =
                 self.outdated_file().map_or_else(|| self.file_to_rotate(&reserve), |file| Ok(Some(file)));
-            let Some(segment) = due? else { return Ok(false) };
+            let Some(segment) = due? else { return self.settle_patch_logs() };
             // Another merge may have taken the file by now. In that case, that merge brings it up to date.
             claim = self.claim_file(&segment);
             if claim.segments.is_empty() {
@@ -282,7 +267,7 @@ impl ShardStore {
     }
 
     /// Reserves one file. The result is empty if a merge is using the file or has replaced it.
-    fn claim_file(&self, segment: &Arc<Segment>) -> RewriteGuard<'_> {
+    pub(super) fn claim_file(&self, segment: &Arc<Segment>) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
         let is_free = !is_among(segment, &claimed) && is_among(segment, &self.state().segments);
         let segments = Vec::from_iter(is_free.then(|| segment.clone()));
@@ -312,6 +297,10 @@ impl State {
 }
 
 impl RewriteGuard<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
     /// Writes one file, which records the removals up to `saved`.
     fn write(
         &mut self,
@@ -350,9 +339,14 @@ impl RewriteGuard<'_> {
         let mut output = Output::new(self.save(&merge, format)?, inputs, &merge);
         purge::once_unexplained(&shard.state().segments, &output.segment)?;
         output.carry_logs(shard.applied())?;
-        output
-            .segment
-            .set_patch_log(output.segment.patch_log().thinned(&output.segment, &shard.settings).into());
+        let log = output.segment.patch_log();
+        if log.lacks_file() || patch_logs::is_due(log.counts(), &shard.settings) {
+            let settled = log.settled(&output.segment, saved);
+            log.resume_in(&settled, saved);
+            output.log_draft = shard.draft_log(&output.segment, &settled, &mut self.drafts);
+            output.segment.set_patch_log(Arc::new(settled));
+        }
+        drop(log);
         // The checkpoint of a huge write loads its file only once the copy in memory is gone.
         if !matches!(inputs, [only] if only.file.is_none() && only.bytes > shard.settings.max_segment_bytes) {
             output.segment.make_resident()?;
@@ -390,9 +384,14 @@ impl RewriteGuard<'_> {
         Ok(segment)
     }
 
-    fn commit(mut self, outputs: Vec<Output>, durable: Snapshot) -> Result<()> {
+    fn commit(mut self, mut outputs: Vec<Output>, durable: Snapshot) -> Result<()> {
         let shard = self.shard;
         let _committing = shard.committing.lock();
+        for output in &mut outputs {
+            // The manifest says how far the logs are saved, and a checkpoint may have moved it on.
+            output.carry_logs(shard.applied())?;
+            output.log_draft.iter().for_each(|draft| _ = shard.name_log(&output.segment.patch_log(), draft));
+        }
         let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing(shard.uid());
         shard.folder.commit(&listing, &self.arrivals)?;
         shard.folder.release_drafts(&std::mem::take(&mut self.drafts));
@@ -413,8 +412,10 @@ impl Drop for RewriteGuard<'_> {
 impl Output {
     fn new(segment: Segment, inputs: &[Arc<Segment>], merge: &Merge) -> Self {
         let new_ordinals = merge.new_ordinals();
-        let carried_through = Snapshot::default();
-        Self { segment: Arc::new(segment), inputs: inputs.to_vec(), new_ordinals, carried_through }
+        let logs = Vec::from_iter(inputs.iter().map(|input| input.patch_log()));
+        segment.set_patch_log(Arc::new(PatchLog::moved(with_ordinals(&logs, &new_ordinals))));
+        let (carried_through, log_draft) = Default::default();
+        Self { segment: Arc::new(segment), inputs: inputs.to_vec(), new_ordinals, carried_through, log_draft }
     }
 
     /// Copies the inputs' removals and patches up to `through` to the new segment. That write must
@@ -426,12 +427,22 @@ impl Output {
             self.segment.removals.extend(&self.segment.live_upserts(), carried);
         }
         let logs = Vec::from_iter(self.inputs.iter().map(|input| input.patch_log()));
-        let logs = logs.iter().zip(&self.new_ordinals).map(|(log, new)| (&**log, &new[..]));
-        self.segment.patch_log().carry(logs, self.carried_through, through);
+        self.segment.patch_log().carry(
+            with_ordinals(&logs, &self.new_ordinals),
+            self.carried_through,
+            through,
+        );
         self.segment.release_if_history();
         self.carried_through = through;
         Ok(())
     }
+}
+
+fn with_ordinals<'a>(
+    logs: &'a [Arc<PatchLog>],
+    new_ordinals: &'a [Vec<u32>],
+) -> impl Iterator<Item = (&'a PatchLog, &'a [u32])> {
+    logs.iter().zip(new_ordinals).map(|(log, new)| (&**log, &new[..]))
 }
 
 fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {

@@ -70,6 +70,7 @@ impl ShardStore {
         }
         *pass = ScrubProgress::default();
         self.release_idle_history();
+        self.mend_saved_logs()?;
         let _committing = self.committing.lock();
         match self.folder.listing()?.durable < self.durable() {
             true => Err(Error::corrupt("the manifest is missing or out of date")),

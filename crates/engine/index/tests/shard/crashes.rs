@@ -11,7 +11,7 @@ const POWER_LOSSES: u64 = 4;
 /// Runs `work` again and again, and crashes one change to the disk later each time, until `work`
 /// finishes. After each crash, `recover` gets what the disk may hold. Returns the number of
 /// changes.
-fn crash_everywhere<T>(
+pub fn crash_everywhere<T>(
     start: &MemoryDisk,
     work: impl Fn(&MemoryDisk) -> (T, Result<()>),
     mut recover: impl FnMut(&T, &MemoryDisk),

@@ -8,13 +8,17 @@ use tideline_kernels::Isa;
 use tideline_model::{ErrorCode, Result};
 use tideline_runtime::{Disk, MemoryDisk, RealDisk};
 
-use crate::world::{FOLDER, World, scrub};
+use crate::world::{FOLDER, World, is_saved_log, scrub};
 
 fn grown(seed: u64) -> (World, MemoryDisk) {
     let mut world = World::new(seed);
     let disk = MemoryDisk::default();
     world.grow(&world.open(&disk).unwrap(), 5);
     (world, disk)
+}
+
+pub fn needed_files(disk: &MemoryDisk) -> impl Iterator<Item = (String, u64)> {
+    disk.files().into_iter().filter(|(path, _)| !is_saved_log(path))
 }
 
 fn assert_corrupt<T>(outcome: Result<T>) {
@@ -36,7 +40,7 @@ pub fn offsets(length: u64, count: u64) -> impl Iterator<Item = u64> {
 #[test]
 fn a_flipped_bit_is_found_and_never_changes_an_answer() {
     let (mut world, sound) = grown(1);
-    for (path, length) in sound.files() {
+    for (path, length) in needed_files(&sound) {
         for offset in offsets(length, 400) {
             let disk = sound.copy();
             disk.flip_bit(&path, offset * 8 + offset % 8);
@@ -51,7 +55,7 @@ fn a_flipped_bit_is_found_and_never_changes_an_answer() {
 #[test]
 fn a_merge_does_not_give_damage_a_fresh_checksum() {
     let (world, sound) = grown(2);
-    for (path, length) in sound.files() {
+    for (path, length) in needed_files(&sound) {
         for offset in offsets(length, 30).take(30) {
             let mut world = world.clone();
             let disk = sound.copy();
@@ -97,6 +101,9 @@ fn nor_does_a_bit_that_flips_while_the_shard_is_open() {
     let sound_scans: Vec<_> = held.iter().map(|view| scan_inputs(view).unwrap()).collect();
     for entry in std::fs::read_dir(root.path().join(FOLDER)).unwrap() {
         let path = entry.unwrap().path();
+        if is_saved_log(path.to_str().unwrap()) {
+            continue;
+        }
         let sound = std::fs::read(&path).unwrap();
         let file = std::fs::OpenOptions::new().write(true).open(&path).unwrap();
         for offset in offsets(sound.len() as u64, 150) {
@@ -117,7 +124,7 @@ fn nor_does_a_bit_that_flips_while_the_shard_is_open() {
 #[test]
 fn a_missing_short_or_long_file_is_corrupt() {
     let (world, sound) = grown(4);
-    for (path, length) in sound.files() {
+    for (path, length) in needed_files(&sound) {
         for new_length in [None, Some(0), Some(length / 2), Some(length - 1), Some(length + 1)] {
             let disk = sound.copy();
             let running = world.open(&disk).unwrap();

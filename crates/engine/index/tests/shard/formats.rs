@@ -41,7 +41,7 @@ fn every_snapshot_stays_the_same_while_old_files_are_rewritten() {
 fn a_flipped_bit_in_an_old_file_is_found_and_never_changes_an_answer() {
     let (mut world, sound) = (old_world(1), MemoryDisk::default());
     world.grow(&world.open(&sound).unwrap(), 5);
-    for (path, length) in sound.files() {
+    for (path, length) in crate::damage::needed_files(&sound) {
         for offset in crate::damage::offsets(length, 400) {
             let disk = sound.copy();
             disk.flip_bit(&path, offset * 8 + offset % 8);

@@ -16,6 +16,7 @@ mod replays;
 mod retagging;
 mod review;
 mod room;
+mod saved_logs;
 mod scopes;
 mod snapshots;
 mod vector_files;

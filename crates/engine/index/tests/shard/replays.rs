@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tideline_corpus::Limits;
 use tideline_index::{Settings, ShardStore, View};
 use tideline_model::{
-    Change, Digest, DocId, Edit, Error, ErrorCode, Filter, Operation, Patch, Room, Snapshot, Value, Write,
+    Change, Digest, DocId, Document, Edit, Error, ErrorCode, Filter, Operation, Patch, Result, Room,
+    Snapshot, Value, Write,
 };
 use tideline_postings::{Pacer, Steps, run_steps};
 use tideline_reference::passes;
@@ -16,7 +17,7 @@ use crate::hidden::is_hidden;
 use crate::world::{World, copy};
 
 /// Adds writes that do little else than patch, so that most patches replace or undo earlier ones.
-fn invent_patches(world: &mut World, writes: usize) {
+pub fn invent_patches(world: &mut World, writes: usize) {
     for _ in 0..writes {
         let mut write: Write = world.adversary.write();
         let edit = Arc::new(world.adversary.edit());
@@ -31,7 +32,7 @@ fn invent_patches(world: &mut World, writes: usize) {
     }
 }
 
-fn add(world: &mut World, write: Write) {
+pub fn add(world: &mut World, write: Write) {
     let number = Snapshot(world.last().0 + 1 + world.adversary.rng().below(2));
     world.history.apply(number, &write);
     world.writes.push((number, write));
@@ -48,27 +49,50 @@ fn check_hiding(world: &mut World, view: &View) {
     assert_eq!(found, Ok(expected), "from {earlier} to {}", view.snapshot());
 }
 
+fn must_replay(view: &View) -> bool {
+    view.segments().unwrap().iter().any(|segment| segment.must_fold("tags"))
+}
+
+/// Works out the tags at the view's snapshot.
+async fn replay(view: &View, pace: &mut Pacer) -> Result<()> {
+    for segment in view.segments()? {
+        segment.fold_patches("tags", segment.visible(), pace).await?;
+    }
+    Ok(())
+}
+
 /// Begins a replay, and stops it after so many steps. Returns whether it had ended by then.
 fn replay_for(view: View, steps: u64) -> bool {
-    let mut replay =
-        Steps::new(async move { view.replay_patches(view.snapshot(), &mut Pacer::default()).await });
+    let mut replay = Steps::new(async move { replay(&view, &mut Pacer::default()).await });
     (0..steps).find_map(|_| replay.step()).map(Result::unwrap).is_some()
 }
 
-/// A shard with many files of patches, and a snapshot near its end that its own logs are too thin for.
+/// A shard with many patched documents, and a snapshot that its logs have forgotten.
 fn long_review() -> (World, ShardStore, Snapshot) {
-    let limits = Limits { ids: 100, changes_per_write: 100, ..Limits::SMALL };
-    let mut world = World::with(1, limits, Settings::small());
+    let mut world = World::with(1, Limits::SMALL, Settings::default());
     let shard = world.open(&MemoryDisk::default()).unwrap();
-    for _ in 0..60 {
-        invent_patches(&mut world, 10);
+    let ids = || (0..10_000).map(|id| DocId::from(id.to_string()));
+    let upserts = ids().map(|id| Change::Upsert(Document { id, ..Document::default() }));
+    add(&mut world, Write::new(upserts.collect()));
+    for round in 0..3 {
+        let amend = Operation::Amend { remove: vec![round.to_string()], add: vec![(round + 1).to_string()] };
+        let edit = Arc::new(Edit::new([("tags".to_owned(), amend)].into()));
+        add(&mut world, Write::new(ids().map(|id| Change::Patch(Patch::new(id, edit.clone()))).collect()));
         world.replay(&shard);
         shard.checkpoint().unwrap();
         while shard.merge_once().unwrap() {}
     }
-    let snapshot = world.writes[500].0;
-    assert!(shard.view(snapshot).must_replay_patches(snapshot));
+    let snapshot = world.writes[2].0;
+    assert!(must_replay(&shard.view(snapshot)));
     (world, shard, snapshot)
+}
+
+fn check_tags(world: &mut World, view: &View) {
+    for tag in ["1", "2", "3"] {
+        let filter = Filter::In { attribute: "tags".into(), values: [Value::Keyword(tag.into())].into() };
+        world.check_filter(view, &filter).unwrap();
+    }
+    world.check(view).unwrap();
 }
 
 #[test]
@@ -76,8 +100,8 @@ fn a_replay_that_is_stopped_again_and_again_goes_on_where_it_was() {
     let (mut world, shard, snapshot) = long_review();
     let attempts = (1..100).find(|_| replay_for(shard.view(snapshot), 3)).expect("it never ends");
     assert!(attempts > 2, "it doesn't pause");
-    assert!(!shard.view(snapshot).must_replay_patches(snapshot));
-    world.check(&shard.view(snapshot)).unwrap();
+    assert!(replay_for(shard.view(snapshot), 1), "the result is not kept");
+    check_tags(&mut world, &shard.view(snapshot));
 }
 
 #[test]
@@ -85,9 +109,9 @@ fn a_replay_without_room_is_refused_and_leaves_the_view_usable() {
     let (mut world, shard, snapshot) = long_review();
     let view = shard.view(snapshot);
     let room = Room::new(|_| Err(Error::new(ErrorCode::Overloaded, "no room")));
-    let refusal = run_steps(view.replay_patches(snapshot, &mut Pacer::within(&room)), &|| false);
+    let refusal = run_steps(replay(&view, &mut Pacer::within(&room)), &|| false);
     assert_eq!(refusal.map_err(|error| error.code), Err(ErrorCode::Overloaded));
-    world.check(&view).unwrap();
+    check_tags(&mut world, &view);
 }
 
 /// Reads random snapshots until `is_over`.
@@ -136,7 +160,7 @@ fn old_snapshots_stay_right_beside_writes_checkpoints_and_merges() {
             copy(&shard.export(), &disk).unwrap();
         }
         let shard = world.open(&disk).unwrap();
-        assert!(world.writes.iter().any(|write| shard.view(write.0).must_replay_patches(write.0)));
+        assert!(world.writes.iter().any(|write| must_replay(&shard.view(write.0))));
         world.check_all(&shard).unwrap();
     }
 }

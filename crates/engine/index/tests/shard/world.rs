@@ -1,6 +1,7 @@
 //! The fixture of these tests: it generates writes from a seed, and checks a shard against the
 //! reference's view of them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tideline_corpus::{Adversary, Limits};
@@ -177,7 +178,16 @@ pub fn scrub(shard: &ShardStore) -> Result<()> {
     Ok(())
 }
 
+/// Such a file is derived from the others, so damage to it is no error.
+pub fn is_saved_log(path: &str) -> bool {
+    path.ends_with(".patched")
+}
+
 pub fn assert_no_leftovers(disk: &MemoryDisk, shard: &ShardStore) {
     let files = disk.files().into_iter().filter(|(path, _)| !path.ends_with("/manifest"));
-    assert_eq!(files.count(), shard.export().listing().files.len(), "{:?}", disk.files());
+    let (logs, files): (Vec<_>, Vec<_>) = files.partition(|(path, _)| is_saved_log(path));
+    assert_eq!(files.len(), shard.export().listing().files.len(), "{:?}", disk.files());
+    let listing = ShardStore::listing_of(Arc::new(disk.clone()), FOLDER).unwrap();
+    let listed = listing.saved_logs.files.iter().map(|file| format!("{FOLDER}/{}", file.name()));
+    assert_eq!(BTreeSet::from_iter(logs.into_iter().map(|it| it.0)), listed.collect());
 }

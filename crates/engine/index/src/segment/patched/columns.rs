@@ -21,6 +21,8 @@ use crate::segment::{Column, Segment};
 pub(super) const STEP_EFFORT: usize = 200_000;
 const DOCUMENT_EFFORT: usize = 100;
 const VALUE_EFFORT: usize = 20;
+/// The memory of a draft for each value that an operation names.
+const NAMED_BYTES: usize = 12;
 
 /// An attribute's values after some prefix of its patch log.
 #[derive(Clone)]
@@ -37,7 +39,7 @@ pub(crate) struct PatchedColumns {
 /// reflects.
 #[derive(Default)]
 pub(super) struct Cache {
-    newest_fold: Option<(usize, Arc<Column>)>,
+    pub newest_fold: Option<(usize, Arc<Column>)>,
     /// A second fold for searches of an old snapshot, so that they don't evict the one that
     /// searches of the present need.
     old_fold: Option<(usize, Arc<Column>)>,
@@ -47,13 +49,17 @@ pub(super) struct Cache {
 }
 
 /// The [`PatchedColumns`] after `seen` operations, while their overlay is being worked out.
-struct Draft {
+pub(super) struct Draft {
     seen: usize,
     fold: Option<Arc<Column>>,
     overlaid: DocSet,
     /// The members of `overlaid` whose operations have yet to be replayed.
     left: std::vec::IntoIter<u32>,
+    /// Where the next of them is among the log's settled entries, or earlier.
+    from: usize,
     decisions: Decisions,
+    /// How many values the replayed operations have named.
+    named: usize,
     /// The documents whose lists were only amended. They keep their upserted keywords, except
     /// where a decision says otherwise.
     amended: Vec<u32>,
@@ -75,7 +81,7 @@ impl Cache {
             return Ok(columns.clone());
         }
         let mut draft = self.begin(source, seen);
-        draft.advance(source, usize::MAX)?;
+        draft.advance(source, usize::MAX, |_, _| Ok(None))?;
         self.finish(source, draft, must_fold)
     }
 
@@ -87,8 +93,8 @@ impl Cache {
             return Ok(true);
         }
         let mut draft = self.draft.take().unwrap_or_else(|| self.begin(source, seen));
-        draft.advance(source, STEP_EFFORT)?;
-        if draft.left.len() > 0 {
+        draft.advance(source, STEP_EFFORT, |_, _| Ok(None))?;
+        if !draft.is_complete() {
             self.draft = Some(draft);
             return Ok(false);
         }
@@ -98,10 +104,15 @@ impl Cache {
 
     /// Whether every fold is more than `max_unfolded` operations from `seen`.
     pub fn is_far(&self, seen: usize, max_unfolded: usize) -> bool {
-        self.nearest_fold(seen).0.abs_diff(seen) > max_unfolded
+        self.nearest(seen).0.abs_diff(seen) > max_unfolded
     }
 
-    fn nearest_fold(&self, seen: usize) -> (usize, Option<&Arc<Column>>) {
+    pub fn nearest_fold(&self, seen: usize) -> (usize, Option<Arc<Column>>) {
+        let (length, fold) = self.nearest(seen);
+        (length, fold.cloned())
+    }
+
+    fn nearest(&self, seen: usize) -> (usize, Option<&Arc<Column>>) {
         let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten();
         let folds = folds.map(|(length, fold)| (*length, Some(fold))).chain([(0, None)]);
         folds.min_by_key(|(length, _)| length.abs_diff(seen)).expect("one is always there")
@@ -109,36 +120,23 @@ impl Cache {
 
     fn begin(&self, source: &Source, seen: usize) -> Draft {
         let (length, fold) = self.nearest_fold(seen);
-        let overlaid = source.log.lock().changed_between(length, seen);
-        let left = Vec::from_iter(overlaid.iter()).into_iter();
-        Draft {
-            seen,
-            fold: fold.cloned(),
-            overlaid,
-            left,
-            decisions: Decisions::default(),
-            amended: Vec::new(),
-        }
+        Draft::new(seen, fold, source.log.lock().changed_between(length, seen, 0..u32::MAX))
     }
 
     fn finish(&mut self, source: &Source, draft: Draft, must_fold: bool) -> Result<PatchedColumns> {
-        let Draft { seen, fold, overlaid, decisions, amended, .. } = draft;
-        let own = source.segment.column(source.name)?;
-        let upserted = own.as_deref().filter(|_| !amended.is_empty());
-        let overlay = Arc::new(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended));
-        drop(decisions);
-        let mut columns = PatchedColumns { fold, overlaid, overlay };
+        let seen = draft.seen;
+        let mut columns = draft.into_columns(source)?;
         if must_fold {
-            columns = self.fold(own.as_deref(), seen, &columns);
+            columns = self.fold(source.segment.column(source.name)?.as_deref(), seen, &columns);
         }
         self.last_asked = Some((seen, columns.clone()));
         Ok(columns)
     }
 
-    /// The size of the keys in the columns that are kept. The log counts their holders.
-    pub fn key_bytes(&self) -> usize {
+    /// The size of the columns that are kept.
+    pub fn heap_bytes(&self) -> usize {
         let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten().map(|(_, fold)| fold);
-        folds.chain(self.last_asked.iter().map(|(_, last)| &last.overlay)).map(|it| it.key_bytes()).sum()
+        folds.chain(self.last_asked.iter().map(|(_, last)| &last.overlay)).map(|it| it.heap_bytes()).sum()
     }
 
     fn fold(&mut self, upserted: Option<&Column>, seen: usize, columns: &PatchedColumns) -> PatchedColumns {
@@ -154,13 +152,47 @@ impl Cache {
 }
 
 impl Draft {
-    /// Replays the operations of more documents, until that has taken `most_effort` or none is left.
-    fn advance(&mut self, source: &Source, most_effort: usize) -> Result<()> {
-        let mut effort = 0;
+    /// `overlaid` are the documents whose values may differ from those in `fold`.
+    pub fn new(seen: usize, fold: Option<Arc<Column>>, overlaid: DocSet) -> Self {
+        let left = Vec::from_iter(overlaid.iter()).into_iter();
+        let (decisions, amended) = Default::default();
+        Self { seen, fold, overlaid, left, from: 0, decisions, named: 0, amended }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.left.len() == 0
+    }
+
+    /// About how much memory it takes, with the overlay that it will become.
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<u32>() * self.left.len() + NAMED_BYTES * self.named
+    }
+
+    pub fn into_columns(self, source: &Source) -> Result<PatchedColumns> {
+        let Self { fold, overlaid, decisions, amended, .. } = self;
+        let own = source.segment.column(source.name)?;
+        let upserted = own.as_deref().filter(|_| !amended.is_empty());
+        let overlay = Arc::new(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended));
+        Ok(PatchedColumns { fold, overlaid, overlay })
+    }
+
+    /// Replays the operations of more documents, until that has taken `most_effort` or none is left. If the log's
+    /// are wrong for a document, `read` must add the right ones, keep them alive, and return the effort that it took.
+    pub fn advance(
+        &mut self,
+        source: &Source,
+        most_effort: usize,
+        mut read: impl FnMut(u32, &mut Vec<Arc<Operation>>) -> Result<Option<usize>>,
+    ) -> Result<()> {
+        let (mut effort, mut operations) = (0, Vec::new());
         while effort < most_effort
             && let Some(ordinal) = self.left.next()
         {
-            let operations = source.log.lock().operations_on(ordinal, self.seen);
+            operations.clear();
+            match read(ordinal, &mut operations)? {
+                Some(reading) => effort += reading,
+                None => source.log.lock().operations_on(ordinal, self.seen, &mut self.from, &mut operations),
+            }
             let mut stored = None;
             if operations.first().is_none_or(|first| !first.is_absolute()) {
                 self.amended.push(ordinal);
@@ -173,6 +205,7 @@ impl Draft {
             self.decisions.replay(ordinal, list, &operations);
             let named: usize = operations.iter().map(|operation| 1 + operation.values()).sum();
             effort += DOCUMENT_EFFORT + VALUE_EFFORT * (named + list.len());
+            self.named += named;
         }
         Ok(())
     }

@@ -25,11 +25,13 @@ pub(super) struct Decisions {
     /// For each key by its number, the documents that it was named for, in ascending order, and how
     /// many times each now holds it.
     holders: Vec<Vec<(u32, u32)>>,
-    /// The operations that have been read, by their addresses. The log keeps them all alive, so no
+    /// The operations that have been read, by their addresses. The caller keeps them all alive, so no
     /// address is used twice.
     steps: HashMap<usize, Step>,
     /// The numbers of the keys that the steps name.
     named: Vec<usize>,
+    /// The steps of the current document.
+    current: Vec<Step>,
 }
 
 /// An operation, as the ranges of `Decisions::named` that it removes and then adds.
@@ -50,12 +52,15 @@ impl Decisions {
             // An amendment takes anything but a list for an empty one.
             operations = &operations[1..];
         }
-        let steps: Vec<Step> = operations.iter().map(|operation| self.step(operation)).collect();
+        for operation in operations {
+            let step = self.step(operation);
+            self.current.push(step);
+        }
         for number in stored.iter().filter_map(|word| self.numbers.get(&Value::key_of_keyword(word))) {
             *count_of(&mut self.holders[*number], ordinal) += 1;
         }
         let mut length = stored.len();
-        for (Step { remove, add }, operation) in steps.into_iter().zip(operations) {
+        for (Step { remove, add }, operation) in self.current.drain(..).zip(operations) {
             for &number in &self.named[remove] {
                 length -= std::mem::take(count_of(&mut self.holders[number], ordinal)) as usize;
             }

@@ -1,6 +1,7 @@
 //! The log of the operations that patches have performed on one attribute of one segment's
-//! documents. It only ever grows, until a thinned copy replaces it.
+//! documents. It only ever grows, until a settled copy replaces it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
@@ -10,6 +11,7 @@ use tideline_model::{Operation, Snapshot};
 use tideline_postings::DocSet;
 
 use super::Logged;
+use super::settled::Settled;
 
 /// The value of `Entry::previous` for a document's first entry.
 const NONE: u32 = u32::MAX;
@@ -20,18 +22,19 @@ const ENTRY_BYTES: usize = 48;
 /// The memory for listing a document under one value, in both the newest fold and an old one.
 const VALUE_BYTES: usize = 8;
 
-/// About how much memory one operation on one document takes, in the log and in columns together.
+/// About how much memory one unsettled operation on one document takes, in the log and in columns together.
 pub(crate) fn logged_bytes(operation: &Operation) -> usize {
     ENTRY_BYTES + VALUE_BYTES * operation.values()
 }
 
-/// The patches that have been applied to one segment's documents.
+/// The patches that have been applied to one segment's documents. A *prefix* of the log has either no entries, or
+/// all the settled ones and some of the others.
 #[derive(Default)]
 pub(super) struct Log {
-    /// The sum of [`logged_bytes`] over all entries, and the size of their operations, whose rows may be shelved.
+    /// The sum of [`logged_bytes`] over the unsettled entries, the size of their operations, and that of the settled ones.
     pub heap_bytes: usize,
-    /// The log is right only for snapshots from this one on, because it has been thinned up to here.
-    pub floor: Snapshot,
+    pub settled: Arc<Settled>,
+    /// The unsettled entries, in the order of their numbers.
     entries: Vec<Entry>,
     /// The index of each patched document's newest entry, by the document's ordinal.
     newest: HashMap<u32, u32, RandomState>,
@@ -46,6 +49,10 @@ struct Entry {
 }
 
 impl Log {
+    pub fn after(settled: Arc<Settled>) -> Self {
+        Self { heap_bytes: settled.heap_bytes, settled, ..Self::default() }
+    }
+
     pub fn extend(&mut self, operations: Vec<Logged>) {
         self.entries.reserve(operations.len());
         let distinct = operations.iter().map(|logged| &logged.2).dedup_by(|a, b| Arc::ptr_eq(a, b));
@@ -58,57 +65,76 @@ impl Log {
         }
     }
 
-    /// The floor that leaves at least the `recent` newest entries, if the log has grown enough since its last
-    /// thinning to be worth another.
-    pub fn next_floor(&self, recent: usize) -> Option<Snapshot> {
-        let is_due = self.entries.len() > 2 * (self.seen_at(self.floor) + recent);
-        is_due.then(|| Snapshot(self.entries[self.entries.len() - recent].number.0 - 1).max(self.floor))
+    /// How many entries are settled, and how many are not.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.settled.count(), self.entries.len())
+    }
+
+    pub fn first_unsettled(&self) -> Option<Snapshot> {
+        self.entries.first().map(|entry| entry.number)
     }
 
     /// The memory for a copy, which shares the operations.
     pub fn memory_to_copy(&self) -> usize {
-        (ENTRY_BYTES + size_of::<Logged>()) * self.entries.len()
+        (ENTRY_BYTES + size_of::<Logged>()) * self.entries.len() + self.settled.heap_bytes
     }
 
-    /// How many entries of the log the snapshot sees.
+    /// The length of the prefix that the snapshot sees, if it sees all the settled entries.
     pub fn seen_at(&self, snapshot: Snapshot) -> usize {
+        self.settled.count() + self.unsettled_at(snapshot)
+    }
+
+    fn unsettled_at(&self, snapshot: Snapshot) -> usize {
         self.entries.partition_point(|entry| entry.number <= snapshot)
     }
 
-    /// The operations whose numbers are above `after` and at most `through`.
-    pub fn between(&self, after: Snapshot, through: Snapshot) -> Vec<Logged> {
-        let entries = &self.entries[self.seen_at(after)..self.seen_at(through)];
+    /// The unsettled operations whose numbers are above `after` and at most `through`.
+    pub fn unsettled_between(&self, after: Snapshot, through: Snapshot) -> Vec<Logged> {
+        let entries = &self.entries[self.unsettled_at(after)..self.unsettled_at(through)];
         entries.iter().map(|entry| (entry.number, entry.ordinal, entry.operation.clone())).collect()
     }
 
-    /// The documents whose value may differ between two prefixes of the log. Either prefix may be
+    /// The documents among `ordinals` whose value may differ between two prefixes of the log. Either prefix may be
     /// the longer.
-    pub fn changed_between(&self, one: usize, other: usize) -> DocSet {
-        self.entries[one.min(other)..one.max(other)].iter().map(|entry| entry.ordinal).collect()
-    }
-
-    /// The number of the document's last operation up to `snapshot`.
-    pub fn last_number(&self, ordinal: u32, snapshot: Snapshot) -> Option<Snapshot> {
-        let newest = self.entries.get(*self.newest.get(&ordinal)? as usize);
-        let entries = std::iter::successors(newest, |entry| self.entries.get(entry.previous as usize));
-        entries.map(|entry| entry.number).find(|&number| number <= snapshot)
-    }
-
-    /// The operations that decide a document's value after the first `seen` entries, oldest first.
-    /// Those before its last `set` or `unset` no longer matter and are left out.
-    pub fn operations_on(&self, ordinal: u32, seen: usize) -> Vec<Arc<Operation>> {
-        let mut operations = Vec::new();
-        let mut place = self.newest.get(&ordinal).copied().unwrap_or(NONE);
-        while let Some(entry) = self.entries.get(place as usize) {
-            if (place as usize) < seen {
-                operations.push(entry.operation.clone());
-                if entry.operation.is_absolute() {
-                    break;
-                }
-            }
-            place = entry.previous;
+    pub fn changed_between(&self, one: usize, other: usize, ordinals: Range<u32>) -> DocSet {
+        let [start, end] = [one.min(other), one.max(other)].map(|it| it.saturating_sub(self.settled.count()));
+        let unsettled = self.entries[start..end].iter().map(|entry| entry.ordinal);
+        let unsettled: DocSet = unsettled.filter(|it| ordinals.contains(it)).collect();
+        if (one == 0) == (other == 0) {
+            return unsettled;
         }
+        unsettled.or(&self.settled.changed_after(Snapshot::default(), ordinals))
+    }
+
+    /// The number of the document's last operation up to `snapshot`, which must see its settled ones.
+    pub fn last_number(&self, ordinal: u32, snapshot: Snapshot) -> Option<Snapshot> {
+        let mut numbers = self.unsettled_of(ordinal).map(|(_, entry)| entry.number);
+        let settled = || Some(self.settled.entries(self.settled.of_document(ordinal)).next_back()?.0);
+        numbers.find(|&number| number <= snapshot).or_else(settled)
+    }
+
+    /// Fills `operations` with those that decide a document's value after the first `seen` entries, oldest first.
+    /// Those before its last `set` or `unset` no longer matter and are left out. `from` begins as 0, and makes this
+    /// quicker for documents that come in ascending order.
+    pub fn operations_on(
+        &self,
+        ordinal: u32,
+        seen: usize,
+        from: &mut usize,
+        operations: &mut Vec<Arc<Operation>>,
+    ) {
+        let settled = self.settled.of_documents(ordinal..ordinal + 1, *from);
+        *from = settled.end;
+        let unsettled = self.unsettled_of(ordinal).filter(|(place, _)| self.settled.count() + place < seen);
+        let settled = self.settled.entries(settled).rev().map(|entry| entry.2);
+        let newest_first = unsettled.map(|(_, entry)| &entry.operation).chain(settled);
+        operations.extend(newest_first.take_while_inclusive(|it| !it.is_absolute()).cloned());
         operations.reverse();
-        operations
+    }
+
+    /// The document's unsettled entries with their places, newest first.
+    fn unsettled_of(&self, ordinal: u32) -> impl Iterator<Item = (usize, &Entry)> {
+        let at = |place: u32| Some((place as usize, self.entries.get(place as usize)?));
+        std::iter::successors(self.newest.get(&ordinal).and_then(|&it| at(it)), move |it| at(it.1.previous))
     }
 }

@@ -1,47 +1,64 @@
 //! Keeps track of what patches have done to the attributes of a segment's documents.
 //!
-//! A patch is stored as a change of its own in a later segment, so the document's file is never
-//! rewritten for it. Instead, the document's segment has a log for each patched attribute, in
-//! memory only, with the operations in the order of their numbers. Like the log of removals, it is
-//! filled when a write is applied, when the shard opens, and when a merge moves the documents. A
-//! snapshot sees a prefix of the log, and the `columns` module turns that prefix into something
-//! that searches can read.
+//! A patch is stored as a change of its own in a later segment, so the document's file is never rewritten for it.
+//! Instead, the document's segment has a log for each patched attribute. Like the log of removals, it is filled when
+//! a write is applied, when the shard opens, and when a merge moves the documents. A snapshot sees a prefix of the
+//! log, and the `columns` module turns that prefix into something that searches can read.
 //!
-//! A log that has grown long is *thinned*: up to some number, its *floor*, it forgets the operations that later
-//! ones have replaced. For a snapshot below the floor, `crate::past_patches` makes another log from the rows.
+//! Now and then a log is *settled* up to some write, its *floor*: it forgets the operations that later ones have
+//! replaced, and packs the rest. `crate::shard` saves that part in a file. For a snapshot below the floor, `partial`
+//! reads what the log has forgotten from the patches' rows.
 
 mod columns;
 mod decisions;
 mod log;
+mod partial;
+mod rows;
+mod settled;
 mod thinning;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tideline_model::{Edit, Operation, Result, Snapshot, Value};
 use tideline_postings::{DROPPED, DocSet, Pacer, run_steps};
 
-use columns::Cache;
 pub(crate) use columns::PatchedColumns;
+use columns::{Cache, STEP_EFFORT, Source};
 use log::Log;
 pub(crate) use log::logged_bytes;
+use partial::{Moment, Partial, Partials};
+use rows::PatchReader;
+use settled::{Settled, Stored};
 
-use crate::Settings;
+use crate::folder::SavedLog;
 use crate::segment::Segment;
 
 /// No attribute can have this name. A patch that names none is logged under it, since it still counts as a change
 /// for a conditional write.
 const NO_ATTRIBUTE: &str = "";
+/// What a settled operation takes while it is sorted and packed again.
+const UNPACKED_BYTES: usize = 56;
+/// A search makes no fold if its documents lie within the segment's ordinals divided by this.
+const NARROW_SHARE: usize = 8;
 
 /// One operation on one attribute: the number of its write, the ordinal of the document, and the
 /// operation.
 type Logged = (Snapshot, u32, Arc<Operation>);
 
-/// The logs of all of a segment's patched attributes, by name.
+/// The logs of all of a segment's patched attributes.
 #[derive(Default)]
-pub(crate) struct PatchLog(Mutex<BTreeMap<String, Arc<Attribute>>>);
+pub(crate) struct PatchLog {
+    attributes: Mutex<BTreeMap<String, Arc<Attribute>>>,
+    /// The number of the last settled operation. All others come after it.
+    pub floor: Snapshot,
+    /// The file that has the settled operations.
+    pub file: OnceLock<SavedLog>,
+}
 
 #[derive(Default)]
 struct Attribute {
@@ -50,11 +67,49 @@ struct Attribute {
     /// This lock is held for each step of building columns, so that searches share the work instead
     /// of building the same.
     cache: Mutex<Cache>,
-    /// A copy of [`Cache::key_bytes`], which can be read without waiting for that lock.
-    key_bytes: AtomicUsize,
+    /// A copy of [`Cache::heap_bytes`], which can be read without waiting for that lock.
+    cached_bytes: AtomicUsize,
+    partials: Partials,
 }
 
 impl PatchLog {
+    fn of_settled(all: impl IntoIterator<Item = (String, Arc<Settled>)>) -> Self {
+        let mut new = Self::default();
+        for (name, settled) in all.into_iter().filter(|(_, settled)| settled.count() > 0) {
+            new.floor = new.floor.max(settled.last);
+            let attribute = Attribute { log: Mutex::new(Log::after(settled)), ..Attribute::default() };
+            new.attributes.get_mut().insert(name, Arc::new(attribute));
+        }
+        new
+    }
+
+    /// Reads and checks what [`Self::settled_bytes`] gave, for a segment of so many documents.
+    pub fn from_bytes(bytes: &[u8], documents: u32) -> Option<Self> {
+        let stored: BTreeMap<String, Stored> = tideline_codec::decode(bytes).ok()?;
+        let check = |(name, it)| Some((name, Arc::new(Settled::from_stored(it, documents)?)));
+        stored.into_iter().map(check).collect::<Option<Vec<_>>>().map(Self::of_settled)
+    }
+
+    /// Each attribute's settled operations, in the tagged encoding.
+    pub fn settled_bytes(&self) -> Vec<u8> {
+        let stored = self.settled_parts().map(|(name, settled)| (name, settled.to_stored()));
+        tideline_codec::encode(&BTreeMap::from_iter(stored))
+    }
+
+    /// A log with the settled operations of a merge's inputs, which come as for [`Self::carry`]. If it has any, it
+    /// must get the others and be settled again before it is read.
+    pub fn moved<'a>(inputs: impl Iterator<Item = (&'a PatchLog, &'a [u32])>) -> Self {
+        let parts =
+            inputs.flat_map(|(log, new)| log.settled_parts().map(move |(name, it)| (name, (it, new))));
+        Self::of_settled(parts.into_group_map().into_iter().map(|(name, parts)| {
+            let moved = parts.iter().flat_map(|(settled, new_ordinals)| {
+                let all = settled.all().map(|(number, old, it)| (number, new_ordinals[old as usize], it));
+                all.filter(|entry| entry.1 != DROPPED)
+            });
+            (name, Arc::new(Settled::new(moved.sorted_by_key(|entry| entry.1))))
+        }))
+    }
+
     /// Appends patches, each given as its number, its document's ordinal and its edit. None may be
     /// older than those that the log already has.
     pub fn extend(&self, mut patches: Vec<(Snapshot, u32, &Edit)>) {
@@ -70,210 +125,304 @@ impl PatchLog {
         by_attribute.into_iter().for_each(|(name, operations)| self.append(name, operations));
     }
 
-    /// Copies the operations numbered above `after` and up to `through` from the logs of a merge's
+    /// Copies the unsettled operations numbered above `after` and up to `through` from the logs of a merge's
     /// inputs. Each input comes with the ordinals that its documents have in the merged segment.
-    /// No input may have been thinned since an earlier call.
+    /// No input may have been settled since [`Self::moved`].
     pub fn carry<'a>(
         &self,
         inputs: impl Iterator<Item = (&'a PatchLog, &'a [u32])>,
         after: Snapshot,
         through: Snapshot,
     ) {
-        let mut by_attribute = BTreeMap::<String, (Snapshot, Vec<Logged>)>::new();
+        let mut by_attribute = BTreeMap::<String, Vec<Logged>>::new();
         for (input, new_ordinals) in inputs {
             for (name, attribute) in input.attributes() {
-                let mut operations = attribute.log.lock().between(after, through);
+                let mut operations = attribute.log.lock().unsettled_between(after, through);
                 operations.iter_mut().for_each(|(_, ordinal, _)| *ordinal = new_ordinals[*ordinal as usize]);
                 operations.retain(|&(_, ordinal, _)| ordinal != DROPPED);
-                let (floor, all) = by_attribute.entry(name).or_default();
-                *floor = attribute.log.lock().floor.max(*floor);
-                all.extend(operations);
+                by_attribute.entry(name).or_default().extend(operations);
             }
         }
-        for (name, (floor, mut operations)) in by_attribute {
+        for (name, mut operations) in by_attribute {
             operations.sort_by_key(|&(number, ..)| number);
             self.append(&name, operations);
-            if let Some(attribute) = self.0.lock().get(&name) {
-                let mut log = attribute.log.lock();
-                log.floor = log.floor.max(floor);
+        }
+    }
+
+    /// How many operations are settled, and how many are not.
+    pub fn counts(&self) -> (usize, usize) {
+        let counts = self.attributes().into_iter().map(|(_, it)| it.log.lock().counts());
+        counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
+    }
+
+    pub fn first_unsettled(&self) -> Option<Snapshot> {
+        self.attributes.lock().values().filter_map(|it| it.log.lock().first_unsettled()).min()
+    }
+
+    pub fn has_any_after(&self, after: Snapshot) -> bool {
+        let has_unsettled = |log: &Log| log.seen_at(after) < log.seen_at(Snapshot(u64::MAX));
+        after < self.floor || self.attributes.lock().values().any(|it| has_unsettled(&it.log.lock()))
+    }
+
+    /// Whether it has settled operations that no file has.
+    pub fn lacks_file(&self) -> bool {
+        self.floor > Snapshot::default() && self.file.get().is_none()
+    }
+
+    /// A log of the operations up to `through`, all of them settled. This one may grow meanwhile. `through` must
+    /// not be below the floor, and [`Self::resume_in`] completes the result.
+    pub fn settled(&self, segment: &Segment, through: Snapshot) -> Self {
+        Self::of_settled(self.attributes().into_iter().map(|(name, attribute)| {
+            let (old, mut operations) = {
+                let log = attribute.log.lock();
+                (log.settled.clone(), log.unsettled_between(Snapshot::default(), through))
+            };
+            if operations.is_empty() {
+                return (name, old);
             }
-        }
+            let changed: DocSet = operations.iter().map(|logged| logged.1).collect();
+            let earlier = old.all().filter(|entry| changed.contains(entry.1));
+            operations.extend(earlier.map(|(number, ordinal, it)| (number, ordinal, it.clone())));
+            let thinned = thinning::thinned(segment, &name, operations);
+            let thinned = thinned.iter().map(|(number, ordinal, it)| (*number, *ordinal, it));
+            let kept = old.all().filter(|entry| !changed.contains(entry.1));
+            (name, Arc::new(Settled::new(kept.merge_by(thinned, |a, b| a.1 < b.1))))
+        }))
     }
 
-    /// The oldest snapshot that the log is right for.
-    pub fn floor(&self) -> Snapshot {
-        self.0.lock().values().map(|attribute| attribute.log.lock().floor).max().unwrap_or_default()
-    }
-
-    /// The attributes whose logs are worth thinning, each with its next floor.
-    pub fn next_floors(&self, segment: &Segment, settings: &Settings) -> Vec<(String, Snapshot)> {
-        let recent = segment.rows.documents() as usize + settings.recent_patches;
-        let with_floor =
-            |(name, it): (String, Arc<Attribute>)| Some((name, it.log.lock().next_floor(recent)?));
-        self.attributes().into_iter().filter_map(with_floor).collect()
-    }
-
-    /// Does the slow part of thinning, beside which the log may still grow. The result is for [`Self::resumed`].
-    pub fn thinned_up_to_floors(&self, segment: &Segment, settings: &Settings) -> Self {
-        let thinned = Self::default();
-        for (name, floor) in self.next_floors(segment, settings) {
-            let old = self.0.lock()[&name].clone();
-            let operations = old.log.lock().between(Snapshot::default(), floor);
-            let new = Attribute::default();
-            new.log.lock().floor = floor;
-            new.log.lock().extend(thinning::thinned(segment, &name, operations));
-            thinned.0.lock().insert(name, Arc::new(new));
-        }
-        thinned
-    }
-
-    /// Completes `thinned` with all that it lacks of this log, which must not grow meanwhile.
-    pub fn resumed(&self, thinned: Self) -> Self {
+    /// Gives `settled` the operations after `through`, up to which it was settled, and the folds that are as new.
+    /// This log must not grow meanwhile.
+    pub fn resume_in(&self, settled: &Self, through: Snapshot) {
         for (name, old) in self.attributes() {
-            let new = thinned.0.lock().entry(name).or_insert_with(|| old.clone()).clone();
-            if !Arc::ptr_eq(&new, &old) {
-                let mut log = new.log.lock();
-                let later = old.log.lock().between(log.floor, Snapshot(u64::MAX));
-                log.extend(later);
+            let (cut, later) = {
+                let log = old.log.lock();
+                (log.seen_at(through), log.unsettled_between(through, Snapshot(u64::MAX)))
+            };
+            settled.append(&name, later);
+            // A search may be in a step of a fold, which writes should not wait for.
+            let fold = old.cache.try_lock().and_then(|cache| cache.newest_fold.clone());
+            if let Some(((length, fold), new)) = fold.filter(|it| it.0 >= cut).zip(settled.attribute(&name)) {
+                let length = new.log.lock().settled.count() + length - cut;
+                new.with_cache(|cache| cache.newest_fold = Some((length, fold)));
             }
         }
-        thinned
-    }
-
-    /// Thins the attributes for which that is due. The log must not grow meanwhile.
-    pub fn thinned(&self, segment: &Segment, settings: &Settings) -> Self {
-        self.resumed(self.thinned_up_to_floors(segment, settings))
     }
 
     /// Turns a document's attributes as they were upserted into its attributes at `snapshot`.
     pub fn apply(&self, ordinal: u32, snapshot: Snapshot, attributes: &mut BTreeMap<String, Value>) {
         for (name, attribute) in self.attributes() {
-            let operations = {
-                let log = attribute.log.lock();
-                log.operations_on(ordinal, log.seen_at(snapshot))
-            };
+            let mut operations = Vec::new();
+            let log = attribute.log.lock();
+            log.operations_on(ordinal, log.seen_at(snapshot), &mut 0, &mut operations);
+            drop(log);
             let value = Operation::apply_all(attributes.remove(&name), operations.iter().map(Arc::as_ref));
             attributes.extend(value.map(|value| (name, value)));
         }
     }
 
-    /// The attributes that the document's patches up to `snapshot` have named. Thinning forgets none of them.
+    /// The attributes that the document's patches up to `snapshot` have named.
     pub fn names_patched(&self, ordinal: u32, snapshot: Snapshot) -> Vec<String> {
-        let attributes = self.0.lock();
+        let attributes = self.attributes.lock();
         let named =
             attributes.iter().filter(|(_, it)| it.log.lock().last_number(ordinal, snapshot).is_some());
         named.map(|(name, _)| name).filter(|&name| name != NO_ATTRIBUTE).cloned().collect()
     }
 
-    /// The number of the document's last patch up to `snapshot`. Thinning never forgets that one.
+    /// The number of the document's last patch up to `snapshot`.
     pub fn last_patch(&self, ordinal: u32, snapshot: Snapshot) -> Option<Snapshot> {
-        self.0.lock().values().filter_map(|it| it.log.lock().last_number(ordinal, snapshot)).max()
+        self.attributes.lock().values().filter_map(|it| it.log.lock().last_number(ordinal, snapshot)).max()
     }
 
-    /// The documents in which a write above `after` and up to `through` has patched one of these
-    /// attributes. `after` may be below the floor, since thinning keeps each document's last operation.
-    pub fn patched_between(&self, names: &BTreeSet<String>, after: Snapshot, through: Snapshot) -> DocSet {
-        let named = self.attributes().into_iter().filter(|(name, _)| names.contains(name));
-        named.fold(DocSet::default(), |all, (_, attribute)| {
+    /// The documents among `ordinals` in which a write above `after` and up to `through` has patched one of these
+    /// attributes. It may also have some that only later writes have patched.
+    pub fn patched_between(
+        &self,
+        names: &BTreeSet<String>,
+        ordinals: Range<u32>,
+        after: Snapshot,
+        through: Snapshot,
+    ) -> DocSet {
+        names.iter().filter_map(|name| self.attribute(name)).fold(DocSet::default(), |all, attribute| {
             let log = attribute.log.lock();
-            all.or(&log.changed_between(log.seen_at(after), log.seen_at(through)))
+            let unsettled = log.changed_between(log.seen_at(after), log.seen_at(through), ordinals.clone());
+            let settled = log.settled.clone();
+            drop(log);
+            all.or(&unsettled).or(&settled.changed_after(after, ordinals.clone()))
         })
     }
 
-    pub fn heap_bytes(&self) -> u64 {
-        let bytes = |it: &Arc<Attribute>| it.log.lock().heap_bytes + it.key_bytes.load(Relaxed);
-        self.0.lock().values().map(bytes).sum::<usize>() as u64
+    /// Frees the values of old snapshots and of single matters that nothing has asked for since the last call.
+    pub fn release_idle(&self) {
+        self.attributes().iter().for_each(|(_, attribute)| attribute.partials.release_idle());
     }
 
-    /// The memory that [`Self::carry`] takes for all of this log.
+    pub fn heap_bytes(&self) -> u64 {
+        let bytes = |it: &Arc<Attribute>| {
+            let log_bytes = it.log.lock().heap_bytes;
+            log_bytes + it.cached_bytes.load(Relaxed) + it.partials.heap_bytes()
+        };
+        self.attributes.lock().values().map(bytes).sum::<usize>() as u64
+    }
+
+    /// The memory that a merge takes for all of this log, without its folds.
     pub fn memory_to_carry(&self) -> u64 {
-        self.0.lock().values().map(|it| it.log.lock().memory_to_copy()).sum::<usize>() as u64
+        let copies: usize = self.attributes.lock().values().map(|it| it.log.lock().memory_to_copy()).sum();
+        copies as u64 + self.memory_to_repack()
+    }
+
+    /// The part of that which is taken only while one attribute's settled operations are unpacked.
+    pub fn memory_to_repack(&self) -> u64 {
+        self.settled_parts().map(|(_, it)| UNPACKED_BYTES * it.count()).max().unwrap_or(0) as u64
     }
 
     fn append(&self, name: &str, operations: Vec<Logged>) {
         if !operations.is_empty() {
-            let attribute = self.0.lock().entry(name.to_owned()).or_default().clone();
+            let attribute = self.attributes.lock().entry(name.to_owned()).or_default().clone();
             attribute.log.lock().extend(operations);
         }
     }
 
-    /// The attribute and how many of its operations the snapshot sees, unless that is none.
-    fn seen_at(&self, name: &str, snapshot: Snapshot) -> Option<(Arc<Attribute>, usize)> {
-        let attribute = self.0.lock().get(name).cloned()?;
-        let seen = attribute.log.lock().seen_at(snapshot);
-        (seen > 0).then_some((attribute, seen))
+    fn attribute(&self, name: &str) -> Option<Arc<Attribute>> {
+        self.attributes.lock().get(name).cloned()
     }
 
     fn attributes(&self) -> Vec<(String, Arc<Attribute>)> {
-        self.0.lock().iter().map(|(name, attribute)| (name.clone(), attribute.clone())).collect()
+        self.attributes.lock().iter().map(|(name, attribute)| (name.clone(), attribute.clone())).collect()
+    }
+
+    fn settled_parts(&self) -> impl Iterator<Item = (String, Arc<Settled>)> + use<> {
+        self.attributes().into_iter().map(|(name, it)| (name, it.log.lock().settled.clone()))
     }
 }
 
-/// A segment, with a log of its patches that is right for the snapshots that are asked about.
+impl Attribute {
+    fn with_cache<T>(&self, work: impl FnOnce(&mut Cache) -> T) -> T {
+        let mut cache = self.cache.lock();
+        let result = work(&mut cache);
+        self.cached_bytes.store(cache.heap_bytes(), Relaxed);
+        result
+    }
+}
+
+/// A segment's patches as a snapshot sees them.
 #[derive(Clone, Copy)]
 pub(crate) struct Patched<'a> {
     pub segment: &'a Segment,
     pub log: &'a PatchLog,
+    pub snapshot: Snapshot,
+    /// All segments of the shard. They are needed only if the snapshot is below the log's floor.
+    pub shard: &'a [Arc<Segment>],
+    /// A fold is of no use if it is more than this many operations away.
+    pub max_unfolded: usize,
+}
+
+/// How to get an attribute's values.
+enum Way {
+    /// From a fold of all documents after so many operations, or from a near one with an overlay.
+    Whole(usize),
+    Partial(Arc<Partial>),
 }
 
 impl Patched<'_> {
-    /// The attribute's values at `snapshot`, or `None` if no patch up to then has touched the
-    /// attribute in this segment. A new fold is made if the nearest one is more than `max_unfolded`
-    /// operations away.
-    pub fn patched_columns(
-        &self,
-        name: &str,
-        snapshot: Snapshot,
-        max_unfolded: usize,
-    ) -> Result<Option<PatchedColumns>> {
-        let Some((attribute, seen)) = self.log.seen_at(name, snapshot) else { return Ok(None) };
-        let source = columns::Source { segment: self.segment, name, log: &attribute.log };
-        let mut cache = attribute.cache.lock();
-        let columns = cache.columns(&source, seen, max_unfolded)?;
-        attribute.key_bytes.store(cache.key_bytes(), Relaxed);
-        Ok(Some(columns))
-    }
-
-    /// Whether [`Self::patched_columns`] would have to make a fold.
-    pub fn must_fold(&self, name: &str, snapshot: Snapshot, max_unfolded: usize) -> bool {
-        let seen = self.log.seen_at(name, snapshot);
-        seen.is_some_and(|(attribute, seen)| attribute.cache.lock().is_far(seen, max_unfolded))
-    }
-
-    /// Makes that fold in steps, between which the work can pause or stop.
-    pub async fn fold_in_steps(
-        &self,
-        name: &str,
-        snapshot: Snapshot,
-        max_unfolded: usize,
-        pace: &mut Pacer,
-    ) -> Result<()> {
-        let Some((attribute, seen)) = self.log.seen_at(name, snapshot) else { return Ok(()) };
-        let step = || {
-            let source = columns::Source { segment: self.segment, name, log: &attribute.log };
-            let mut cache = attribute.cache.lock();
-            let is_done = cache.approach(&source, seen, max_unfolded);
-            attribute.key_bytes.store(cache.key_bytes(), Relaxed);
-            is_done
-        };
-        while !step()? {
-            pace.spend(columns::STEP_EFFORT).await;
+    /// The attribute's values in the documents of `within`, or `None` if no patch has touched the attribute in this
+    /// segment. What the columns say of other documents must be ignored.
+    pub fn patched_columns(&self, name: &str, within: &DocSet) -> Result<Option<PatchedColumns>> {
+        let Some((attribute, way)) = self.way(name, within) else { return Ok(None) };
+        let source = Source { segment: self.segment, name, log: &attribute.log };
+        match way {
+            Way::Whole(seen) => {
+                attribute.with_cache(|it| it.columns(&source, seen, self.max_unfolded)).map(Some)
+            }
+            Way::Partial(partial) => loop {
+                if let Some(columns) = partial.step(self, &attribute, &source)? {
+                    return Ok(Some(columns));
+                }
+            },
         }
-        Ok(())
+    }
+
+    /// Whether [`Self::patched_columns`] may take long.
+    pub fn must_fold(&self, name: &str) -> bool {
+        self.moment(name).is_some_and(|(attribute, moment)| match moment {
+            Moment::Past(_) => true,
+            Moment::Seen(seen) => attribute.cache.lock().is_far(seen, self.max_unfolded),
+        })
+    }
+
+    /// Does that work in steps, between which it can pause or stop.
+    pub async fn fold_in_steps(&self, name: &str, within: &DocSet, pace: &mut Pacer) -> Result<()> {
+        let Some((attribute, way)) = self.way(name, within) else { return Ok(()) };
+        let (source, mut held) =
+            (Source { segment: self.segment, name, log: &attribute.log }, pace.room.held());
+        loop {
+            let is_done = match &way {
+                Way::Whole(seen) => {
+                    attribute.with_cache(|it| it.approach(&source, *seen, self.max_unfolded))?
+                }
+                Way::Partial(partial) => {
+                    let is_done = partial.step(self, &attribute, &source)?.is_some();
+                    held.grow_to(partial.heap_bytes())?;
+                    is_done
+                }
+            };
+            if is_done {
+                return Ok(());
+            }
+            pace.spend(STEP_EFFORT).await;
+        }
+    }
+
+    /// It is `None` if the snapshot sees none of the attribute's operations.
+    fn moment(&self, name: &str) -> Option<(Arc<Attribute>, Moment)> {
+        let attribute =
+            self.log.attribute(name).filter(|_| self.snapshot > self.segment.rows.first_number)?;
+        let log = attribute.log.lock();
+        let is_past = self.snapshot < log.settled.last;
+        let moment =
+            if is_past { Moment::Past(self.snapshot) } else { Moment::Seen(log.seen_at(self.snapshot)) };
+        drop(log);
+        (moment != Moment::Seen(0)).then_some((attribute, moment))
+    }
+
+    fn way(&self, name: &str, within: &DocSet) -> Option<(Arc<Attribute>, Way)> {
+        let (attribute, moment) = self.moment(name).filter(|_| !within.bounds().is_empty())?;
+        let is_narrow = NARROW_SHARE * within.bounds().len() <= self.segment.rows.documents() as usize;
+        if let Moment::Seen(seen) = moment
+            && !(is_narrow && attribute.cache.lock().is_far(seen, self.max_unfolded))
+        {
+            return Some((attribute, Way::Whole(seen)));
+        }
+        let known = attribute.partials.find(moment, within);
+        Some((attribute, Way::Partial(known.unwrap_or_else(|| Arc::new(Partial::new(moment, within))))))
     }
 }
 
 impl Segment {
+    /// A log that is right for one document at `snapshot`, and must be asked about no other. `shard` has all segments.
+    pub fn patches_of(
+        &self,
+        ordinal: u32,
+        snapshot: Snapshot,
+        shard: &[Arc<Segment>],
+    ) -> Result<Arc<PatchLog>> {
+        let log = self.patch_log();
+        if snapshot < log.floor && log.settled_parts().any(|(_, it)| it.is_ahead_of(snapshot, ordinal)) {
+            return PatchReader::new(shard, self, snapshot).log_of(ordinal).map(Arc::new);
+        }
+        Ok(log)
+    }
+
     /// Folds all patches up to `snapshot` into complete columns now, so that no search has to wait
     /// for that.
     pub fn fold_patches(&self, snapshot: Snapshot) -> Result<()> {
         if self.removals.is_history() {
             return Ok(());
         }
-        let log = self.patch_log();
-        let patched = Patched { segment: self, log: &log };
+        let (log, all) = (self.patch_log(), DocSet::range(0..self.rows.documents()));
+        let snapshot = snapshot.max(log.floor);
+        let patched = Patched { segment: self, log: &log, snapshot, shard: &[], max_unfolded: 0 };
         for (name, _) in log.attributes() {
-            run_steps(patched.fold_in_steps(&name, snapshot, 0, &mut Pacer::default()), &|| false)?;
+            run_steps(patched.fold_in_steps(&name, &all, &mut Pacer::default()), &|| false)?;
         }
         Ok(())
     }

@@ -20,11 +20,11 @@ use crate::segment::{Column, Segment};
 const LEAST_THINNED: usize = 3;
 
 /// Those of an attribute's operations that are enough to give each document the same value. They include
-/// each document's last, so they also tell when it was last patched.
+/// each document's last, so they also tell when it was last patched. They are in the order of ordinal and number.
 pub(super) fn thinned(segment: &Segment, name: &str, mut operations: Vec<Logged>) -> Vec<Logged> {
+    operations.sort_unstable_by_key(|&(number, ordinal, _)| (ordinal, number));
     // Thinning only saves memory, so it can wait until the column can be read.
     let Ok(column) = segment.column_in_passing(name) else { return operations };
-    operations.sort_unstable_by_key(|&(number, ordinal, _)| (ordinal, number));
     let mut thinner = Thinner {
         segment,
         name,
@@ -51,7 +51,6 @@ pub(super) fn thinned(segment: &Segment, name: &str, mut operations: Vec<Logged>
             }
         }
     }
-    kept.sort_unstable_by_key(|&(number, ordinal, _)| (number, ordinal));
     kept
 }
 

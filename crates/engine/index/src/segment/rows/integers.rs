@@ -45,6 +45,7 @@ fn unpack(bytes: &[u8]) -> u64 {
 }
 
 /// An array in memory.
+#[derive(Default)]
 pub(crate) struct Integers {
     bytes: Bytes,
     width: usize,
@@ -52,12 +53,24 @@ pub(crate) struct Integers {
 
 impl Integers {
     pub fn of(values: &[u32]) -> Self {
-        let bytes = pack(values.iter().map(|&value| value.into()));
-        Self { width: width(bytes.len(), values.len() as u32), bytes: bytes.into() }
+        Self::packed(values.iter().map(|&value| value.into()))
+    }
+
+    pub fn packed(values: impl ExactSizeIterator<Item = u64> + Clone) -> Self {
+        let count = values.len() as u32;
+        Self::from_bytes(pack(values).into(), count)
+    }
+
+    pub fn from_bytes(bytes: Bytes, count: u32) -> Self {
+        Self { width: width(bytes.len(), count), bytes }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     pub fn read(sections: &Sections, name: &str, count: u32) -> Result<Self> {
-        sections.read(name).map(|bytes| Self { width: width(bytes.len(), count), bytes })
+        sections.read(name).map(|bytes| Self::from_bytes(bytes, count))
     }
 
     #[inline]
