@@ -142,6 +142,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Receipts](receipts.md): who signs, what is signed, and what it costs.
 - [Receipts of a key with a filter](receipts-behind-a-filter.md): which statistics it may be told, so that they survive a purge.
 - [Patches](patches.md): tags as changes of their own, columns folded in memory, and salted digests.
+- [Saved logs of patches](saved-patch-logs.md): a start replays only the latest patches, and an old snapshot only what it reads.
 - [Purges](purges.md): erasing a document while hash chains and reruns still hold.
 - [Archives](archives.md): backups of writes, restored under their old numbers.
 - [Keys, walls and the audit log](access.md): revoking at once, filters on writes, and what leaks.

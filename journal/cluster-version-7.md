@@ -48,8 +48,8 @@ One that changes what a file means waits for version 7, and makes the file forma
 | `cells/*` | Centroids, and the rows of each, for a seeded cutoff | No |
 | `columns/*` | For each attribute, a value's number by ordinal | No |
 | `terms/*` | What lets a pattern skip other scopes' words | No |
-| Patched columns | The values of patched attributes as of a merge, with that snapshot's number | Yes |
-| Saved patch logs | The thinned logs of a checkpoint, in files that the manifest lists | Yes |
+| `erased/lives` | For each scope, the snapshots that showed its erased versions | No |
+| [Saved patch logs](saved-patch-logs.md) | Each segment's settled patches, in a derived file that only the replica's own manifest lists | Yes |
 
 ## Archives and receipts
 

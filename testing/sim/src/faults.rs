@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
-use tideline_runtime::{DiskFault, MemoryDisk};
+use tideline_runtime::{Disk, DiskFault, MemoryDisk};
 
 use crate::cluster::Cluster;
 use crate::drains::Drains;
@@ -235,7 +235,7 @@ impl Faults {
 
     fn cut_power(&mut self, id: NodeId, cluster: &mut Cluster) -> FollowUp {
         let seed = self.rng.next_u64();
-        cluster.machine(id).stop(|disk| disk.after_power_loss(seed));
+        cluster.machine(id).stop(|disk| with_damaged_patch_logs(disk.after_power_loss(seed), seed));
         FollowUp::Start(id)
     }
 
@@ -300,4 +300,18 @@ impl Faults {
             }
         }
     }
+}
+
+/// Damages or removes about one in four saved logs of patches. They are derived, so any number of nodes may lose them.
+fn with_damaged_patch_logs(disk: MemoryDisk, seed: u64) -> MemoryDisk {
+    let mut rng = SeededRng::new(&[seed]);
+    for (path, length) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".patched")) {
+        match rng.below(8) {
+            0 => disk.remove(&path).expect("a disk has no fault after a loss of power"),
+            1 => disk.flip_bit(&path, rng.below(8 * length)),
+            _ => continue,
+        }
+        tracing::warn!(path, "damaging a saved log of patches");
+    }
+    disk
 }

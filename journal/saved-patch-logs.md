@@ -1,0 +1,37 @@
+# Saved logs of patches
+
+Each segment's log of patches has a packed, thinned part, which is saved in a derived file, so a start replays only the latest patches.
+An old snapshot looks up the patches of just the documents that it reads and that have been patched since. A search in one matter folds only its own.
+
+## The problem
+
+A start swept every patch from number 0 on one thread: 19 s after 10 million. So did the first search at a snapshot that any segment's log had been
+thinned past, even if it read no patched attribute. Each tag stayed in memory as an entry of a linked list with a slot in a hash map, 62 bytes in all.
+And each 256 patches of any matter made the next search in another matter fold the whole column again.
+
+## Where the result is kept
+
+| option | |
+|---|---|
+| Merges write patched columns into the segment | A large file is never merged again, so it would be rewritten for its tags. A column also lacks the order of a list, and when each document was last patched. |
+| One file for the shard | Every small merge changes ordinals, and would have to rewrite all of it. |
+| A file for each segment, among the manifest's files and read on demand | Copies and the scrub would need no new code. But damage to something derived would cost the replica, and every fetch could wait for the disk once more. |
+| **A file for each segment, read once at the start** | Chosen. If it is missing or damaged, that segment's patches are replayed. The scrub writes a damaged one again. |
+
+Only the last was built. We thought of naming the files `*.segment`, so that 0.8.0 would delete them as leftovers and they would need no new version.
+A folder with such a file and no manifest counts as damaged, though, so they have their own suffix and wait for version 7. Until then logs are settled in memory alone.
+
+The manifest names each file, and one write up to which all logs are complete. A file that named its segment itself would not do: after a forced recovery,
+a copied segment can have the same bytes and other later patches. A copy therefore comes without logs, and replays once.
+
+All logs are settled together, when the patches since the last time pass 4,096 and a sixteenth of the settled ones. A rule for each segment would let
+one old patch of a quiet segment make every start sweep all that came after it.
+
+## Old snapshots
+
+Thinning keeps each document's last operation. So a thinned log is right for a document at every snapshot that sees that operation, whatever it has forgotten
+of the others, and it says which documents those are not. Patches' rows are sorted by id, so those documents are looked up, newest file first, until a `set` or `unset`.
+The result is an overlay on the newest fold, for the documents that the search has left when it reaches the attribute. That covers a plain filter on `cluster_by` too.
+The same overlay serves a narrow search at the present, when the fold is far behind.
+
+The sweep for old snapshots, its cache of two snapshots, and the queue for it in `search` are gone.
