@@ -152,6 +152,7 @@ UNMARKED_JOINTS = {
     "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
     "login": (b"Cc: lunch@x.com\nX-Note: ", b"From root\n" + SECOND),
     "address": (b"Cc: lunch@x.com\nX-Note: ", b"From Ken@x.com\n" + SECOND),
+    "glued": (b"Cc: lunch@x.com\nX-Note: a", b"From ken@x.com\n" + DELIVERED + SECOND),
     "other date": (b"Cc: lunch@x.com\nX-Note: ", b"From Ken 2001-12-07 13:14:00\n" + SECOND),
     "footer": (HEADERS + LIST + b"\nLunch?\n>", ENVELOPE + SECOND + FOOTER),
 }

@@ -326,9 +326,11 @@ impl Mailbox {
         // Among the headers, only an envelope's form, its date or its login, or a header that comes twice gives another message away. Some
         // servers leave an escaped envelope there.
         let is_past_headers = is_in_body || names.iter().any(|name| own_headers.contains(name));
-        let may_be_envelope =
-            has_usual_form(end) || is_dated(end) || is_sender_alone(end) || is_login_alone(end);
-        let is_among_own = !is_past_headers && (before.is_empty() || !may_be_envelope);
+        let is_sender = is_sender_alone(end) || is_login_alone(end);
+        let ends_in_word = end.trim_ascii_end().last().is_some_and(u8::is_ascii_alphanumeric);
+        let is_placed = is_past_headers || has_usual_form(end);
+        let is_among_own = !is_past_headers && before.is_empty()
+            || !(is_placed || ends_in_word && (is_sender || is_dated(end)));
         // "From : Ken" is itself a header.
         if is_among_own || mime::header_name(end).is_some() {
             return Ok(TEXT);
@@ -344,7 +346,7 @@ impl Mailbox {
             true => (is_glued && is_delivered) || (has_author && (is_glued || is_delivered)),
             false => is_glued && is_delivered && (is_dated(end) || is_sender_alone(end)),
         };
-        Ok(match is_plain && !is_announced {
+        Ok(match is_plain && is_placed && !is_announced {
             true => (FromLine::Envelope, start),
             false if has_author => (FromLine::Doubtful, start),
             false => TEXT,
