@@ -46,7 +46,8 @@ A lone node must restart without an operator, and its old copy is the same resta
 
 `cluster-id` existed, as the third of three records. Alone it suffices if a lone voter *needs* it. The node writes it before `data/identity`, so a power cut leaves no lone voter with data and without the file.
 A log below version 6 is from before the file, and is adopted. At first that was unconditional, so a new configuration served any old lone voter's folders, which 0.8.0 had refused.
-Adopting nothing would stop each such upgrade. So `cluster init` draws a `setup-id` again, and old folders are adopted only if their copy of it is the same, or if neither side has one.
+Adopting nothing would stop each such upgrade. So `cluster init` leaves an empty `setup-id`, and old folders are adopted only if their copy of it is the same, or if neither side has one.
+A random one made 0.8.0 doubt a new node's marks, and wait instead of ending at the cluster's version.
 
 The tests of foreign disks all passed at once, and proved less: the file now refused every disk before the recovery saw it. They now run without the file.
 

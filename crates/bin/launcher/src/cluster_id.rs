@@ -44,15 +44,17 @@ impl ClusterIdFile {
     }
 }
 
-/// Names a new configuration, so that it can't pass for the one of folders from before `cluster-id`.
-pub(crate) fn draw_setup_id(home: &Path) -> Result<()> {
-    replace(&home.join(SETUP_ID), &format!("{:032x}\n", rand::random::<u128>()), ANYONE_READS)
+/// Gives a new configuration an empty setup id, so that it can't pass for the one of folders from before `cluster-id`.
+/// Earlier releases take that for none.
+pub(crate) fn mark_as_new(home: &Path) -> Result<()> {
+    replace(&home.join(SETUP_ID), "", ANYONE_READS)
 }
 
 /// Whether a configuration and marks from before `cluster-id` have the same setup id, or are both too old for one.
 pub fn are_of_one_setup(home: &Path, marks: &Path) -> bool {
-    let id_in =
-        |folder: &Path| Some(read(&folder.join(SETUP_ID)).ok()?.split_whitespace().next()?.to_owned());
+    let id_in = |folder: &Path| {
+        Some(read(&folder.join(SETUP_ID)).ok()?.split_whitespace().next().unwrap_or_default().to_owned())
+    };
     id_in(home) == id_in(marks)
 }
 

@@ -23,7 +23,7 @@ use tideline_model::NodeId;
 use tideline_state::{COPIED_KEYS_MARK, NodeSpec, spread_votes};
 use tideline_transport::tls::Authority;
 
-use crate::cluster_id::draw_setup_id;
+use crate::cluster_id::mark_as_new;
 use crate::durable::{ANYONE_READS, OWNER_ONLY, create_folder, replace};
 use crate::node_file::read;
 use crate::peers::{PEERS_FILE, peers_text};
@@ -254,7 +254,7 @@ impl ClusterFolder {
         replace(&folder.join(&file.authority), &credentials.authority, ANYONE_READS)?;
         replace(&folder.join(&file.certificate), &credentials.certificate, ANYONE_READS)?;
         replace(&folder.join(&file.key), &credentials.key, OWNER_ONLY)?;
-        draw_setup_id(&folder)?;
+        mark_as_new(&folder)?;
         let config_path = folder.join("node.toml");
         replace(&config_path, &toml::to_string(&file)?, ANYONE_READS)?;
         self.nodes.push(NodeFile::load(&config_path)?);
