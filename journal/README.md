@@ -163,6 +163,9 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [A document's history, and the authors of writes](authors-of-writes.md): replayed from its changes; and holds on one matter.
 - [Room for scopes' hash chains](room-for-chains.md): a higher limit, a refusal, and mending the scopes that were given up.
 - [Drops in archives](dropped-in-archives.md): a signed file beside the manifest.
+- [Closing a matter](closing-a-matter.md): a drop that keeps its record, and a new id on opening.
+- [Backups of many collections](backups-of-many.md): renewed seals in one file.
+- [A second site](a-second-site.md): a restore that never ends, and two ways to keep the first site out.
 - [Marks reach families](marks-reach-families.md): a marked relative stops an export, and receipts that tell of withheld documents.
 
 ## What users touch

@@ -53,14 +53,14 @@ One that changes what a file means waits for version 7, and makes the file forma
 
 ## Archives and receipts
 
-The archive's manifest goes from version 3 to 4, and receipts from 2 to 3. Earlier ones are read, verified and rerun as they are.
+The archive's manifest goes to version 4 only if runs gain salts, and receipts go from 2 to 3. Earlier ones are read, verified and rerun as they are.
 
 | fact | where |
 |---|---|
 | A salt for each version of a document, and the idempotency key in a request's digest | Runs, and so the hash chains |
 | That a collection was dropped or closed | A signed [ending](dropped-in-archives.md) beside its manifest, so that a restore doesn't bring it back |
 | That a history goes back to a seal which may not list its lost snapshots | The seal's `vague_through` |
-| What a follower needs: shard counts, keys and grants if asked for, and which site may add to the archive | The manifest, and one index of the archive's collections |
+| What a follower needs: shard counts, keys and grants if asked for, and which site may add to the archive | The seal, and [three files](a-second-site.md) beside the collections' folders, one with [renewed seals](backups-of-many.md) |
 | Several collections, each with its history | One receipt |
 | The sentence and the model of a search by meaning | The receipt, as signed notes that a rerun ignores |
 | A new rule of scoring or of tokens | The receipt's `scoring` |

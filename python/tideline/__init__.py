@@ -4,6 +4,7 @@ from .blocking import Client, Collection
 from .client import AsyncClient
 from .collection import AsyncCollection, Edit, Query
 from .errors import (
+    Closed,
     Conflict,
     CorruptData,
     DiskFull,
@@ -20,6 +21,7 @@ from .errors import (
     NotSent,
     OutcomeUnknown,
     Overloaded,
+    ReadOnly,
     ShardRejoining,
     ShardUnavailable,
     SnapshotPurged,
@@ -52,6 +54,7 @@ __all__ = [
     "BestPassage",
     "Change",
     "Client",
+    "Closed",
     "Collection",
     "Conflict",
     "CorruptData",
@@ -81,6 +84,7 @@ __all__ = [
     "Patched",
     "Query",
     "Ranking",
+    "ReadOnly",
     "Receipt",
     "ShardRejoining",
     "ShardUnavailable",

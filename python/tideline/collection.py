@@ -103,6 +103,28 @@ class AsyncCollection:
         """Gives up the split that is under way, if there is one."""
         await self._transport.change("DELETE", self._path("split"), None, repeatable=False)
 
+    async def close_into(self, archive: str) -> None:
+        """Moves it into one of the nodes' `archives`, its only copy from then on, and waits for that."""
+        while (await self._change_state("close", archive))["state"] != "closed":
+            pass
+
+    async def open(self, archive: str | None = None) -> None:
+        """Brings it back, by default from the archive that it was closed into. Returns once it is open."""
+        while (await self._change_state("open", archive))["state"] != "open":
+            pass
+
+    async def promote(self) -> int:
+        """Lets a second site's copy take writes. Returns the last write that it has of the first site."""
+        while "follows" in (promoted := await self._change_state("promote", None)):
+            pass
+        return int(promoted["snapshot"])
+
+    async def _change_state(self, route: str, archive: str | None) -> Any:
+        """The node waits ten seconds for the change, and goes on with it afterwards."""
+        return await self._transport.change(
+            "POST", self._path(route), given(archive=archive), repeatable=True
+        )
+
     async def write(
         self,
         upsert: Iterable[Mapping[str, Any]] = (),

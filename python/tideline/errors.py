@@ -47,6 +47,18 @@ class NotAllUploaded(Conflict):
     uploaded: "Uploaded"
 
 
+class Closed(Error):
+    """The collection is closed, or is being closed or opened."""
+
+    code = "closed"
+
+
+class ReadOnly(Error):
+    """The collection follows another site."""
+
+    code = "read_only"
+
+
 class SnapshotPurged(Error):
     code = "snapshot_purged"
 

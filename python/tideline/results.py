@@ -234,6 +234,8 @@ class Answer(Hits):
     profile: dict[str, Any] | None
     #: For each facet that was asked for, its values in order, and how many matches have each.
     facets: dict[str, dict[Value, int]] = field(default_factory=dict)
+    #: Whether it comes from a second site, which may lack the first site's newest writes.
+    following: bool = field(default=False, compare=False)
     _describe: Callable[[], Mapping[str, Any]] = field(kw_only=True, repr=False, compare=False)
 
     @classmethod
@@ -253,6 +255,7 @@ class Answer(Hits):
             body["receipt"],
             body.get("profile"),
             facets,
+            body.get("following", False),
             _describe=describe,
         )
 

@@ -69,6 +69,8 @@ pub struct Summary {
     pub refused: u64,
     /// How many collections ended with more shards than they began with.
     pub split: u64,
+    /// How often a collection was closed.
+    pub closings: u64,
     /// A digest of every packet's delivery and its time. Two runs of one seed must agree on it.
     pub trace: Digest,
 }
@@ -84,6 +86,8 @@ pub enum Scenario {
     MoreReplicas,
     /// Drops are refused under legal holds, which are then released.
     RefusedDrops,
+    /// A collection follows an archive, is promoted, and is then closed and opened again and again.
+    Closings,
     /// Requests are held up, with and without a date, while their clients take them back.
     LateRequests,
     /// Machines are replaced or go back whole, disks are mixed up, and two voters lose entries at once.
@@ -162,6 +166,13 @@ fn cluster_for(scenario: Scenario, rng: SeededRng) -> Cluster {
     }
 }
 
+fn retention_for(scenario: Scenario, mut rng: SeededRng, cluster: &Cluster) -> Option<RetentionClient> {
+    match scenario {
+        Scenario::Closings => Some(RetentionClient::new(rng, cluster).with_closings()),
+        _ => rng.percent(RETENTION_PERCENT).then(|| RetentionClient::new(rng, cluster)),
+    }
+}
+
 fn simulate_random_faults(
     seed: u64,
     scenario: Scenario,
@@ -186,8 +197,7 @@ fn simulate_random_faults(
     if scenario == Scenario::Passages {
         clients = clients.with_passages_and_batches();
     }
-    let mut rng = SeededRng::new(&[seed, 3]);
-    let mut retention = rng.percent(RETENTION_PERCENT).then(|| RetentionClient::new(rng, &cluster));
+    let mut retention = retention_for(scenario, SeededRng::new(&[seed, 3]), &cluster);
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
         shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));
@@ -236,6 +246,6 @@ fn simulate_random_faults(
     let record = clients.into_record();
     record.check()?;
     scope_chains::check(&record, &cluster)?;
-    let split = Splitter::count_split(&cluster);
-    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split, ..record.summary() })
+    let (split, closings) = (Splitter::count_split(&cluster), retention.map_or(0, |it| it.closings));
+    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split, closings, ..record.summary() })
 }

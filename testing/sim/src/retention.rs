@@ -3,6 +3,8 @@
 //! It sends one request at a time, again and again until it is answered, so it always knows exactly
 //! what the collection must say. In the end no disk may hold a note that it purged.
 
+mod closing;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use tideline_node::Node;
 use tideline_reference::History;
 use tideline_runtime::Disk;
 use tideline_search::{Options, Salvage};
-use tideline_state::{CollectionSpec, Origin};
+use tideline_state::{Backup, CollectionSpec, LifeStep, Origin};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::AbortHandle;
 
@@ -26,6 +28,8 @@ const NOTE: &str = "privileged-";
 const TIMEOUT_MS: u64 = 4_000;
 const MAX_THINK_TIME_MS: u64 = 400;
 const RESTORED_RUNS: usize = 3;
+/// The share of steps before which a client that closes its collection does so.
+const CLOSING_PERCENT: u64 = 25;
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -57,6 +61,10 @@ const PLANS: [&[Step]; 6] =
 #[derive(Clone)]
 enum Request {
     Begin(CollectionSpec, Box<Origin>),
+    Follow(CollectionSpec, Arc<str>, Backup),
+    Life(LifeStep),
+    /// A write while the collection takes none.
+    RefusedWrite,
     Restore(Vec<(Snapshot, Write)>, Digest),
     /// A write and its index in `writes`, which is also its idempotency key.
     Write(Write, usize),
@@ -81,6 +89,9 @@ pub struct RetentionClient {
     call: Option<(oneshot::Receiver<Result<Reply>>, AbortHandle)>,
     wakes_ms: u64,
     is_winding_down: bool,
+    closes: bool,
+    /// How often the collection's replicas have been deleted.
+    pub closings: u64,
     /// The acknowledged writes as they were sent, with nothing erased.
     writes: Vec<(Snapshot, Write)>,
     /// The newest snapshot that the restored archive knew.
@@ -101,6 +112,8 @@ impl RetentionClient {
             call: None,
             wakes_ms: 0,
             is_winding_down: false,
+            closes: false,
+            closings: 0,
             writes: Vec::new(),
             through,
             purged: 0,
@@ -135,7 +148,7 @@ impl RetentionClient {
     /// Ends with one more purge. A restore that has not begun is given up, since drains may have left too few nodes for it.
     pub fn wind_down(&mut self) {
         self.is_winding_down = true;
-        if matches!(self.requests.front(), Some(Request::Begin(..))) {
+        if matches!(self.requests.front(), Some(Request::Begin(..) | Request::Follow(..))) {
             self.plan.clear();
             self.requests.clear();
             self.call = None;
@@ -189,6 +202,13 @@ impl RetentionClient {
     fn send(&mut self, cluster: &Cluster) {
         if self.plan.is_empty() && !self.is_winding_down {
             self.plan.extend(*self.rng.pick(&PLANS));
+        }
+        if self.closes
+            && self.requests.is_empty()
+            && !self.plan.is_empty()
+            && self.rng.percent(CLOSING_PERCENT)
+        {
+            self.plan_closing();
         }
         if let Some(step) = self.plan.pop_front_if(|_| self.requests.is_empty()) {
             let request = self.request_for(step);
@@ -250,7 +270,17 @@ impl RetentionClient {
             (_, Err(error)) if error.code.is_retryable() || error.code == ErrorCode::CorruptData => {
                 return Ok(());
             }
-            (Request::Begin(..), Err(error)) if error.code == ErrorCode::InvalidRequest => return Ok(()),
+            (Request::Begin(..) | Request::Follow(..), Err(error))
+                if error.code == ErrorCode::InvalidRequest =>
+            {
+                return Ok(());
+            }
+            (Request::RefusedWrite, Err(error))
+                if matches!(error.code, ErrorCode::Closed | ErrorCode::ReadOnly) => {}
+            (Request::RefusedWrite, Ok(_)) => {
+                return Err("a closed or following collection took a write".to_owned());
+            }
+            (Request::Life(LifeStep::Close { .. }), Ok(_)) => self.closings += 1,
             (Request::Search(at), Err(error))
                 if error.code == ErrorCode::SnapshotPurged && self.has_lost(at) => {}
             (_, Err(error)) => {
@@ -289,17 +319,20 @@ impl RetentionClient {
     }
 
     fn check_page(&self, after: Snapshot, page: &HistoryPage) -> Result<(), String> {
-        let stored = |change: &Change| match self.is_purged(change.id()) {
-            true => change.clone().erased(None),
-            false => change.clone(),
-        };
         let within = self.writes.iter().filter(|(number, _)| after < *number && *number <= page.through);
-        let expected =
-            within.map(|(number, write)| (*number, Write::new(write.changes.iter().map(stored).collect())));
+        let expected = within.map(|(number, write)| (*number, self.as_stored(write)));
         expected
             .eq(page.writes.iter().cloned())
             .then_some(())
             .ok_or_else(|| format!("the history after {after} is not {page:?}"))
+    }
+
+    fn as_stored(&self, write: &Write) -> Write {
+        let stored = |change: &Change| match self.is_purged(change.id()) {
+            true => change.clone().erased(None),
+            false => change.clone(),
+        };
+        Write::new(write.changes.iter().map(stored).collect())
     }
 
     fn has_lost(&self, at: Snapshot) -> bool {
@@ -345,6 +378,14 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
     match request {
         Request::Begin(spec, origin) => {
             node.begin_restore(spec, *origin, Default::default(), None).await.map(|_| Reply::Done)
+        }
+        Request::Follow(spec, archive, backup) => {
+            node.follow(spec, archive, backup).await.map(|_| Reply::Done)
+        }
+        Request::Life(step) => node.take_step(COLLECTION, step).await.map(|_| Reply::Done),
+        Request::RefusedWrite => {
+            let write = Write::new(vec![Change::Delete(memo(0))]);
+            replication.write(COLLECTION, write, None).await.map(Reply::Written)
         }
         Request::Restore(writes, chain) => {
             replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)

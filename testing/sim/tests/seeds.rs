@@ -36,6 +36,12 @@ fn late_copies_of_refused_drops_take_no_effect() {
 }
 
 #[test]
+fn a_collection_that_follows_closes_and_opens_amid_faults_loses_nothing() {
+    let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(seed, Scenario::Closings).unwrap()).collect();
+    assert!(runs.iter().filter(|summary| summary.closings > 0).count() > 20);
+}
+
+#[test]
 fn late_requests_undo_nothing() {
     let failures: Vec<String> =
         (0..20).into_par_iter().filter_map(|seed| run(seed, Scenario::LateRequests).err()).collect();

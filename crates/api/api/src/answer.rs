@@ -47,6 +47,9 @@ pub struct SearchResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub profile: Option<Profile>,
+    /// True at a second site, which may lack the first site's newest writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub following: bool,
 }
 
 /// One document of an answer. Its content is present only if the request named it in `include`.
@@ -135,7 +138,16 @@ impl SearchResponse {
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
         append(
             &mut json,
-            &Self { snapshot, hits: Vec::new(), count, facets, fingerprint: None, receipt, profile },
+            &Self {
+                snapshot,
+                hits: Vec::new(),
+                count,
+                facets,
+                fingerprint: None,
+                receipt,
+                profile,
+                following: false,
+            },
         );
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
         if include == Include::default() && !form.excerpt && sorts.is_empty() {
@@ -263,7 +275,7 @@ fn append_bare_hits(json: &mut Vec<u8>, hits: &[Hit]) {
 
 impl From<SearchResponse> for Answer {
     fn from(
-        SearchResponse { snapshot, mut hits, count, facets, fingerprint, receipt, profile }: SearchResponse,
+        SearchResponse { snapshot, mut hits, count, facets, fingerprint, receipt, profile, .. }: SearchResponse,
     ) -> Self {
         let sorts = hits.iter_mut().filter_map(|hit| hit.sort.take()).map(|sort| sort.map(Value::from));
         let details = Details { sorts: sorts.collect(), facets: converted_buckets(facets) };
@@ -370,6 +382,7 @@ mod tests {
                     fingerprint: None,
                     receipt,
                     profile: None,
+                    following: false,
                 };
                 let answer = Answer { snapshot, hits: hits.to_vec(), count, ..Answer::default() };
                 let json =

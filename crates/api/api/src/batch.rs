@@ -37,6 +37,9 @@ pub struct BatchResponse {
     pub snapshot: Snapshot,
     /// For each search in turn, what it would get alone at the snapshot.
     pub answers: Vec<SearchResponse>,
+    /// True at a second site, which may lack the first site's newest writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub following: bool,
 }
 
 impl BatchRequest {

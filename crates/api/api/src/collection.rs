@@ -131,8 +131,16 @@ pub struct CollectionBody {
     /// A number that no purge is above, or 0 if there has been no purge.
     #[schema(value_type = u64)]
     pub last_purge: Snapshot,
-    /// The nodes that have not yet confirmed that they erased all purged content.
+    /// The nodes that have not yet confirmed that they erased all purged content, or all content if it is `closed`.
     pub erasing: Vec<String>,
+    #[serde(default)]
+    pub state: crate::CollectionState,
+    /// Where its documents are, while it is `closed` or `opening`. Only its admins are shown this, and `follows`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<String>,
+    /// The archive that it follows, until it is promoted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<String>,
     /// Whether a restore is still in progress. Until it ends, the collection can be neither
     /// searched nor written.
     pub restoring: bool,

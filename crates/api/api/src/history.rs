@@ -342,9 +342,9 @@ impl ArchivedKey {
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct BeginRestore {
     pub seal: Seal,
-    /// The number of shards. It has the same default as for a new collection, and so has
-    /// `replicas`.
+    /// The number of shards. The default is the seal's.
     pub shards: Option<u32>,
+    /// It has the same default as for a new collection.
     pub replicas: Option<u32>,
 }
 object!(BeginRestore);

@@ -6,6 +6,7 @@
 //! validation against the schema. Requests refuse unknown fields, which catches typing errors.
 //! Responses allow them, so that an old client can talk to a newer node.
 
+mod access_record;
 mod answer;
 mod attribute;
 mod author;
@@ -31,6 +32,7 @@ mod passage;
 mod patch;
 mod production;
 mod receipt;
+mod renewal;
 mod report;
 mod report_response;
 mod revisions;
@@ -43,10 +45,12 @@ mod sign_in;
 mod signers;
 mod sort;
 mod split;
+mod state;
 #[cfg(test)]
 mod tests;
 mod vector;
 
+pub use access_record::AccessRecord;
 pub use answer::{Excerpt, Highlight, HitBody, SearchResponse};
 pub use attribute::Attribute;
 pub use author::AuthorBody;
@@ -58,7 +62,7 @@ pub use cluster::{
 pub use collection::{AddAttributes, CollectionBody, CollectionList, CollectionSettings, RaiseReplicas};
 pub use document::{DocumentBody, WriteRequest, WriteResponse};
 pub use embed::{EmbedRequest, EmbedResponse, TextRole};
-pub use ending::{Ending, EndingKind};
+pub use ending::{Closure, Ending, EndingKind};
 pub use error::{ErrorBody, ErrorDetail};
 pub use filter::{Bounds, FilterBody, RelatedBody, SimilarBody};
 pub use findings::{
@@ -79,6 +83,7 @@ pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use production::{ProducedDocument, ProductionPage, ProductionRequest};
 pub use receipt::{Receipt, RerunRequest, ScopeRootBody, StatisticsBody};
+pub use renewal::Renewal;
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};
 pub use report_response::{ExplainResponse, RerunResponse, TermsResponse};
 pub use revisions::{DocumentHistory, RevisionBody, ValueChange};
@@ -93,6 +98,7 @@ pub use sign_in::{GROUP_HEADER, GrantList, Identity, ProviderBody, SignIn};
 pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};
 pub use split::{SplitProgress, SplitShards};
+pub use state::{ArchiveChoice, CollectionState};
 pub use vector::Vector;
 
 pub const MAX_BODY_BYTES: usize = 64 << 20;

@@ -24,6 +24,9 @@ pub struct ExplainResponse {
     #[serde(flatten)]
     pub explanation: Explanation,
     pub receipt: Receipt,
+    /// True at a second site, which may lack the first site's newest writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub following: bool,
 }
 
 /// A term report, with the receipt that can rerun it.
@@ -34,6 +37,9 @@ pub struct TermsResponse {
     #[serde(flatten)]
     pub figures: TermFigures,
     pub receipt: Receipt,
+    /// True at a second site, which may lack the first site's newest writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub following: bool,
 }
 
 impl RerunResponse {
@@ -60,9 +66,11 @@ impl Findings {
         let snapshot = receipt.snapshot;
         match self {
             Findings::Explain(explanation) => {
-                RerunResponse::Explain(ExplainResponse { snapshot, explanation, receipt })
+                RerunResponse::Explain(ExplainResponse { snapshot, explanation, receipt, following: false })
             }
-            Findings::Terms(figures) => RerunResponse::Terms(TermsResponse { snapshot, figures, receipt }),
+            Findings::Terms(figures) => {
+                RerunResponse::Terms(TermsResponse { snapshot, figures, receipt, following: false })
+            }
         }
     }
 }

@@ -20,6 +20,9 @@ pub struct AllowedArchives {
 }
 
 impl AllowedArchives {
+    /// A node has less memory to spare for checking an archive than a command has.
+    pub const FILES_AT_ONCE: usize = 2;
+
     /// Allows the archives at these locations and beneath them.
     pub fn new(roots: Vec<String>, identities: Identities) -> Result<Self> {
         for root in &roots {
@@ -55,7 +58,15 @@ impl AllowedArchives {
                 Archive::open(location)?.with_identities(self.identities.clone()),
             );
         }
-        Ok(open[location].clone())
+        Ok(open[location].afresh())
+    }
+
+    /// Like [`Archive::create_lasting`].
+    pub fn create_lasting(&self, location: &str, collection: &str) -> Result<Archive> {
+        ensure!(self.allows(location), "{location} is not among its `archives`");
+        let mut archive = Archive::create_lasting(location, collection)?;
+        archive.files_at_once = Self::FILES_AT_ONCE;
+        Ok(archive.with_identities(self.identities.clone()))
     }
 }
 

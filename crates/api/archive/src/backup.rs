@@ -6,20 +6,23 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
 use tideline_api::{Seal, SealFiles};
 use tideline_client::{Failover, Failure};
 use tideline_model::{Digest, Error, ErrorCode, Snapshot};
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::block::ChainHead;
 use crate::copier::Copier;
 use crate::copy::{self, RunWriter};
 use crate::draft::{DRAFT, Draft, DraftKey};
 use crate::encryption::Recipients;
+use crate::inheritance::{Inheritance, doubt};
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{add_uploads, are_copies, kind_of, last_write_in};
@@ -28,7 +31,7 @@ use crate::plan::{Progress, plan, repeat};
 use crate::purge_pause::PurgePause;
 use crate::reader::Reader;
 use crate::reading_key::ReadingKey;
-use crate::sequel::{has_history_of, inherited_recipients, require_sequel};
+use crate::sequel::{has_history_of, require_sequel};
 use crate::store::{Archive, Claim, Overtaken};
 use crate::wire::{Plan, PurgesWait};
 
@@ -57,6 +60,60 @@ pub struct BackupOptions {
     /// A private folder outside the archive, without which an encrypted backup can't be resumed.
     pub own_keys: Option<PathBuf>,
     pub progress: Progress,
+    /// Whether this is a step of closing the collection. No other backup is made of one that is closing.
+    pub is_for_closing: bool,
+    pub shared: Arc<Shared>,
+}
+
+/// What the backups of one command share, so that many of them cost no more than their sum.
+#[derive(Default)]
+pub struct Shared {
+    inheritance: OnceCell<Result<Inheritance, String>>,
+    /// Limits the runs that pass through the command.
+    streams: OnceLock<Semaphore>,
+}
+
+impl BackupOptions {
+    /// The recipients for a collection's backup. If none are named, one that is new to the archive or has lost its manifest
+    /// takes those of the others. So does a plain one that [is one of all](Self::is_one_of_all), if they leave no doubt.
+    pub(crate) async fn recipients_for(
+        &self,
+        archive: &Archive,
+        old: Option<&Reader>,
+        seal: &Seal,
+    ) -> Result<Recipients> {
+        let inherited = async {
+            let Inheritance { recipients, signers } = self.inheritance(archive).await?;
+            ensure!(signers.iter().all(|key| seal.signers.contains(key)), doubt(archive));
+            Ok(recipients.clone())
+        };
+        match old {
+            _ if !self.recipients.is_empty() => Ok(self.recipients.clone()),
+            Some(old) if old.is_encrypted() || !self.is_one_of_all => Ok(old.recipients()),
+            Some(_) => Ok(inherited.await.unwrap_or_default()),
+            None => inherited.await,
+        }
+    }
+
+    /// The recipients for a file that is of no collection.
+    pub(crate) async fn recipients_of_all(&self, archive: &Archive) -> Result<Recipients> {
+        match self.recipients.is_empty() {
+            true => Ok(self.inheritance(archive).await?.recipients.clone()),
+            false => Ok(self.recipients.clone()),
+        }
+    }
+
+    async fn inheritance(&self, archive: &Archive) -> Result<&Inheritance> {
+        let find = async || Inheritance::of(archive).await.map_err(|error| format!("{error:#}"));
+        self.shared.inheritance.get_or_init(find).await.as_ref().map_err(|error| anyhow!("{error}"))
+    }
+
+    async fn seal(&self, nodes: &Failover, name: &str) -> Result<Seal> {
+        let seal = |node: tideline_client::Client| async move {
+            if self.is_for_closing { node.seal_to_close(name).await } else { node.seal(name).await }
+        };
+        Ok(repeat(nodes, seal).await?)
+    }
 }
 
 /// What one backup added to its archive.
@@ -110,6 +167,7 @@ pub async fn backup(
     // This comes before the claim, so that a misspelt name leaves no folder in the archive. It comes before the seal,
     // and each page is compared with it, so that the seal and the pages are of one history.
     let mut planned = plan(nodes, collection, archive).await?;
+    archive.require_site(collection, &planned.site).await?;
     for _ in 1..MOST_BEGINNINGS {
         let outcome = try_backup(nodes, collection, archive, &planned, options.clone()).await;
         if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
@@ -135,12 +193,10 @@ async fn try_backup(
     let old = old.context(
         "back up to a new place, or delete this manifest to have the backup replace all its files",
     )?;
+    let old = futures::future::OptionFuture::from(old.map(Reader::with_renewal)).await.transpose()?;
     let current = old.as_ref().and_then(Reader::manifest);
-    let seal = repeat(nodes, |node| async move { node.seal(collection).await }).await?;
-    if options.recipients.is_empty() {
-        options.recipients =
-            inherited_recipients(archive, old.as_ref(), &seal, options.is_one_of_all).await?;
-    }
+    let seal = options.seal(nodes, collection).await?;
+    options.recipients = options.recipients_for(archive, old.as_ref(), &seal).await?;
     let recipients = &options.recipients.clone();
     let reading_key =
         &ReadingKey::new(recipients, options.own_keys.as_deref(), &archive.address()?, collection);
@@ -156,7 +212,9 @@ async fn try_backup(
         run_bytes: plan.run_bytes,
         draft: None,
     };
-    let copier = &Copier::new(nodes, writer, plan, draft_key);
+    let shared = options.shared.clone();
+    let streams = shared.streams.get_or_init(|| Semaphore::new(plan.pages));
+    let copier = &Copier::new(nodes, writer, plan, draft_key, streams);
     if let Some(old) = &old {
         require_sequel(old, &seal, copier).await?;
     }
@@ -372,8 +430,7 @@ impl Backup<'_> {
     }
 
     async fn seal_after(&self, seal: &Seal) -> Result<Seal> {
-        let newer =
-            repeat(self.copier.nodes, |node| async move { node.seal(&seal.collection).await }).await?;
+        let newer = self.options.seal(self.copier.nodes, &seal.collection).await?;
         let replaced =
             Error::new(ErrorCode::Conflict, format!("{} was replaced during the backup", seal.collection));
         ensure!(
@@ -399,6 +456,7 @@ impl Backup<'_> {
         let noted = add_uploads(&mut files, manifest.files().map(|it| it.0));
         let outdated =
             outdated::note(archive, collection, &mut files, is_newly_encrypted && old.is_some()).await?;
+        archive.require_site(collection, &plan.site).await?;
         archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
         self.reading_key.forget();
         // Version 1 has its keys under a name without a digest.

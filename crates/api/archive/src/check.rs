@@ -13,8 +13,6 @@ use crate::plan::Progress;
 use crate::reader::{Reader, Unchecked};
 use crate::store::Archive;
 
-const FILES_AT_ONCE: usize = 16;
-
 /// The error for files that are not those which the seal signs. It says what is wrong with each.
 #[derive(Debug)]
 pub struct Damaged(pub Vec<anyhow::Error>);
@@ -63,6 +61,12 @@ impl Archive {
 }
 
 impl Reader {
+    /// Reads every file and every document of this very backup, and fails unless all are sound.
+    pub(crate) async fn read_back(&self, progress: &Progress) -> Result<()> {
+        self.require_identity().await?;
+        self.check(&mut Sound::default(), progress).await
+    }
+
     async fn check(&self, sound: &mut Sound, progress: &Progress) -> Result<()> {
         let failures = self.check_files(sound, progress).await.into_values();
         let (mut unread, damaged): (Vec<_>, Vec<_>) =
@@ -90,7 +94,7 @@ impl Reader {
         let checks = Vec::from_iter(files.into_iter().map(|(name, listed)| async move {
             (self.check_file(&name, listed.clone()).await, name, listed.digest)
         }));
-        let mut checks = stream::iter(checks).buffer_unordered(FILES_AT_ONCE).enumerate();
+        let mut checks = stream::iter(checks).buffer_unordered(self.archive.files_at_once).enumerate();
         while let Some((place, (outcome, name, digest))) = checks.next().await {
             match outcome {
                 Ok(()) => _ = sound.files.insert((name, digest)),
@@ -117,7 +121,7 @@ impl Reader {
         let places = Vec::from_iter((0..self.runs().len()).filter(|&it| !sound.runs.contains(&files_of(it))));
         let all: u64 = places.iter().map(|&place| self.runs()[place].changes).sum();
         let runs = stream::iter(places).map(|place| self.clone().check_run(place));
-        let (mut runs, mut done) = (runs.buffer_unordered(FILES_AT_ONCE), 0);
+        let (mut runs, mut done) = (runs.buffer_unordered(self.archive.files_at_once), 0);
         while let Some(place) = runs.try_next().await? {
             sound.runs.insert(files_of(place));
             done += self.runs()[place].changes;

@@ -27,14 +27,20 @@ pub struct Copier<'a> {
     pub draft_key: DraftKey,
     pub failure_of_nodes: OnceLock<String>,
     /// Limits the runs that pass through the command.
-    own_streams: Semaphore,
+    own_streams: &'a Semaphore,
     /// By then the nodes have stopped every job that nobody waits for.
     strays_end_at: Mutex<Instant>,
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(nodes: &'a Failover, writer: RunWriter<'a>, plan: &'a Plan, draft_key: DraftKey) -> Self {
-        let (own_streams, strays_end_at) = (Semaphore::new(plan.pages), Mutex::new(Instant::now()));
+    pub fn new(
+        nodes: &'a Failover,
+        writer: RunWriter<'a>,
+        plan: &'a Plan,
+        draft_key: DraftKey,
+        own_streams: &'a Semaphore,
+    ) -> Self {
+        let strays_end_at = Mutex::new(Instant::now());
         Self { nodes, writer, plan, draft_key, failure_of_nodes: OnceLock::new(), own_streams, strays_end_at }
     }
 

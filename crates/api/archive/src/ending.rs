@@ -1,4 +1,4 @@
-//! Records in an archive that a collection has been dropped, so that no restore brings it back unasked.
+//! Records in an archive that a collection has been dropped or closed, so that no restore brings it back unasked.
 //!
 //! The record is a signed file beside the manifest, and is named after that manifest's seal. The backup itself stays as it
 //! is, whatever its version, and still restores and verifies. A later backup of the collection outdates the record in the
@@ -6,14 +6,15 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{Ending, Seal};
-use tideline_client::Failover;
+use tideline_client::{CollectionBody, Failover};
 use tideline_model::{Digest, ErrorCode};
 
 use crate::manifest::MANIFEST;
 use crate::names::ENDING;
-use crate::plan::{ask, repeat};
+use crate::plan::{ask, repeat, site_of};
 use crate::reader::Reader;
-use crate::store::Archive;
+use crate::store::{Archive, is_of_store};
+use crate::wire::EndingRequest;
 
 fn file_name(seal: &Seal) -> String {
     format!("{ENDING}-{:.16}", Digest::of(seal.signature.as_bytes()).to_string())
@@ -22,7 +23,7 @@ fn file_name(seal: &Seal) -> String {
 impl Reader {
     /// The record that this backup's collection has ended. Its signature has been checked, but not whose that is.
     pub async fn ending(&self) -> Result<Option<Ending>> {
-        let (seal, name) = (self.seal(), file_name(self.seal()));
+        let (seal, name) = (self.stored_seal(), file_name(self.stored_seal()));
         let decode = |json: Vec<u8>| {
             let ending: Ending = serde_json::from_slice(&json)?;
             ending.check()?;
@@ -31,6 +32,21 @@ impl Reader {
         };
         let file = self.archive.get(&seal.collection, &name).await;
         file.and_then(|file| file.map(decode).transpose()).with_context(|| self.path(&name))
+    }
+
+    /// The same, unless it is damaged.
+    pub(crate) async fn sound_ending(&self) -> Result<Option<Ending>> {
+        self.ending().await.or_else(|error| if is_of_store(&error) { Err(error) } else { Ok(None) })
+    }
+
+    pub(crate) fn ending_path(&self) -> String {
+        self.path(&file_name(self.stored_seal()))
+    }
+
+    pub(crate) async fn put_ending(&self, ending: &Ending) -> Result<()> {
+        self.archive
+            .put(&ending.collection, &file_name(self.stored_seal()), serde_json::to_vec_pretty(ending)?)
+            .await
     }
 }
 
@@ -47,16 +63,66 @@ pub async fn dropped_names(nodes: &Failover) -> Result<Vec<String>> {
 /// Stores and returns a record, if the cluster has dropped the very collection that the archive has under this name, and the
 /// archive doesn't say so yet. A damaged record is replaced.
 pub async fn record_drop(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Option<Ending>> {
-    let Some(manifest) = archive.get(collection, MANIFEST).await? else { return Ok(None) };
-    // No restore can bring back a collection whose manifest is unsound.
-    let Ok(reader) = Reader::decode(archive, collection, &manifest) else { return Ok(None) };
-    if matches!(reader.ending().await, Ok(Some(_))) {
+    let Some(reader) = sound_backup(archive, collection).await? else { return Ok(None) };
+    if reader.sound_ending().await?.is_some_and(|ending| ending.closure.is_none()) {
         return Ok(None);
     }
-    let reply = repeat(nodes, |node| ask(node, collection, "ending", reader.seal())).await?;
-    let ending: Option<Ending> = serde_json::from_slice(&reply)?;
-    if let Some(ending) = &ending {
-        archive.put(collection, &file_name(reader.seal()), serde_json::to_vec_pretty(ending)?).await?;
+    store(nodes, &reader, sign_ending(nodes, &reader).await?.filter(|it| it.closure.is_none())).await
+}
+
+/// Likewise for a closed collection, whose record also has its holds. It then fails if the backup lacks one of its purges.
+pub async fn record_closure(
+    nodes: &Failover,
+    closed: &CollectionBody,
+    archive: &Archive,
+) -> Result<Option<Ending>> {
+    let Some(reader) = sound_backup(archive, &closed.name).await? else { return Ok(None) };
+    let has_holds = |closure: &tideline_api::Closure| {
+        let holds = closed.holds.iter().map(|label| (label, closed.hold_scopes.get(label)));
+        holds.eq(closure.holds.iter().map(|(label, scope)| (label, scope.as_ref())))
+    };
+    let is_behind = reader.seal().last_write < closed.snapshot;
+    let is_current =
+        reader.sound_ending().await?.and_then(|it| it.closure).is_some_and(|closure| {
+            has_holds(&closure) && (!is_behind || closure.elsewhere == closed.archive)
+        });
+    let stored = match is_current {
+        true => None,
+        false => store(nodes, &reader, sign_ending(nodes, &reader).await?).await?,
+    };
+    let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
+    ensure!(
+        !(is_current || stored.is_some()) || !owes_erasure && closed.last_purge <= reader.seal().last_write,
+        "it was closed before its purge at write {} had reached this archive. Open it, back it up and close it again, or \
+         move its folder out of the archive",
+        closed.last_purge
+    );
+    Ok(stored)
+}
+
+/// No restore can bring back a collection whose manifest is unsound.
+async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Reader>> {
+    let manifest = archive.get(collection, MANIFEST).await?;
+    let Some(Ok(reader)) = manifest.map(|it| Reader::decode(archive, collection, &it)) else {
+        return Ok(None);
+    };
+    reader.with_renewal().await.map(Some)
+}
+
+/// What the cluster says of the backup's collection, if it has dropped that or no longer has it open.
+pub(crate) async fn sign_ending(nodes: &Failover, reader: &Reader) -> Result<Option<Ending>> {
+    let request = &EndingRequest { seal: reader.stored_seal().clone(), through: reader.seal().through };
+    let reply = repeat(nodes, |node| ask(node, &request.seal.collection, "ending", request)).await?;
+    Ok(serde_json::from_slice(&reply)?)
+}
+
+/// The record of another site's closing stays.
+async fn store(nodes: &Failover, reader: &Reader, ending: Option<Ending>) -> Result<Option<Ending>> {
+    let Some(ending) = ending else { return Ok(None) };
+    let site = site_of(nodes).await?;
+    reader.archive.require_site(&ending.collection, &site).await?;
+    if reader.is_kept_from(&site).await? {
+        return Ok(None);
     }
-    Ok(ending)
+    reader.put_ending(&ending).await.map(|()| Some(ending))
 }

@@ -7,7 +7,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use tempfile::TempPath;
@@ -21,6 +21,20 @@ pub fn create(folder: &Path) -> io::Result<()> {
     let missing: Vec<&Path> = folder.ancestors().take_while(|it| !it.exists()).collect();
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
     missing.into_iter().try_for_each(sync_parent)
+}
+
+/// The data folder of a node on this machine in which the path lies, or would once it is made.
+pub fn data_folder_around(path: &Path) -> io::Result<Option<PathBuf>> {
+    let mut real = PathBuf::new();
+    for step in std::path::absolute(path)?.components() {
+        real.push(step);
+        real = real.canonicalize().unwrap_or(real);
+        if real.ends_with("..") {
+            real = real.ancestors().nth(2).unwrap_or(&real).to_owned();
+        }
+    }
+    let is_data = |it: &&Path| it.join("identity").is_file() && it.join("followed").is_file();
+    Ok(real.ancestors().find(is_data).map(Path::to_owned))
 }
 
 /// Keeps other backups out of the folder until the result is dropped or the process ends. It is

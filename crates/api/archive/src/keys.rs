@@ -53,6 +53,7 @@ pub struct KeyCheck {
     now: u64,
     /// The lowest number of any key's write.
     first: Snapshot,
+    after: Snapshot,
     /// The writes from `first` on, and the one before them.
     writes: Vec<SeenWrite>,
 }
@@ -69,7 +70,7 @@ impl KeyCheck {
     pub fn new(file: Vec<u8>, is_signed: bool) -> Result<Self> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let (first, writes) = (Snapshot(u64::MAX), vec![SeenWrite::default()]);
-        let check = Self { file, is_signed, now, first, writes };
+        let check = Self { file, is_signed, now, first, after: Snapshot(0), writes };
         let mut first = first;
         for page in check.pages()? {
             for key in page?.keys {
@@ -77,6 +78,12 @@ impl KeyCheck {
             }
         }
         Ok(Self { first, ..check })
+    }
+
+    /// Leaves out the keys of the writes up to this one, which the collection has. The next write must follow it.
+    pub fn skip_through(&mut self, head: ChainHead) {
+        self.after = head.number;
+        self.writes = vec![SeenWrite { head, ..SeenWrite::default() }];
     }
 
     /// Takes the archive's next write.
@@ -135,7 +142,7 @@ impl KeyCheck {
     fn pages(&self) -> Result<impl Iterator<Item = Result<IdempotencyKeys>>> {
         Ok(BufReader::new(zstd::Decoder::new(&self.file[..])?).lines().map(|line| {
             let mut page: IdempotencyKeys = serde_json::from_str(&line?)?;
-            page.keys.retain(|key| key.ends_at > self.now);
+            page.keys.retain(|key| key.ends_at > self.now && key.number > self.after);
             if !self.is_signed {
                 page.keys.iter_mut().for_each(|key| key.chain = None);
             }

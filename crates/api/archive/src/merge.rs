@@ -52,6 +52,8 @@ struct Merge {
     complete_below: Snapshot,
     shares: BTreeMap<Snapshot, Vec<Share>>,
     head: ChainHead,
+    /// The writes up to this one are left out.
+    after: Option<Snapshot>,
     /// The ids whose content is erased, and whose purge has not come yet.
     unexplained: BTreeSet<DocId>,
 }
@@ -63,7 +65,7 @@ impl Reader {
         self.writes_after(ChainHead::default())
     }
 
-    /// Like [`Self::writes`], from the end of an earlier backup on.
+    /// Like [`Self::writes`], from one of them on.
     pub(crate) fn writes_after(&self, head: ChainHead) -> impl Stream<Item = Result<CheckedWrite>> + use<> {
         let mut places = Vec::from_iter(self.runs().iter().map(|run| run.first_write).zip(0..));
         places.retain(|&(_, place)| {
@@ -77,7 +79,8 @@ impl Reader {
         };
         let runs = stream::iter(places).map(read).buffered(READ_AHEAD).boxed();
         let (complete_below, shares, unexplained) = Default::default();
-        let merge = Merge { reader: self.clone(), runs, complete_below, shares, head, unexplained };
+        let after = (head != ChainHead::default()).then_some(head.number);
+        let merge = Merge { reader: self.clone(), runs, complete_below, shares, head, after, unexplained };
         stream::try_unfold(merge, |mut merge| async { Ok(merge.next().await?.map(|write| (write, merge))) })
     }
 }
@@ -131,7 +134,10 @@ impl Merge {
         while self.shares.keys().next().is_none_or(|&first| first >= self.complete_below) {
             let Some((first_write, shares)) = self.runs.try_next().await? else { break };
             self.complete_below = first_write;
-            shares.into_iter().for_each(|share| self.shares.entry(share.at.number).or_default().push(share));
+            let is_new = |share: &Share| self.after.is_none_or(|after| share.at.number > after);
+            for share in Vec::from_iter(shares.into_iter().filter(is_new)) {
+                self.shares.entry(share.at.number).or_default().push(share);
+            }
         }
         if let Some((number, shares)) = self.shares.pop_first() {
             return self.join(number, shares).map(Some);

@@ -13,6 +13,8 @@ use crate::folder::drafted;
 use crate::manifest::{BODIES, HEADS, KEYS, MANIFEST, SCOPE_CHAINS};
 
 pub const ENDING: &str = "ending";
+/// This one lies beside the collections' folders, none of which begins with a dot.
+pub const RENEWALS: &str = ".renewals";
 const NOTE_SUFFIX: &str = ".upload";
 
 #[derive(Clone, Copy, Debug, PartialEq)]

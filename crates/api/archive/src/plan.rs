@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
-use tideline_client::{Client, Failover};
+use serde::de::DeserializeOwned;
+use tideline_client::{Client, CollectionBody, Failover, Failure};
 
 use crate::store::Archive;
-use crate::wire::{Plan, PlanRequest, PurgesWait};
+use crate::wire::{Plan, PlanRequest, PurgesWait, RenewRequest, Renewed, Step};
 
 pub const ATTEMPTS: usize = 40;
 
@@ -61,6 +62,33 @@ pub async fn ask_with_retries(
 pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
     let reply = ask_with_retries(nodes, collection, "plan", &PlanRequest::new(archive.address()?)).await?;
     Ok(serde_json::from_slice(&reply)?)
+}
+
+/// Sends a request that is not about one collection, until it is answered.
+pub async fn ask_cluster<T: DeserializeOwned>(
+    nodes: &Failover,
+    route: [&str; 2],
+    request: &impl Serialize,
+) -> tideline_client::Result<T> {
+    repeat(nodes, |node| async move { node.exchange_with_cluster(route, request).await }).await
+}
+
+/// What stands for the cluster in an archive.
+pub async fn site_of(nodes: &Failover) -> Result<String> {
+    Ok(ask_cluster::<Renewed>(nodes, ["backup", "renew"], &RenewRequest::default()).await?.site)
+}
+
+pub async fn describe(nodes: &Failover, collection: &str) -> Result<CollectionBody> {
+    Ok(repeat(nodes, |node| async move { node.collection(collection).await }).await?)
+}
+
+pub async fn take_step(nodes: &Failover, collection: &str, step: &Step) -> Result<CollectionBody> {
+    let body = &serde_json::to_vec(step)?;
+    let send = |node: Client| async move {
+        let reply = node.exchange(collection, ["restore", "step"], body.clone()).await?;
+        serde_json::from_slice(&reply).map_err(|error| Failure::NoAnswer(error.to_string()))
+    };
+    Ok(repeat(nodes, send).await?)
 }
 
 /// Asks once that purges wait, or go on. There is no plan if that fails.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde::Deserialize;
-use tideline_api::Seal;
+use tideline_api::{Renewal, Seal};
 use tideline_client::Failure;
 use tideline_model::{Schema, Snapshot, Write};
 use tokio::task::spawn_blocking;
@@ -29,6 +29,8 @@ const MOST_REPLACEMENTS: usize = 64;
 pub struct Reader {
     pub(crate) archive: Archive,
     contents: Arc<Contents>,
+    /// The seal, if that has been renewed since the manifest was written.
+    renewed: Option<Arc<Seal>>,
     schema: Arc<Schema>,
     runs: Arc<[RunSummary]>,
     /// How many earlier manifests have been given up for this one.
@@ -76,11 +78,8 @@ impl Archive {
     /// Reads only the manifest, which needs no secret key.
     pub async fn reader(&self, collection: &str) -> Result<Reader> {
         let json = self.get(collection, MANIFEST).await?;
-        Reader::decode(
-            self,
-            collection,
-            &json.with_context(|| format!("{} has no backup of {collection}", self.location))?,
-        )
+        let json = json.with_context(|| format!("{} has no backup of {collection}", self.location))?;
+        Reader::decode(self, collection, &json)?.with_renewal().await
     }
 }
 
@@ -133,6 +132,18 @@ impl Reader {
         Ok(Self::new(archive, contents))
     }
 
+    pub(crate) async fn with_renewal(self) -> Result<Self> {
+        let renewal = self.archive.renewal_of(&self.seal().collection).await?;
+        Ok(Self { renewed: renewal.and_then(|it| self.seal_renewed_by(it)).map(Arc::new), ..self })
+    }
+
+    /// The seal that the renewal stands for, unless that is of another backup or by a key that this one doesn't vouch for.
+    pub(crate) fn seal_renewed_by(&self, renewal: &Renewal) -> Option<Seal> {
+        let stored = self.stored_seal();
+        let is_fit = stored.through <= renewal.through && stored.has_in_use(&renewal.signer);
+        is_fit.then(|| stored.renewed(renewal.clone())).filter(|seal| seal.check().is_ok())
+    }
+
     /// A reader of a backup whose manifest is not yet stored.
     pub(crate) fn of(archive: &Archive, manifest: Manifest) -> Self {
         Self::new(archive, Contents::Current(manifest.into()))
@@ -140,7 +151,14 @@ impl Reader {
 
     fn new(archive: &Archive, contents: Contents) -> Self {
         let (schema, runs) = (Arc::new(contents.seal().settings.clone().into_schema()), contents.runs());
-        Self { archive: archive.clone(), contents: Arc::new(contents), schema, runs, replacements: 0 }
+        Self {
+            archive: archive.clone(),
+            contents: Arc::new(contents),
+            renewed: None,
+            schema,
+            runs,
+            replacements: 0,
+        }
     }
 
     /// Takes the error with which a reading has failed. If a backup has ended meanwhile, that may have deleted the file,
@@ -183,6 +201,11 @@ impl Reader {
     }
 
     pub fn seal(&self) -> &Seal {
+        self.renewed.as_deref().unwrap_or(self.contents.seal())
+    }
+
+    /// The seal as the manifest has it, without any renewal.
+    pub fn stored_seal(&self) -> &Seal {
         self.contents.seal()
     }
 

@@ -41,7 +41,7 @@ pub async fn restore_lost_shard(
 ) -> Result<bool> {
     let (reader, plan) = (archive.reader(collection).await?, plan(nodes, collection, archive).await?);
     ensure!(index < plan.shards, "{collection} has only the shards 0 to {}", plan.shards - 1);
-    options.trust.require(nodes, reader.seal()).await?;
+    options.trust.require(nodes, &reader).await?;
     let (end, live) =
         (reader.seal().last_write, repeat(nodes, |node| async move { node.seal(collection).await }).await?);
     let is_past =

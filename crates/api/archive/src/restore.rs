@@ -9,18 +9,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tideline_api::BeginRestore;
+use tideline_api::{BeginRestore, Closure, CollectionState, Ending};
 use tideline_client::{CollectionBody, Failover, Failure};
 use tideline_model::ErrorCode;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batch;
 use crate::keys::{KeyCheck, KeyCounts};
-use crate::plan::{ATTEMPTS, Progress, plan, repeat};
+use crate::plan::{ATTEMPTS, Progress, describe, plan, repeat, take_step};
 use crate::reader::{BadKeys, Reader};
 use crate::store::Archive;
 use crate::trust::Trust;
-use crate::wire::Plan;
+use crate::wire::{Intake, Plan, Step};
 
 const LEAST_BATCH_WEIGHT: u64 = 8 << 20;
 /// The blocks at a batch's ends are read for its neighbours too, so it should have several of each partition.
@@ -30,8 +30,9 @@ const MOST_IN_FLIGHT: usize = 128;
 
 #[derive(Clone, Default)]
 pub struct RestoreOptions {
-    /// The default is that of a new collection, and so is that of `replicas`.
+    /// The default is the archive's.
     pub shards: Option<u32>,
+    /// The default is that of a new collection.
     pub replicas: Option<u32>,
     /// Leaves out the archive's idempotency keys, so that a write which is sent again takes effect again.
     pub without_idempotency_keys: bool,
@@ -87,38 +88,99 @@ async fn restore_from(
 ) -> Result<RestoreSummary> {
     let collection = &reader.seal().collection;
     reader.require_identity().await?;
-    let key_check = if options.without_idempotency_keys { None } else { key_check(reader).await? };
-    options.trust.require(nodes, reader.seal()).await?;
+    let key_check = key_check(reader, options).await?;
+    options.trust.require(nodes, reader).await?;
     // A backup that ends meanwhile has a new signature, which the list of this user's backups didn't have yet.
-    options.trust.keys.push(reader.seal().signer.clone());
+    options.trust.keys.push(reader.stored_seal().signer.clone());
     reader.require_files().await?;
-    let begun = begin(nodes, reader, options).await?;
-    let plan = plan(nodes, collection, &reader.archive).await?;
-    let mut pipeline = Pipeline::new(nodes.clone(), reader.clone(), plan, options.progress.clone());
     let partly =
         || format!("{collection} is only partly restored, and stays closed until a restore finishes");
-    let keys = match begun.restoring {
-        true => pipeline.send_all(&begun, key_check).await.with_context(partly)?,
-        false => KeyCounts::default(),
+    let (keys, by_nodes) = match begin(nodes, reader, options).await?.restoring {
+        true => fill(nodes, reader, key_check, options.progress.clone()).await.with_context(partly)?,
+        false => Default::default(),
     };
-    let restored = repeat(nodes, |node| async move { node.collection(collection).await }).await?;
+    let restored = describe(nodes, collection).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
-    let by_nodes = (pipeline.plan.nodes > 0).then(|| pipeline.failure_of_nodes.map_or(Ok(()), Err));
+    place_holds(nodes, &restored, reader.sound_ending().await?.and_then(|ending| ending.closure)).await?;
     Ok(RestoreSummary { collection: restored, keys, are_keys_signed: reader.signs_files(), by_nodes })
 }
 
-async fn key_check(reader: &Reader) -> Result<Option<KeyCheck>> {
+/// Places the holds that came while the collection was closed.
+async fn place_holds(nodes: &Failover, restored: &CollectionBody, closure: Option<Closure>) -> Result<()> {
+    for (label, scope) in
+        closure.iter().flat_map(|it| &it.holds).filter(|(label, _)| !restored.holds.contains(label))
+    {
+        let place = |node: tideline_client::Client| async move {
+            match scope {
+                Some(scope) => node.hold_scope(&restored.name, label, scope.clone()).await,
+                None => node.set_hold(&restored.name, label, true).await,
+            }
+        };
+        repeat(nodes, place).await?;
+    }
+    Ok(())
+}
+
+/// Gives the cluster a collection that is closed into the archive, with none of its documents. Returns `false` if the
+/// cluster has that collection with some.
+pub async fn restore_as_closed(
+    nodes: &Failover,
+    reader: &Reader,
+    ending: Ending,
+    options: &RestoreOptions,
+) -> Result<bool> {
+    let seal = reader.seal();
+    let name = &seal.collection;
+    match describe(nodes, name).await {
+        Ok(found)
+            if found.snapshot == seal.created
+                && (found.restoring || found.state == CollectionState::Closing) => {}
+        Ok(found) => return Ok(found.state == CollectionState::Closed && found.snapshot == seal.last_write),
+        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::NotFound) => {}
+        Err(error) => return Err(error),
+    }
+    options.trust.require(nodes, reader).await?;
+    reader.require_files().await?;
+    if !begin(nodes, reader, options).await?.restoring {
+        take_step(nodes, name, &Step::BeginClosing).await?;
+    }
+    let (seal, archive, closure) = (seal.clone().into(), reader.archive.address()?, ending.closure.clone());
+    let closed = take_step(nodes, name, &Step::Close { seal, archive, ending: Some(ending.into()) }).await?;
+    place_holds(nodes, &closed, closure).await.map(|()| true)
+}
+
+/// Sends the archive's writes that a collection still awaits. Returns what became of the keys, and [`RestoreSummary::by_nodes`].
+pub(crate) async fn fill(
+    nodes: &Failover,
+    reader: &Reader,
+    key_check: Option<KeyCheck>,
+    progress: Progress,
+) -> Result<(KeyCounts, Option<Result<(), String>>)> {
+    let plan = plan(nodes, &reader.seal().collection, &reader.archive).await?;
+    let mut pipeline = Pipeline::new(nodes.clone(), reader.clone(), plan, progress);
+    let keys = pipeline.send_all(key_check).await?;
+    Ok((keys, (pipeline.plan.nodes > 0).then(|| pipeline.failure_of_nodes.map_or(Ok(()), Err))))
+}
+
+pub(crate) async fn key_check(reader: &Reader, options: &RestoreOptions) -> Result<Option<KeyCheck>> {
+    if options.without_idempotency_keys {
+        return Ok(None);
+    }
     let file = reader.idempotency_keys().await;
     let check = file.and_then(|file| file.map(|file| KeyCheck::new(file, reader.signs_files())).transpose());
     check.context(BadKeys).context("only --without-idempotency-keys restores this archive")
 }
 
-async fn begin(nodes: &Failover, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
+pub(crate) async fn beginning(reader: &Reader, options: &RestoreOptions) -> Result<BeginRestore> {
     let mut seal = reader.seal().clone();
     if let Some(file) = reader.scope_chains().await? {
         seal.scope_chains = Some(String::from_utf8(file)?);
     }
-    let begin = &BeginRestore { seal, shards: options.shards, replicas: options.replicas };
+    Ok(BeginRestore { seal, shards: options.shards, replicas: options.replicas })
+}
+
+async fn begin(nodes: &Failover, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
+    let begin = &beginning(reader, options).await?;
     let failure = match repeat(nodes, |node| async move { node.begin_restore(begin).await }).await {
         Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && reader.signs_files() => failure,
         outcome => return Ok(outcome?),
@@ -136,20 +198,18 @@ impl Pipeline {
         Self { nodes, reader, plan, in_flight, window, failure_of_nodes: None, progress, changes }
     }
 
-    async fn send_all(
-        &mut self,
-        begun: &CollectionBody,
-        mut key_check: Option<KeyCheck>,
-    ) -> Result<KeyCounts> {
+    async fn send_all(&mut self, mut key_check: Option<KeyCheck>) -> Result<KeyCounts> {
+        let Intake { served, reached } = self.plan.intake()?;
+        key_check.iter_mut().for_each(|check| check.skip_through(served));
         let partitions =
-            self.reader.runs().iter().map(|run| run.partition.modulus).fold(begun.shards, u32::max);
+            self.reader.runs().iter().map(|run| run.partition.modulus).fold(self.plan.shards, u32::max);
         let weight = (u64::from(partitions) * WEIGHT_PER_PARTITION)
             .max(LEAST_BATCH_WEIGHT)
             .min(2 * self.plan.run_bytes);
-        let (mut writes, mut batch) = (pin!(self.reader.writes()), Batch::default());
+        let (mut writes, mut batch) = (pin!(self.reader.writes_after(served)), Batch::after(served));
         while let Some(write) = writes.try_next().await? {
             key_check.iter_mut().for_each(|check| check.note(&write));
-            if write.at.number <= begun.snapshot {
+            if write.at.number <= reached.number {
                 (self.changes.0, batch) = (self.changes.0 + write.changes, Batch::after(write.at));
             } else if let Some(full) = batch.push_within(write, weight) {
                 self.start(full).await?;
@@ -160,7 +220,9 @@ impl Pipeline {
             Some(check) => check.send(&self.nodes, self.reader.seal()).await?,
             None => KeyCounts::default(),
         };
-        self.start(batch).await?;
+        if !batch.writes.is_empty() {
+            self.start(batch).await?;
+        }
         while !self.in_flight.is_empty() {
             self.finish_oldest().await?;
         }

@@ -1,15 +1,13 @@
 //! Decides whether a cluster's collection continues the history in an archive. Nothing of another history may be
 //! stored there, even for a moment.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use tideline_api::{KeyEndBody, Seal};
 use tideline_model::Snapshot;
 
 use crate::block::Block;
 use crate::copier::Copier;
-use crate::encryption::{MAGIC, Recipients};
 use crate::reader::Reader;
-use crate::store::Archive;
 use crate::wire::Stretch;
 
 /// Fails unless the sealed collection has the archive's hash chain at the archive's last write, and all else that the
@@ -18,6 +16,12 @@ pub async fn require_sequel(old: &Reader, seal: &Seal, copier: &Copier<'_>) -> R
     let (location, collection) = (old.location(), &seal.collection);
     let refusal =
         format!("{location} holds another history of {collection} than the cluster, and was left as it was");
+    ensure!(
+        !old.is_kept_from(&copier.plan.site).await?,
+        "another cluster has closed {collection} into {location}, which is its only copy and was left as it was. Back up into \
+         a new archive, or delete {} if that cluster is gone for good",
+        old.ending_path()
+    );
     let is_later = old.seal().through <= seal.through;
     ensure!(old.seal().created == seal.created && is_later, refusal);
     if let Some(record) = record_missing_from(seal, old) {
@@ -60,40 +64,6 @@ pub async fn has_history_of(archived: &Reader, seal: &Seal, copier: &Copier<'_>)
         }
         (request.stretch.after, request.after_id) = (page.header.through, page.header.through_id);
     }
-}
-
-/// The recipients for a backup that names none. A collection that is new to an archive, or has lost its manifest, takes
-/// those of the others, so that no plain document gets into an archive that was meant to be encrypted. So does a plain
-/// one that `is_one_of_all`, if they leave no doubt.
-pub async fn inherited_recipients(
-    archive: &Archive,
-    old: Option<&Reader>,
-    seal: &Seal,
-    is_one_of_all: bool,
-) -> Result<Recipients> {
-    match old {
-        Some(old) if old.is_encrypted() || !is_one_of_all => Ok(old.recipients()),
-        Some(_) => Ok(recipients_of_others(archive, seal).await.unwrap_or_default()),
-        None => recipients_of_others(archive, seal).await,
-    }
-}
-
-async fn recipients_of_others(archive: &Archive, seal: &Seal) -> Result<Recipients> {
-    let (doubt, mut found) =
-        (format!("{} holds encrypted files: name the keys with --recipient", archive.location), None);
-    for name in archive.collections().await? {
-        let other = archive.reader(&name).await.context("can't tell whether the archive is encrypted")?;
-        if other.is_encrypted() {
-            let is_agreed = *found.get_or_insert_with(|| other.recipients()) == other.recipients();
-            ensure!(is_agreed && seal.signers.contains(&other.seal().signer), doubt);
-        }
-    }
-    if found.is_none() {
-        for (name, file) in archive.without_manifest().await? {
-            ensure!(!archive.get(&name, &file).await?.is_some_and(|file| file.starts_with(MAGIC)), doubt);
-        }
-    }
-    Ok(found.unwrap_or_default())
 }
 
 /// Describes something that an archive records beside the writes, and that would be lost with its manifest.

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use tideline_api::Renewal;
 use tokio::sync::OnceCell;
 
 use crate::draft::DRAFT;
@@ -18,10 +20,17 @@ use crate::encryption::{Identities, MAX_HEADER_BYTES, stretch_for};
 use crate::folder;
 use crate::manifest::MANIFEST;
 use crate::multipart;
-use crate::names::{FileKind, add_uploads, kind_of, may_be_a_manifest, note_of};
+use crate::names::{FileKind, RENEWALS, add_uploads, kind_of, may_be_a_manifest, note_of};
 use crate::s3::{self, NOT_IMPLEMENTED, Place, Prefix, Uploads};
 
+/// How many collections a command copies at once, and of how many it reads the manifest.
+pub const COLLECTIONS_AT_ONCE: usize = 16;
+pub(crate) const READS_AT_ONCE: usize = 64;
+/// Stands in for a collection's name, for the files that all share.
+pub(crate) const ROOT: &str = "";
+const FILES_AT_ONCE: usize = 16;
 const FORBIDDEN: u16 = 403;
+
 /// The error of a backup that had no lock, and has lost to another. It deletes none of its files, which others may need.
 #[derive(Debug)]
 pub(crate) struct Overtaken;
@@ -42,6 +51,10 @@ pub struct Archive {
     folder: Option<PathBuf>,
     uploads: Arc<Uploads>,
     needs_multipart: Arc<OnceCell<bool>>,
+    /// They are read once, until [`Self::afresh`].
+    renewals: Arc<OnceCell<BTreeMap<String, Renewal>>>,
+    /// How many files a check holds.
+    pub(crate) files_at_once: usize,
     pub(crate) location: String,
     pub(crate) identities: Identities,
 }
@@ -79,13 +92,15 @@ impl Archive {
                 )
             }
         };
-        let (store, uploads, needs_multipart, identities) = Default::default();
+        let (store, uploads, needs_multipart, renewals, identities) = Default::default();
         Ok(Self {
             prefix,
             store,
             folder,
             uploads,
             needs_multipart,
+            renewals,
+            files_at_once: FILES_AT_ONCE,
             location: location.to_owned(),
             identities,
         })
@@ -94,6 +109,29 @@ impl Archive {
     /// Gives the secret keys for an archive that is encrypted.
     pub fn with_identities(self, identities: Identities) -> Self {
         Self { identities, ..self }
+    }
+
+    /// The same archive, for a command that looks at it again.
+    pub fn afresh(&self) -> Self {
+        Self { renewals: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) async fn renewal_of(&self, collection: &str) -> Result<Option<&Renewal>> {
+        Ok(self.renewals.get_or_try_init(|| self.read_renewals()).await?.get(collection))
+    }
+
+    /// A damaged file has none, and the next backup replaces it.
+    pub(crate) async fn read_renewals(&self) -> Result<BTreeMap<String, Renewal>> {
+        let json = self.get_shared(RENEWALS).await?;
+        Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
+    }
+
+    /// Reads a file that lies beside the collections. An access policy may allow only one of those, and then hides it.
+    pub(crate) async fn get_shared(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match self.get(ROOT, name).await {
+            Err(error) if error.downcast_ref().and_then(s3::status) == Some(FORBIDDEN) => Ok(None),
+            found => found,
+        }
     }
 
     async fn store(&self) -> Result<&dyn ObjectStore> {
@@ -106,11 +144,11 @@ impl Archive {
         let choose = async || {
             let Prefix { store, escaped } = &self.prefix;
             let Some(escaped) = escaped else { return Ok(store.clone()) };
-            if !with_manifests(&*store.files, None).await?.is_empty() {
+            if has_manifests(&*store.files).await? {
                 return Ok(store.clone());
             }
-            match with_manifests(&*escaped.files, None).await {
-                Ok(names) => Ok(if names.is_empty() { store } else { escaped }.clone()),
+            match has_manifests(&*escaped.files).await {
+                Ok(is_used) => Ok(if is_used { escaped } else { store }.clone()),
                 // An access policy may allow only the prefix as it is written.
                 Err(error) if error.downcast_ref().and_then(s3::status) == Some(FORBIDDEN) => {
                     Ok(store.clone())
@@ -130,46 +168,50 @@ impl Archive {
         Self::open(location)
     }
 
-    /// The collections of which the archive holds a complete backup.
-    pub async fn collections(&self) -> Result<Vec<String>> {
-        let mut names = Vec::new();
-        for name in with_manifests(self.store().await?, self.folder.as_deref()).await? {
-            // Whoever goes on to read a folder that can't be read reports that.
-            if self.has_own_manifest(&name).await.unwrap_or(true) {
-                names.push(name);
-            }
+    /// Like [`Self::create`], for the only copy of a collection. It fails if that would go with a node's data.
+    pub fn create_lasting(location: &str, collection: &str) -> Result<Self> {
+        if !location.starts_with("s3://")
+            && let Some(data) = folder::data_folder_around(&std::path::Path::new(location).join(collection))?
+        {
+            bail!("{location} lies in a node's data folder, {}, and would be lost with that", data.display());
         }
-        Ok(names)
+        Self::create(location)
+    }
+
+    /// The names of the folders that may be a collection's, in order.
+    pub async fn folders(&self) -> Result<Vec<String>> {
+        folders_in(self.store().await?, self.folder.as_deref()).await
+    }
+
+    /// Those of the `folders` that have a complete backup, and those that have runs and no manifest. Each of the latter
+    /// comes with the name of one such file, if possible not an empty one. Either its manifest is lost, or its first backup
+    /// has not ended.
+    pub async fn contents_of(&self, folders: Vec<String>) -> Result<(Vec<String>, BTreeMap<String, String>)> {
+        let look = |name: String| async move {
+            // Whoever goes on to read a folder that can't be read reports that.
+            if self.has(&name, MANIFEST).await? && self.has_own_manifest(&name).await.unwrap_or(true) {
+                return anyhow::Ok((Some(name), None));
+            }
+            let mut files = self.files(&name).await?;
+            add_uploads(&mut files, std::iter::empty());
+            let runs = files.into_iter().filter(|(name, _)| kind_of(name) == Some(FileKind::Run));
+            Ok((None, runs.min_by_key(|it| it.1 == 0).map(|(run, _)| (name, run))))
+        };
+        let (complete, incomplete): (Vec<_>, Vec<_>) =
+            stream::iter(folders).map(look).buffered(READS_AT_ONCE).try_collect().await?;
+        Ok((complete.into_iter().flatten().collect(), incomplete.into_iter().flatten().collect()))
     }
 
     /// Whether the folder's `manifest.json` is a backup's, however damaged, and not a user's own file of that name.
-    async fn has_own_manifest(&self, folder: &str) -> Result<bool> {
+    pub(crate) async fn has_own_manifest(&self, folder: &str) -> Result<bool> {
         if self.files(folder).await?.keys().any(|name| kind_of(name).is_some()) {
             return Ok(true);
         }
         Ok(self.get(folder, MANIFEST).await?.is_some_and(|file| may_be_a_manifest(&file)))
     }
 
-    /// The collections that have runs and no manifest, each with the name of one such file, if possible not an empty
-    /// one. Either the manifest is lost, or the first backup has not ended.
-    pub async fn without_manifest(&self) -> Result<BTreeMap<String, String>> {
-        let (complete, mut found) = (self.collections().await?, BTreeMap::new());
-        let is_run = |(name, _): &(String, u64)| kind_of(name) == Some(FileKind::Run);
-        for name in folders_in(self.store().await?, self.folder.as_deref()).await? {
-            if complete.contains(&name) {
-                continue;
-            }
-            let mut files = self.files(&name).await?;
-            add_uploads(&mut files, std::iter::empty());
-            if let Some((run, _)) = files.into_iter().filter(is_run).min_by_key(|it| it.1 == 0) {
-                found.insert(name, run);
-            }
-        }
-        Ok(found)
-    }
-
     /// The location as another process would name it.
-    pub(crate) fn address(&self) -> Result<String> {
+    pub fn address(&self) -> Result<String> {
         let folder = self.folder.as_ref().map(std::path::absolute).transpose()?;
         Ok(folder.map_or_else(|| self.location.clone(), |it| it.display().to_string()))
     }
@@ -371,19 +413,18 @@ async fn folders_in(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -
         None => store.list_with_delimiter(None).await?.common_prefixes.iter().map(Path::to_string).collect(),
     };
     names.retain(|name| may_name_a_collection(name));
+    names.sort();
     Ok(names)
 }
 
-async fn with_manifests(store: &dyn ObjectStore, folder: Option<&std::path::Path>) -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    for name in folders_in(store, folder).await? {
+async fn has_manifests(store: &dyn ObjectStore) -> Result<bool> {
+    for name in folders_in(store, None).await? {
         match store.head(&path(&name, MANIFEST)).await {
             Err(object_store::Error::NotFound { .. }) => {}
-            found => names.push(found.map(|_| name)?),
+            found => return Ok(found.map(|_| true)?),
         }
     }
-    names.sort();
-    Ok(names)
+    Ok(false)
 }
 
 fn path(collection: &str, name: &str) -> Path {

@@ -4,24 +4,53 @@
 //! cluster would then vouch for the forgery with every receipt. So something outside the archive must know its signer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use tideline_api::{Ending, Seal, SignerList};
+use tideline_api::{AccessRecord, Ending, Seal, SignerList};
 use tideline_client::Failover;
+use tokio::sync::OnceCell;
 
 use crate::plan::repeat;
+use crate::reader::Reader;
 
 /// What is trusted, besides the keys that the cluster itself signs with.
 #[derive(Clone, Debug, Default)]
 pub struct Trust {
     pub keys: Vec<String>,
     /// The list of the cluster that made the archive. Its keys in use are trusted.
-    pub list: Option<SignerList>,
+    pub list: Option<Arc<SignerList>>,
     /// The signatures of the seals and endings that this user's own backups have stored.
-    pub own_backups: BTreeSet<String>,
+    pub own_backups: Arc<BTreeSet<String>>,
+    /// The cluster's own list, once it has been needed.
+    pub own_list: Arc<OnceCell<SignerList>>,
 }
 
 impl Trust {
+    /// The given list, if any, and then the cluster's.
+    async fn lists(&self, nodes: &Failover) -> Result<(Vec<&SignerList>, &SignerList)> {
+        let fetch = || repeat(nodes, |node| async move { node.signers().await });
+        let own = self.own_list.get_or_try_init(fetch).await?;
+        Ok((self.list.as_deref().into_iter().chain([own]).collect(), own))
+    }
+
+    pub(crate) async fn require_of_access(&self, nodes: &Failover, record: &AccessRecord) -> Result<()> {
+        let AccessRecord { signer, signature, .. } = record;
+        if self.keys.contains(signer) || self.own_backups.contains(signature) {
+            return Ok(());
+        }
+        let (lists, _) = self.lists(nodes).await?;
+        let entries =
+            lists.iter().flat_map(|list| &list.signers).filter(|it| it.key == *signer && it.node.is_some());
+        let entries = Vec::from_iter(entries);
+        ensure!(
+            !entries.is_empty() && entries.iter().all(|entry| !entry.retired),
+            "the keys and grants are signed by a key that is not known to be in use. Give their cluster's list of keys \
+             with --signers FILE, or add --signer {signer}"
+        );
+        Ok(())
+    }
+
     /// Fails unless the ending of the backup with this seal is signed by a known key. A retired one will do, since an ending
     /// only keeps a collection from being restored unasked.
     pub async fn require_of_ending(&self, nodes: &Failover, ending: &Ending, seal: &Seal) -> Result<()> {
@@ -30,23 +59,22 @@ impl Trust {
         {
             return Ok(());
         }
-        let own = repeat(nodes, |node| async move { node.signers().await }).await?;
         ensure!(
-            self.list.iter().chain([&own]).flat_map(|list| &list.signers).any(|it| it.key == *signer),
+            self.lists(nodes).await?.0.iter().flat_map(|list| &list.signers).any(|it| it.key == *signer),
             "its drop is recorded by a key that nothing here knows. Give its cluster's list of keys with --signers FILE, or \
              add --signer {signer}"
         );
         Ok(())
     }
 
-    pub(crate) async fn require(&self, nodes: &Failover, seal: &Seal) -> Result<()> {
-        let Seal { signer, signature, sealed_at, .. } = seal;
+    /// A renewal's key is one that the stored seal has in use, so that seal vouches for it.
+    pub(crate) async fn require(&self, nodes: &Failover, reader: &Reader) -> Result<()> {
+        let seal @ Seal { signer, signature, sealed_at, .. } = reader.stored_seal();
         if self.keys.contains(signer) || self.own_backups.contains(signature) {
             return Ok(());
         }
-        let own = repeat(nodes, |node| async move { node.signers().await }).await?;
-        let entries =
-            Vec::from_iter(self.list.iter().chain([&own]).filter_map(|list| list.check_seal(seal).ok()));
+        let (lists, own) = self.lists(nodes).await?;
+        let entries = Vec::from_iter(lists.iter().filter_map(|list| list.check_seal(seal).ok()));
         // A key may have been retired because it was stolen, so that outweighs an older list.
         let is_retired = own.signers.iter().any(|it| it.key == *signer && it.node.is_some() && it.retired);
         if !is_retired && entries.iter().any(|entry| !entry.retired) {

@@ -1,15 +1,17 @@
 //! What the commands `backup` and `restore` say to a node. Nothing of it is stored in a finished archive.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tideline_api::{Attribute, BeginRestore, Ending, Renewal, Seal};
 use tideline_model::{DocId, NodeId, Snapshot, Version};
 
 use crate::binary::{Input, Output};
+use crate::block::ChainHead;
 use crate::encryption::Recipients;
 use crate::manifest::Run;
 use crate::partition::Partition;
@@ -86,6 +88,132 @@ pub struct Plan {
     pub run_bytes: u64,
     /// How many pages may be on their way to the command at once.
     pub pages: usize,
+    /// Stands for the cluster. A node of release 0.8.0 sends none.
+    #[serde(default)]
+    pub site: String,
+    /// The last write that the collection answers with, if it is a follower, and the last that has arrived from an archive.
+    /// Each has the hash chain after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub intake: Option<[(Snapshot, String); 2]>,
+}
+
+/// [`Plan::intake`], decoded.
+pub(crate) struct Intake {
+    pub served: ChainHead,
+    pub reached: ChainHead,
+}
+
+impl Plan {
+    /// A node of release 0.8.0 tells only the number of the last write that has arrived.
+    pub(crate) fn intake(&self) -> Result<Intake> {
+        let unknown =
+            || [Snapshot(0), self.last_write].map(|it| (it, tideline_model::Digest::default().to_string()));
+        let [served, reached] = self.intake.clone().unwrap_or_else(unknown);
+        let head =
+            |(number, chain): (Snapshot, String)| anyhow::Ok(ChainHead { number, chain: chain.parse()? });
+        Ok(Intake { served: head(served)?, reached: head(reached)? })
+    }
+}
+
+/// A step in closing, opening or following a collection. The reply describes the collection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Step {
+    BeginClosing,
+    /// The sender has read this backup back, unless the cluster has none of its documents.
+    Close {
+        seal: Box<Seal>,
+        archive: String,
+        /// The record by which another cluster has closed it.
+        ending: Option<Box<Ending>>,
+    },
+    /// Without a seal, this only gives up a closing.
+    Open {
+        seal: Option<Box<Seal>>,
+    },
+    Follow {
+        begin: Box<BeginRestore>,
+        archive: String,
+    },
+    Promote,
+    /// Drops a follower.
+    Drop,
+}
+
+/// Asks what has become of a backup's collection. The reply is an `Option<Ending>`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EndingRequest {
+    /// The seal in the manifest, and how far that has been renewed.
+    pub seal: Seal,
+    pub through: Snapshot,
+}
+
+/// Asks for a renewal of each of these seals that a new one would repeat.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RenewRequest {
+    pub seals: Vec<StoredSeal>,
+}
+
+impl RenewRequest {
+    pub const MAX_SEALS: usize = 512;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoredSeal {
+    pub collection: String,
+    pub gist: String,
+    pub through: Snapshot,
+    pub files: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Renewed {
+    pub site: String,
+    pub renewals: BTreeMap<String, Renewal>,
+}
+
+/// Asks for the [`Followers`] of an archive.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FollowersRequest {
+    pub archive: String,
+    /// The followers whose seals have been renewed, each with its hash chain and its newest snapshot.
+    pub further: Vec<(String, String, Snapshot)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Followers {
+    pub site: String,
+    /// Every signing key of this cluster.
+    pub own_keys: BTreeSet<String>,
+    /// The keys that are in use by the followers' backups, and that none of those says are retired.
+    pub followed_keys: BTreeSet<String>,
+    pub followers: BTreeMap<String, Follower>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Follower {
+    /// The [`Seal::gist`] of its backup, unless it has only a part of one.
+    pub gist: Option<String>,
+    pub created: Snapshot,
+    pub through: Snapshot,
+    pub is_closed: bool,
+    pub holds: BTreeMap<String, Option<Attribute>>,
+    /// Its last write. A renewal may be lost, so only this shows whether a backup is older.
+    pub last_write: Snapshot,
+}
+
+impl Follower {
+    pub(crate) fn has(&self, seal: &Seal) -> bool {
+        self.gist == Some(seal.gist().to_string())
+    }
+
+    pub(crate) fn is_before(&self, seal: &Seal) -> bool {
+        self.created == seal.created && self.last_write <= seal.last_write
+    }
 }
 
 /// The changes that the writes after `after` and up to `through` made to a partition.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tideline_api::{EmbedRequest, EmbedResponse};
 
+use futures::future::BoxFuture;
 use reqwest::{Certificate, Method, Url};
 use serde::de::DeserializeOwned;
 use tideline_api::{
@@ -36,7 +37,7 @@ use tideline_model::{
 pub use crate::failover::{Failover, retry};
 use crate::protocol::Connections;
 pub use crate::protocol::Protocol;
-use crate::request::Request;
+use crate::request::{InProcess, Request};
 use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -96,6 +97,7 @@ pub struct Client {
     timeout: Duration,
     witness: Arc<Witness>,
     in_doubt_since: Option<Place>,
+    in_process: Option<InProcess>,
 }
 
 impl Client {
@@ -112,7 +114,16 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             witness: Arc::default(),
             in_doubt_since: None,
+            in_process: None,
         })
+    }
+
+    /// A client for a node's own use, whose requests go to this function and not over the network.
+    pub fn in_process(
+        answer: impl Fn(reqwest::Request) -> BoxFuture<'static, reqwest::Response> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let client = Self::new("http://localhost")?.with_protocol(Protocol::Http1)?;
+        Ok(Self { in_process: Some(InProcess(Arc::new(answer))), ..client })
     }
 
     /// A client of another node of the same cluster, with this one's key, user, authorities and
@@ -403,6 +414,7 @@ impl Client {
             builder,
             refusal,
             witness: self.witness.clone(),
+            in_process: self.in_process.clone(),
             in_doubt_since: self.in_doubt_since.filter(|_| is_keyed),
         }
     }

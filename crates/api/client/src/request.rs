@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use reqwest::header::LOCATION;
 use reqwest::{Body, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
@@ -22,6 +23,17 @@ pub(crate) struct Request {
     pub witness: Arc<Witness>,
     /// The position of an earlier try that may have taken effect.
     pub in_doubt_since: Option<Place>,
+    pub in_process: Option<InProcess>,
+}
+
+/// See [`crate::Client::in_process`].
+#[derive(Clone)]
+pub(crate) struct InProcess(pub Arc<dyn Fn(reqwest::Request) -> BoxFuture<'static, Response> + Send + Sync>);
+
+impl std::fmt::Debug for InProcess {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("InProcess")
+    }
 }
 
 impl Request {
@@ -47,17 +59,17 @@ impl Request {
 
     /// Fails unless the status is 200.
     pub async fn send(self) -> Result<Response> {
-        let Self { mut builder, refusal, witness, mut in_doubt_since } = self;
+        let Self { mut builder, refusal, witness, mut in_doubt_since, in_process } = self;
         refusal.map_or(Ok(()), |it| Err(Failure::Refused(it)))?;
         let (mut resends, mut in_url) = (0..RESENDS_IF_LATE, None);
         loop {
             let copy = resends.next().and_then(|_| builder.try_clone());
             let seen = in_doubt_since.unwrap_or(witness.place());
-            let response = builder
-                .query(&[("position", in_url)])
-                .header(POSITION_HEADER, seen.to_string())
-                .send()
-                .await?;
+            let dated = builder.query(&[("position", in_url)]).header(POSITION_HEADER, seen.to_string());
+            let response = match &in_process {
+                Some(InProcess(answer)) => answer(dated.build()?).await,
+                None => dated.send().await?,
+            };
             let given = response.headers().get(POSITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
             given.inspect(|&given| witness.note_answer(seen, given));
             if response.status() == StatusCode::OK {

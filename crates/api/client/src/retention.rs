@@ -2,6 +2,7 @@
 //! made.
 
 use reqwest::Method;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tideline_api::{
     BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, Receipt,
@@ -62,6 +63,12 @@ impl Client {
         read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
     }
 
+    /// Like [`Self::seal`], and the collection may be closing.
+    pub async fn seal_to_close(&self, collection: &str) -> Result<Seal> {
+        let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
+        read(request.query(&[("closing", true)])).await
+    }
+
     /// Has a seal signed again, with the digest of its archive's files. This fails with `conflict` if the
     /// cluster's keys have changed since the seal was made.
     pub async fn seal_files(&self, body: &SealFiles) -> Result<Seal> {
@@ -91,6 +98,15 @@ impl Client {
     pub async fn exchange(&self, collection: &str, route: [&str; 2], body: Vec<u8>) -> Result<Vec<u8>> {
         let request = self.request(Method::POST, &["v1", "collections", collection, route[0], route[1]]);
         Ok(send(request.body(body)).await?.bytes().await?.into())
+    }
+
+    /// The same for a request that is not about one collection.
+    pub async fn exchange_with_cluster<T: DeserializeOwned>(
+        &self,
+        route: [&str; 2],
+        body: &impl Serialize,
+    ) -> Result<T> {
+        read(self.request(Method::POST, &["v1", route[0], route[1]]).json(body)).await
     }
 
     pub async fn idempotency_keys(&self, collection: &str, after: Option<&str>) -> Result<IdempotencyKeys> {

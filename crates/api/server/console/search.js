@@ -53,8 +53,12 @@ export async function loadCollections(signal) {
     if (!signal?.aborted && byId("cluster").hidden) showFirstSteps();
     throw new Error("There is no collection yet.");
   }
-  layouts = collections.map(layoutOf);
-  byId("collection").replaceChildren(...layouts.map(({ name }) => new Option(name)));
+  // The first one is shown by default, so those that can't be searched come last.
+  const isShut = ({ state }) => ["closing", "closed", "opening"].includes(state);
+  const ordered = collections.toSorted((a, b) => isShut(a) - isShut(b));
+  layouts = ordered.map(layoutOf);
+  const option = ({ name, state = "open" }) => new Option(state === "open" ? name : `${name} (${state})`, name);
+  byId("collection").replaceChildren(...ordered.map(option));
   chooseCollection((layouts.find(({ name }) => name === layout?.name) ?? layouts[0]).name);
 }
 

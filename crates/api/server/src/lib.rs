@@ -51,6 +51,7 @@ struct App {
     name: String,
     node: Arc<Node>,
     archiving: Arc<Archiving>,
+    state_changes: routes::StateChanges,
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
     key_history: KeyHistory,
@@ -121,6 +122,7 @@ pub async fn serve(
     let scheduler = node.engine.scheduler().clone();
     let app = Arc::new(App {
         archiving: Archiving::start(node.clone(), name.clone(), archives),
+        state_changes: Default::default(),
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         key_history: KeyHistory::load(&node).await,

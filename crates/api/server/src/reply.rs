@@ -84,7 +84,7 @@ pub(crate) fn status_of(code: ErrorCode) -> StatusCode {
         Unauthorized => StatusCode::UNAUTHORIZED,
         Forbidden => StatusCode::FORBIDDEN,
         NotFound => StatusCode::NOT_FOUND,
-        Conflict => StatusCode::CONFLICT,
+        Conflict | Closed | ReadOnly => StatusCode::CONFLICT,
         SnapshotPurged => StatusCode::GONE,
         TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,

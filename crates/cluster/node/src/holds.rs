@@ -7,7 +7,7 @@ use tideline_replication::Checked;
 use tideline_state::{ClusterState, Command};
 
 use crate::Node;
-use crate::late::{addressee, require_first_life};
+use crate::late::{any_addressee, require_first_life};
 use crate::preconditions::require_few_ids;
 
 /// Every node keeps every hold in memory.
@@ -26,7 +26,8 @@ impl Node {
         scope: Option<Scope>,
         label: String,
     ) -> Result<()> {
-        let found = self.addressee(collection.into()).await?;
+        let found = any_addressee(&*self.log.read_index().await?, collection.into())?.clone();
+        found.require_own()?;
         let command = match found.schema.validate_scope(scope)? {
             Some(scope) if scope.value.bytes() > MAX_SCOPE_BYTES => {
                 return Err(Error::invalid(format!(
@@ -42,7 +43,8 @@ impl Node {
     /// Releases a legal hold. It also succeeds if there is no such hold.
     pub async fn release_hold(&self, collection: impl Into<Dated<&str>>, label: String) -> Result<()> {
         let (name @ Dated(_, sent), cluster_state) = (collection.into(), self.log.read_index().await?);
-        let collection = addressee(&cluster_state, name)?;
+        let collection = any_addressee(&cluster_state, name)?;
+        collection.require_own()?;
         let Some(&placed_at) = collection.holds.get(&label) else { return Ok(()) };
         require_first_life(&cluster_state, name)?;
         let has_earlier_life = collection.earlier_holds.contains(&label);

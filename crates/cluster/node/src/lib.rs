@@ -4,6 +4,8 @@
 //! [`Env`] and the [`Network`] that they pass. The HTTP server is a layer above this crate, and calls the
 //! methods of [`Node`].
 
+mod access_copies;
+mod closing;
 mod holds;
 mod late;
 mod load;
@@ -22,7 +24,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use late::{KnownProtections, addressee, require_first_life, require_no_regrant, require_undropped};
+use late::{
+    KnownProtections, addressee, any_addressee, require_first_life, require_no_regrant, require_undropped,
+};
 pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use signer::ReceiptSigner;
@@ -37,7 +41,9 @@ use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
 use tideline_scan::Engine;
 use tideline_search::Searcher;
-use tideline_state::{ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec, Outcome, Refusal};
+use tideline_state::{
+    ApiKey, ClusterState, Collection, CollectionSpec, Command, NodeSpec, Outcome, Refusal, Stage,
+};
 use tideline_transport::{Handler, Network, Service};
 use tokio::time::{sleep, timeout};
 pub use writes::{MAX_PATCHED_DOCUMENTS, WriteTarget};
@@ -171,7 +177,7 @@ impl Node {
         spec.schema.check()?;
         let cluster_state = self.log.read_index().await?;
         require_undropped(&cluster_state, Dated(&spec.name, sent))?;
-        if cluster_state.collection(&spec.name).is_err() {
+        if cluster_state.any_collection(&spec.name).is_err() {
             for name in spec.schema.attributes.keys() {
                 Schema::check_new_name(name)?;
                 Schema::default().check_unreserved(name)?;
@@ -184,6 +190,9 @@ impl Node {
         let seen = cluster_state.position();
         let creation = |spec| Command::CreateCollection { spec, seen };
         let created = self.commit_creation(spec, creation).await?;
+        if created.life.stage == Stage::Closed {
+            return Ok(created);
+        }
         // It has been made, so no failure from here on may read as a refusal.
         self.scope_chainer.begin(created.id).await.or_else(|error| match error.code {
             ErrorCode::NotFound => Ok(created),
@@ -215,7 +224,9 @@ impl Node {
                 outcome = commit_with(replanned).await?;
             }
         }
-        self.log.cluster_state().collection_by_id(CollectionId(outcome?.0)).cloned()
+        let (id, cluster_state) = (CollectionId(outcome?.0), self.log.cluster_state());
+        let found = cluster_state.any_collection(&spec.name).ok().filter(|it| it.id == id);
+        found.map_or_else(|| cluster_state.collection_by_id(id), Ok).cloned()
     }
 
     /// Returns once the number is recorded. The leader then adds the replicas in the background.
@@ -256,18 +267,19 @@ impl Node {
     }
 
     pub async fn collections(&self) -> Result<Vec<Arc<Collection>>> {
-        Ok(self.log.read_index().await?.collections().cloned().collect())
+        Ok(self.log.read_index().await?.all_collections().cloned().collect())
     }
 
     pub async fn drop_collection(&self, name: impl Into<Dated<&str>>) -> Result<()> {
         let name @ Dated(_, sent) = name.into();
-        let collection = self.addressee(name).await?.id;
+        let collection = any_addressee(&*self.log.read_index().await?, name)?.id;
         self.commit_planned(|cluster_state| {
             // Checking first keeps a command that would only be refused out of the log.
-            if let Ok(found) = cluster_state.collection_by_id(collection) {
+            if let Some(found) = cluster_state.any_collection(name.0).ok().filter(|it| it.id == collection) {
+                found.require_own()?;
                 found.require_no_hold()?;
                 require_first_life(cluster_state, name)?;
-                let kept_at = found.kept_at.unwrap_or(Snapshot(collection.0));
+                let kept_at = found.kept_at.unwrap_or(found.made_at());
                 sent.require_current(
                     Some(kept_at),
                     false,
@@ -287,7 +299,7 @@ impl Node {
     pub async fn keep_collection(&self, name: impl Into<Dated<&str>>) -> Result<()> {
         let (name, cluster_state) = (name.into(), self.log.read_index().await?);
         require_undropped(&cluster_state, name)?;
-        if let Ok(found) = cluster_state.collection(name.0)
+        if let Ok(found) = cluster_state.any_collection(name.0)
             && cluster_state.version() >= Version::V6
         {
             // It is refused only if a drop has come first.

@@ -45,6 +45,7 @@ impl Node {
         let name @ Dated(collection, _) = collection.into();
         // The log would refuse it too, but only after its parts had been stored.
         let found = self.addressee(name).await?;
+        found.require_writable()?;
         found.require_no_whole_hold()?;
         let ids = Vec::from_iter(ids);
         let check = |cluster_state| {
@@ -63,7 +64,7 @@ impl Node {
     ) -> Result<(Vec<CollectionId>, Vec<KeptKey>)> {
         let cluster_state = self.log.read_index().await?;
         let collection = cluster_state.collection(collection)?;
-        collection.require_whole()?;
+        collection.require_history()?;
         Ok((cluster_state.key_salts(collection), self.log.keys(collection.id, after).await?))
     }
 
@@ -75,9 +76,7 @@ impl Node {
         mut keys: Vec<KeptKey>,
     ) -> Result<()> {
         let collection = self.addressee(collection.into()).await?;
-        let is_archived =
-            |key: &KeptKey| collection.origin.as_ref().is_some_and(|it| key.number <= it.last_write);
-        keys.retain(|key| key.ticks_left > 0 && is_archived(key));
+        keys.retain(|key| key.ticks_left > 0 && Some(key.number) <= collection.restored_through());
         if keys.is_empty() {
             return Ok(());
         }
@@ -121,6 +120,20 @@ impl Node {
         }
     }
 
+    /// Has the log go on at numbers that the archive's cluster can't have given out, even since its backup. A restore then
+    /// counts all that lie between as lost.
+    pub(crate) async fn skip_apart_from(&self, origin: &Origin) -> Result<()> {
+        let cluster_state = self.log.cluster_state();
+        let is_apart = cluster_state.has_drawn() && cluster_state.position() > origin.through;
+        // A draw beyond the room could pass the limit on restored numbers.
+        let can_draw = origin.through < ClusterState::DRAWN_POSITIONS.end;
+        if can_draw && !is_apart && !cluster_state.has_made(origin) {
+            let unused = position_beyond(origin.through.max(cluster_state.position()), 1, self.env.random());
+            self.commit(Command::SkipPast(unused)).await?;
+        }
+        Ok(())
+    }
+
     /// Creates the collection that an archive is restored into. If a restore of the same archive was
     /// interrupted, this returns its collection, even if the archive has had a backup since.
     pub async fn begin_restore(
@@ -138,7 +151,7 @@ impl Node {
         }
         self.keep_collection(Dated(&*spec.name, sent)).await?;
         let mut cluster_state = self.log.read_index().await?;
-        let existing = cluster_state.collection(&spec.name).ok().cloned();
+        let existing = cluster_state.any_collection(&spec.name).ok().cloned();
         let extended = existing.as_ref().filter(|it| it.can_go_on_to(&origin));
         let is_new = existing.is_none() || extended.is_some();
         // The key may have been retired because it was stolen, and must not sign for the archive's snapshots.
@@ -147,13 +160,8 @@ impl Node {
             cluster_state = self.log.read_index().await?;
         }
         require_undropped(&cluster_state, Dated(&spec.name, sent))?;
-        // The restore then counts every number that its source may have given out since the backup as lost.
-        let is_apart = cluster_state.has_drawn() && cluster_state.position() > origin.through;
-        // A draw beyond the room could pass the limit on restored numbers.
-        let can_draw = origin.through < ClusterState::DRAWN_POSITIONS.end;
-        if is_new && can_draw && !is_apart && !cluster_state.has_made(&origin) {
-            let unused = position_beyond(origin.through.max(cluster_state.position()), 1, self.env.random());
-            self.commit(Command::SkipPast(unused)).await?;
+        if is_new {
+            self.skip_apart_from(&origin).await?;
         }
         let seen = cluster_state.position();
         let begin = |spec| Command::BeginRestore {

@@ -64,7 +64,8 @@ impl ScopeChainer {
             }
             let cluster_state = self.log.cluster_state();
             let is_incomplete = |it: &&Arc<Collection>| {
-                cluster_state.lacks_scope_chains(it) || !it.is_restoring && cluster_state.lacks_mask_key(it)
+                cluster_state.lacks_scope_chains(it)
+                    || cluster_state.lacks_mask_key(it) && it.require_writable().is_ok()
             };
             for collection in cluster_state.collections().filter(is_incomplete) {
                 if let Err(error) = self.complete(collection.id).await {
@@ -81,7 +82,7 @@ impl ScopeChainer {
         if collection.scope_chains.is_none() && cluster_state.lacks_scope_chains(collection) {
             let secret = self.new_secret();
             self.log.commit(Command::ScopeChains(id, ScopeCommand::Begin { secret })).await??;
-        } else if !collection.is_restoring && cluster_state.lacks_mask_key(collection) {
+        } else if cluster_state.lacks_mask_key(collection) && collection.require_writable().is_ok() {
             let key = self.new_secret();
             self.log.commit(Command::ScopeChains(id, ScopeCommand::BeginMask { key })).await??;
         }

@@ -101,7 +101,7 @@ impl ReceiptSigner {
             Some(signer) => cluster_state.is_retired(signer),
             // This node may have missed a rotation in a lost log, of which only a restored archive tells.
             None => {
-                let mut ends = cluster_state.collections().filter_map(|it| it.key_ends.get(&key));
+                let mut ends = cluster_state.all_collections().filter_map(|it| it.key_ends.get(&key));
                 ends.any(|end| end.retired_at.is_some())
             }
         }

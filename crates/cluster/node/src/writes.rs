@@ -194,6 +194,7 @@ impl Node {
             self.searcher.check_snapshot(collection, snapshot, &grant).await?;
         }
         let before = self.collection(collection).await?;
+        before.require_writable()?;
         let after = before.last_write;
         let edit = before.schema.validate_edit(&patch.edit)?;
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();

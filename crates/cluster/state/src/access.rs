@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tideline_model::{Digest, Error, ErrorCode, Grant, GroupGrant, Snapshot, Version};
 
 use crate::credentials::GroupRecord;
-use crate::{ApiKey, ClusterState, KeysAndGrants, Outcome, Refusal};
+use crate::{AccessCopy, ApiKey, ClusterState, KeysAndGrants, Outcome, Refusal};
 
 /// The number of keys is limited because every node holds them all. Revoked keys count too, although only
 /// their names are kept.
@@ -49,6 +49,22 @@ impl ClusterState {
     /// Whether a grant of the group has been revoked or replaced.
     pub fn has_earlier_grant(&self, group: &str) -> bool {
         self.api_keys.groups.get(group).is_some_and(|it| it.is_renewed || it.grant.is_none())
+    }
+
+    pub fn access_copy(&self) -> AccessCopy {
+        let groups =
+            self.api_keys.groups.iter().map(|(group, record)| (group.to_string(), record.grant.clone()));
+        AccessCopy {
+            keys: self.api_keys().cloned().collect(),
+            revoked: self
+                .api_keys
+                .names
+                .values()
+                .copied()
+                .filter(|&hash| self.api_key(hash).is_none())
+                .collect(),
+            groups: groups.collect(),
+        }
     }
 
     pub fn keys_and_grants(&self) -> KeysAndGrants {

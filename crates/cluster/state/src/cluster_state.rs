@@ -17,7 +17,7 @@ use crate::moment::LeaderEpochs;
 use crate::recent_ids::RecentIds;
 use crate::{
     ChainLink, Collection, Incarnation, NodeState, Safeguard, ShardRef, ShardState, SignerRecord,
-    SnapshotRange,
+    SnapshotRange, Stage,
 };
 
 /// The cluster's state at one position of the log. Cloning it is cheap, because a clone shares everything
@@ -33,6 +33,12 @@ pub struct ClusterState {
     pub(crate) nodes: Arc<BTreeMap<NodeId, Arc<NodeState>>>,
     pub(crate) removed_nodes: Arc<BTreeSet<NodeId>>,
     pub(crate) collections: BTreeMap<CollectionId, Arc<Collection>>,
+    /// The closed collections, which have no replicas. Their names are among `names`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) closed: Arc<BTreeMap<CollectionId, Arc<Collection>>>,
+    /// Every id under which a collection has been closed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) closed_ids: Arc<BTreeSet<CollectionId>>,
     pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
     /// The position at which a collection of each name was last dropped.
     pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,
@@ -100,7 +106,7 @@ pub struct DroppedSeals {
     pub lost: Vec<SnapshotRange>,
 }
 
-/// Where a dropped collection may still be.
+/// Where a dropped or closed collection may still be.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Remains {
     pub name: Arc<str>,
@@ -173,15 +179,15 @@ impl ClusterState {
         self.node(node)?.incarnation
     }
 
-    /// The collections, in the order of their names.
+    /// The collections that are not closed, in the order of their names.
     pub fn collections(&self) -> impl Iterator<Item = &Arc<Collection>> {
-        self.names.values().map(|id| &self.collections[id])
+        self.names.values().filter_map(|id| self.collections.get(id))
     }
 
-    /// Looks a collection up by name, and fails with `not_found` if there is none.
+    /// Looks a collection up by name, and fails with `not_found` if there is none, or else with `closed`.
     pub fn collection(&self, name: &str) -> Result<&Arc<Collection>> {
-        let absent = || Error::new(ErrorCode::NotFound, format!("there is no collection named {name}"));
-        self.names.get(name).map(|id| &self.collections[id]).ok_or_else(absent)
+        let found = self.any_collection(name)?;
+        if found.life.stage == Stage::Closed { found.require_whole().and(Ok(found)) } else { Ok(found) }
     }
 
     /// The position of the last drop of a collection with this name.
@@ -189,9 +195,12 @@ impl ClusterState {
         self.dropped.get(name).copied()
     }
 
-    /// Looks a collection up by id, and fails with `not_found` if it has been dropped.
+    /// Looks a collection up by id, and fails with `not_found` if it has been dropped, or else with `closed`.
     pub fn collection_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>> {
-        self.collections.get(&id).ok_or_else(|| Error::new(ErrorCode::NotFound, "the collection was dropped"))
+        self.collections.get(&id).ok_or_else(|| match self.closed_ids.contains(&id) {
+            true => Error::new(ErrorCode::Closed, "the collection was closed meanwhile"),
+            false => Error::new(ErrorCode::NotFound, "the collection was dropped"),
+        })
     }
 
     /// The collections that were created, dropped or changed since the state `before`. It compares addresses,
@@ -215,10 +224,11 @@ impl ClusterState {
         self.collections.get(&shard_ref.collection)?.shard(shard_ref.shard)
     }
 
-    /// Whether the shard exists, or a drop is recorded that may have been its collection's.
+    /// Whether the shard exists, or a closing or a drop is recorded that may have been its collection's.
     pub fn may_have_had(&self, shard_ref: ShardRef) -> bool {
         match self.collections.get(&shard_ref.collection) {
             Some(collection) => collection.has_had(shard_ref.shard),
+            None if self.closed_ids.contains(&shard_ref.collection) => true,
             None => self.dropped.values().any(|dropped| dropped.0 > shard_ref.collection.0),
         }
     }
@@ -263,6 +273,7 @@ impl ClusterState {
     /// newest snapshot, or claim that an existing one doesn't exist yet.
     pub fn snapshot_for(&self, collection: &Collection, asked: Option<Snapshot>) -> Result<Snapshot> {
         collection.require_whole()?;
+        collection.require_followed(asked)?;
         let Some(asked) = asked else { return Ok(collection.last_write) };
         if self.lost_snapshots(collection).iter().any(|&(first, last)| (first..=last).contains(&asked)) {
             let name = &collection.name;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::scope_chain::{MaskKey, ScopeChains};
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
-use tideline_signature::PublicKey;
 
-use crate::{ChainLink, ShardRef, ShardState, Splits};
+use crate::origin::{KeyEnds, Origin, SnapshotRange};
+use crate::{ChainLink, Life, ShardRef, ShardState, Splits};
 
 /// What a client asks for when it creates a collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct CollectionSpec {
 /// A named set of documents with one schema, divided into shards.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Collection {
-    /// The position that created the collection. One that is dropped and made again therefore has a new id.
+    /// The position that created the collection, or that last opened it. One that is dropped and made again therefore has a new id.
     pub id: CollectionId,
     /// Every collection has one from cluster version 5 on, and none before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -94,6 +94,8 @@ pub struct Collection {
     /// The last purge among the writes of its archive, if that was restored under version 6 or later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_purge: Option<Snapshot>,
+    #[serde(default, skip_serializing_if = "Life::is_plain")]
+    pub life: Life,
 }
 
 impl Collection {
@@ -154,47 +156,7 @@ impl Collection {
     }
 }
 
-/// What an archive says about its collection, besides the schema and the writes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Origin {
-    /// The position that first created the collection, on whichever cluster that was.
-    pub created: Snapshot,
-    pub last_write: Snapshot,
-    /// The newest snapshot that existed when the archive was made. Later writes must be numbered above it.
-    pub through: Snapshot,
-    pub chain: Digest,
-    /// The keys whose receipts the restored collection accepts, besides those of its new cluster.
-    pub signers: BTreeSet<PublicKey>,
-    pub holds: BTreeSet<String>,
-    /// The scopes of some of those.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub hold_scopes: BTreeMap<String, Value>,
-    /// The snapshots up to `through` that the archived collection had lost already.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub lost: Vec<SnapshotRange>,
-    /// [`Collection::vague_through`] of the archived collection, from version 7 on.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub vague_through: Option<Snapshot>,
-}
-
-pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;
-
-/// How far a signing key may have signed for a collection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct KeyEnd {
-    /// The collection's last write in the key's own cluster, and the hash chain after it.
-    pub last_write: Snapshot,
-    pub chain: Digest,
-    /// The key is known not to have been retired before this snapshot. It is 0 if nothing is known.
-    pub in_use_through: Snapshot,
-    /// The key is known to have been retired by this snapshot.
-    pub retired_at: Option<Snapshot>,
-}
-
-/// The first and the last of some consecutive snapshots.
-pub type SnapshotRange = (Snapshot, Snapshot);
-
-/// A dropped collection of this cluster, whose writes up to `through` a restore has brought back.
+/// A dropped or closed collection of this cluster, whose writes up to `through` have been brought back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ancestor {
     pub(crate) id: CollectionId,

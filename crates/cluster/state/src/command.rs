@@ -260,6 +260,21 @@ pub enum Command {
     /// It is committed before a command that [destroys](Self::destroys) enters any log. A force may commit whatever
     /// one voter's log has, and the lost stretch has then carried that command out as well.
     Intend(Arc<Command>),
+    /// Closes, opens or promotes a collection. It is refused if that has changed its stage since the position `seen`.
+    Life {
+        collection: CollectionId,
+        seen: Snapshot,
+        step: crate::LifeStep,
+    },
+    /// Like `BeginRestore`, for a collection that follows the archive, and may have an earlier backup of it already.
+    Follow {
+        spec: CollectionSpec,
+        seen: Snapshot,
+        archive: Arc<str>,
+        backup: crate::Backup,
+    },
+    /// Says for each follower, with its hash chain, up to which snapshot its first site has had no other write.
+    FollowFurther(Vec<(CollectionId, Digest, Snapshot)>),
 }
 
 impl Command {
@@ -277,7 +292,10 @@ impl Command {
     pub fn destroys(&self) -> bool {
         matches!(
             self.without_ticket(),
-            Self::DropCollection(_) | Self::DropUnlessKept { .. } | Self::Purge(_)
+            Self::DropCollection(_)
+                | Self::DropUnlessKept { .. }
+                | Self::Purge(_)
+                | Self::Life { step: crate::LifeStep::Close { .. } | crate::LifeStep::DropFollower, .. }
         )
     }
 
@@ -311,6 +329,11 @@ impl Command {
             Self::AddNodes(nodes) => nodes.iter().map(|node| 1 + node.text_bytes() / BYTES_PER_ITEM).sum(),
             Self::CreateCollection { spec, .. } => spec.schema.attributes.len(),
             Self::BeginRestore { spec, key_ends, .. } => spec.schema.attributes.len() + key_ends.len(),
+            Self::Follow { spec, backup, .. } => {
+                let chains = backup.scope_chains.as_ref().map_or(0, |chains| chains.count() / 2);
+                spec.schema.attributes.len() + backup.key_ends.len() + chains
+            }
+            Self::FollowFurther(news) => news.len() / 3,
             _ => 1,
         };
         (1 + items) * BYTES_PER_ITEM

@@ -33,6 +33,15 @@ pub(crate) struct ApiKeys {
     pub unknown_group_revoked_at: Option<Snapshot>,
 }
 
+/// What another cluster needs to let the same clients in. Archives store it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccessCopy {
+    pub keys: Vec<Arc<ApiKey>>,
+    /// The hashes of the revoked keys.
+    pub revoked: Vec<Digest>,
+    pub groups: Vec<(String, Option<Arc<Grant>>)>,
+}
+
 /// The keys and the groups' grants of one cluster state.
 #[derive(Clone, Default)]
 pub struct KeysAndGrants(pub(crate) Arc<ApiKeys>);

@@ -5,11 +5,17 @@ use std::sync::Arc;
 
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value, Version};
 
-use crate::{ClusterState, Collection, Outcome, Refusal};
+use crate::{ClusterState, Collection, Holds, Origin, Outcome, Refusal};
 
 const MAX_HOLDS: usize = 1024;
 /// Holds on scopes have a limit of their own, since each of thousands of matters may need one.
 const MAX_HOLDS_ON_SCOPES: usize = 16_384;
+
+impl Origin {
+    pub(crate) fn holds_with_scopes(&self) -> Holds {
+        self.holds.iter().map(|label| (label.clone(), self.hold_scopes.get(label).cloned())).collect()
+    }
+}
 
 impl Collection {
     /// Fails with `conflict` if the collection or one of its scopes is under a legal hold.
@@ -31,6 +37,13 @@ impl Collection {
         if has_seen_all { Ok(()) } else { Err(Refusal::Outdated) }
     }
 
+    /// Gives a collection that comes from another cluster the holds that it has there.
+    pub(crate) fn replace_holds(&mut self, at: Snapshot, holds: &Holds) {
+        self.holds = Arc::new(holds.keys().map(|label| (label.clone(), at)).collect());
+        let scopes = holds.iter().filter_map(|(label, scope)| Some((label.clone(), scope.clone()?)));
+        self.hold_scopes = Arc::new(scopes.collect());
+    }
+
     fn held_by(&self, label: &str) -> Error {
         Error::new(ErrorCode::Conflict, format!("{} is under the legal hold {label:?}", self.name))
     }
@@ -44,7 +57,7 @@ impl ClusterState {
         label: &str,
         scope: Option<&Value>,
     ) -> Outcome {
-        let Collection { holds, hold_scopes, .. } = &**self.collection_by_id(id)?;
+        let Collection { holds, hold_scopes, .. } = &**self.any_by_id(id)?;
         if holds.contains_key(label) {
             if hold_scopes.get(label) != scope {
                 let message = format!("the hold {label:?} covers something else; use another label");
@@ -88,7 +101,7 @@ impl ClusterState {
         label: &str,
         placed_at: Snapshot,
     ) -> Outcome {
-        if self.collection_by_id(id)?.holds.get(label) != Some(&placed_at) {
+        if self.any_by_id(id)?.holds.get(label) != Some(&placed_at) {
             return Ok(self.position);
         }
         self.remember_hold(id, label);

@@ -154,7 +154,7 @@ impl IdempotencyTable {
     /// A request that has written nothing leaves the collection's snapshot where it is.
     fn take_key(&mut self, state: &ClusterState, commit: &Commit) -> Outcome {
         let collection = state.collection_by_id(commit.collection)?;
-        collection.require_whole()?;
+        collection.require_writable()?;
         state.check_commit(commit)?;
         self.remember(state, commit, collection.last_write);
         Ok(collection.last_write)

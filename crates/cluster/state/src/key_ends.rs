@@ -68,7 +68,7 @@ impl ClusterState {
             return false;
         };
         // A key that was still in use at the restore has outlasted the archive.
-        if retired_at > Snapshot(collection.id.0) {
+        if retired_at > collection.made_at() {
             return false;
         }
         let is_stated = end.in_use_through > Snapshot(0);
@@ -81,7 +81,7 @@ impl ClusterState {
         }
         // An archive that this log made after the rotation would name the newer key that sealed it.
         let mut known = origin.signers.iter().filter_map(|key| self.signer(key));
-        let is_ahead = origin.through > Snapshot(collection.id.0);
+        let is_ahead = origin.through > collection.made_at();
         origin.through > retired_at && (is_ahead || !known.any(|it| it.since > retired_at))
     }
 
@@ -91,7 +91,7 @@ impl ClusterState {
         let retired_at = self.signer(key).and_then(|signer| self.retired_at(signer));
         let (Some(retired_at), Some(origin)) = (retired_at, &collection.origin) else { return false };
         let is_disowned = |end: &KeyEnd| end.in_use_through < retired_at && end.retired_at.is_some();
-        retired_at < Snapshot(collection.id.0)
+        retired_at < collection.made_at()
             && (!origin.signers.contains(key) || collection.key_ends.get(key).is_some_and(is_disowned))
     }
 

@@ -13,20 +13,25 @@
 //! This crate does no IO. `docs/explanation/safety/writes.md` argues why its rules lose no write.
 
 mod access;
+mod closing;
 mod cluster_state;
 mod collection;
 mod command;
 mod commit;
 mod credentials;
 mod emptying;
+mod following;
 mod holds;
 mod id_hashes;
 mod idempotency;
+mod intake;
 mod key_ends;
 mod leader_epochs;
+mod life_records;
 mod lineage;
 mod moment;
 mod node;
+mod origin;
 mod placement;
 mod planner;
 mod recent_ids;
@@ -49,18 +54,20 @@ mod version;
 mod written_bounds;
 
 pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
-pub use collection::{Ancestor, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin, SnapshotRange};
+pub use collection::{Ancestor, Collection, CollectionSpec};
 pub use command::{
     CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,
 };
 pub use commit::{
     AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
 };
-pub use credentials::{ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord};
+pub use credentials::{AccessCopy, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
+pub use life_records::{Backup, Holds, Life, LifeStep, Stage};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
+pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange};
 pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, can_move_to_erase,
     plan_moves, plan_voters, spread_votes, zone_losses,

@@ -2,7 +2,7 @@
 //! snapshots it still has, and which of their idempotency keys still count.
 //!
 //! A restore now takes keys only from its archive, whose history confirms them. Up to release 0.6.0 it could
-//! also inherit those of a dropped collection, its *ancestor*. Those rules stay, so that such logs replay.
+//! also inherit those of a dropped collection, its *ancestor*. A collection that is opened again is its own ancestor.
 
 use std::collections::BTreeSet;
 use std::iter::once;
@@ -31,7 +31,7 @@ impl ClusterState {
         if let Some(lost) = &collection.lost {
             return lost.to_vec();
         }
-        let made = Snapshot(collection.id.0);
+        let made = collection.made_at();
         match &collection.origin {
             _ if !self.dropped.contains_key(&*collection.name) => Vec::new(),
             Some(origin) => outside(origin, Snapshot(0), made).collect(),
@@ -71,7 +71,7 @@ impl ClusterState {
         id: CollectionId,
         salts: &[CollectionId],
     ) -> Outcome {
-        if !self.collection_by_id(id)?.is_restoring {
+        if self.collection_by_id(id)?.awaited_end().is_none() {
             return Ok(self.position);
         }
         let end = self.ticks + TICKS_KEPT + TICKS_IN_GENERATION;
@@ -114,7 +114,7 @@ impl ClusterState {
         let is_own = self.signers.contains_key(sealed_by) && self.dropped_at(name) > Some(through);
         let restored = self.namesakes.get(name).and_then(|it| it.restored_from.get(&made));
         let is_back =
-            self.collection(name).is_ok_and(|it| created(it) == made && self.honours(it, sealed_by));
+            self.any_collection(name).is_ok_and(|it| created(it) == made && self.honours(it, sealed_by));
         (is_own || restored == Some(&(through, chain))) && !is_back
     }
 
@@ -246,7 +246,7 @@ impl ClusterState {
 }
 
 fn created(collection: &Collection) -> Snapshot {
-    collection.origin.as_ref().map_or(Snapshot(collection.id.0), |origin| origin.created)
+    collection.origin.as_ref().map_or(collection.made_at(), |origin| origin.created)
 }
 
 /// Lets one purge stand for the oldest of a history. That hides none, since an archive that lacks one lacks all later ones.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tideline_model::{CollectionUid, NodeId, Snapshot, Version};
 
 use crate::cluster_state::Remains;
-use crate::{ClusterState, Collection, Incarnation, Outcome, Refusal, ShardRef};
+use crate::{ClusterState, Collection, Incarnation, Outcome, Refusal, ShardRef, Stage};
 
 impl ClusterState {
     /// Whether this history has dropped the collection, under version 6 or later.
@@ -23,10 +23,10 @@ impl ClusterState {
     }
 
     /// The nodes that may have the collection's purged documents in their parts, or in a dropped collection of the
-    /// same name, from which it may have been restored.
+    /// same name, from which it may have been restored. For a closed one, they are those that may have any of its documents.
     pub(crate) fn holders_of_remains(&self, collection: &Collection) -> BTreeSet<NodeId> {
         let purged = || collection.all_shards().map(|it| it.1).filter(|it| it.last_purge > Snapshot(0));
-        if self.version < Version::V6 || purged().next().is_none() {
+        if self.version < Version::V6 || purged().next().is_none() && collection.life.stage != Stage::Closed {
             return BTreeSet::new();
         }
         let unswept =
@@ -63,17 +63,24 @@ impl ClusterState {
     }
 
     /// Records who may have files of a collection that is being dropped, and which backups it has had.
-    pub(crate) fn remember_remains(&mut self, at: Snapshot, collection: &Collection) {
+    pub(crate) fn remember_drop(&mut self, at: Snapshot, collection: &Collection) {
         if self.version < Version::V6 {
             return;
         }
         self.remember_seals(at, collection);
+        Arc::make_mut(&mut self.dropped_uids).extend(collection.uid);
+        if collection.life.stage != Stage::Closed {
+            self.remember_remains(at, collection);
+        }
+    }
+
+    /// Records who may have files of a collection that is being dropped or closed.
+    pub(crate) fn remember_remains(&mut self, at: Snapshot, collection: &Collection) {
         let mut holders = BTreeSet::from_iter(collection.splits.former_holders.keys().copied());
         for (ShardRef { shard: id, .. }, shard) in collection.all_shards() {
             let nodes = shard.holders().map(|it| it.node).chain(shard.former_holders.keys().copied());
             holders.extend(nodes.map(|node| (node, id)));
         }
-        Arc::make_mut(&mut self.dropped_uids).extend(collection.uid);
         let remains = Remains { name: collection.name.clone(), dropped_at: at, holders };
         Arc::make_mut(&mut self.remains).insert(collection.id, remains);
     }

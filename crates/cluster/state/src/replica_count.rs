@@ -50,7 +50,7 @@ impl ClusterState {
     /// Whether [`crate::Command::RaiseReplicas`] would change anything, or why it would be refused.
     pub fn would_raise_replicas(&self, id: CollectionId, replicas: u32) -> Result<bool, Error> {
         let collection = self.collection_by_id(id)?;
-        collection.require_whole()?;
+        collection.require_writable()?;
         if replicas == collection.replicas {
             return Ok(false);
         }

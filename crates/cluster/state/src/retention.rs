@@ -8,17 +8,9 @@ use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Schema, Snapshot, V
 use tideline_signature::PublicKey;
 
 use crate::placement::PlacementOrder;
-use crate::{
-    ClusterState, Collection, CollectionSpec, NodeState, Origin, Outcome, Refusal, RestoreBatch, SignerRecord,
-};
+use crate::{ClusterState, Collection, CollectionSpec, NodeState, Origin, Outcome, Refusal, SignerRecord};
 
 impl Collection {
-    /// Fails with `conflict` while the collection is only partly restored.
-    pub fn require_whole(&self) -> Result<(), Error> {
-        let message = || format!("{} is only partly restored: finish the restore, or drop it", self.name);
-        if self.is_restoring { Err(Error::new(ErrorCode::Conflict, message())) } else { Ok(()) }
-    }
-
     /// The nodes that have not yet reported that the purged documents are gone from their disks.
     pub fn erasing(&self) -> BTreeSet<NodeId> {
         let purged = || self.all_shards().map(|it| it.1).filter(|shard| shard.last_purge > Snapshot(0));
@@ -32,8 +24,7 @@ impl Collection {
     /// The number of the last write that purged, or 0. Of a restored purge, a shard knows only the end of its batch.
     pub fn last_purge(&self) -> Snapshot {
         let by_shards = self.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
-        let is_restored = self.origin.as_ref().is_some_and(|origin| by_shards <= origin.last_write);
-        self.restored_purge.filter(|_| is_restored).unwrap_or(by_shards)
+        self.restored_purge.filter(|_| Some(by_shards) <= self.restored_through()).unwrap_or(by_shards)
     }
 
     /// Whether the collection is being restored from an earlier backup of the history that `later` describes.
@@ -58,14 +49,6 @@ impl Collection {
             } else if scopes.get(label) != scope {
                 scopes.remove(label);
             }
-        }
-    }
-
-    /// Opens the collection once its hash chain equals that of the archive.
-    fn end_restore_if_whole(&mut self) {
-        if let Some(origin) = self.origin.as_ref().filter(|origin| origin.chain == self.chain) {
-            self.last_write = origin.last_write;
-            self.is_restoring = false;
         }
     }
 }
@@ -145,7 +128,7 @@ impl ClusterState {
         let earlier = collection.origin.as_deref();
         let inherited = earlier.into_iter().flat_map(|origin| &origin.signers);
         // The numbers before this are those of its archive, or are from before it was made.
-        let first_own = Snapshot(earlier.map_or(collection.id.0, |origin| origin.through.0) + 1);
+        let first_own = Snapshot(earlier.map_or(collection.made_at().0, |origin| origin.through.0) + 1);
         // The skips of earlier releases are left out, since each restore made one.
         let drawn = self.passed_over.iter().copied().filter(|it| it.1 >= Self::DRAWN_POSITIONS.start);
         let given_up = self
@@ -155,7 +138,7 @@ impl ClusterState {
         let mut lost = self.lost_snapshots(collection);
         lost.extend(given_up.filter(|(first, last)| first <= last));
         Origin {
-            created: earlier.map_or(Snapshot(collection.id.0), |origin| origin.created),
+            created: earlier.map_or(collection.made_at(), |origin| origin.created),
             last_write: collection.last_write,
             through: earlier.map_or(self.position, |origin| origin.through.max(self.position)),
             chain: collection.chain,
@@ -189,7 +172,8 @@ impl ClusterState {
         sealed_by: Option<&PublicKey>,
         order: PlacementOrder,
     ) -> Outcome {
-        if let Ok(existing) = self.collection(&spec.name) {
+        if let Ok(existing) = self.any_collection(&spec.name) {
+            existing.require_own()?;
             if self.version >= Version::V6 && existing.can_go_on_to(origin) {
                 return self.extend_restore(at, spec, origin);
             }
@@ -213,17 +197,29 @@ impl ClusterState {
         self.skip_past(at, origin.through);
         self.trace_lineage(CollectionId(at.0), at, origin, sealed_by);
         let collection = self.collection_mut(CollectionId(at.0));
-        collection.holds = Arc::new(origin.holds.iter().map(|label| (label.clone(), at)).collect());
-        collection.hold_scopes = Arc::new(origin.hold_scopes.clone());
+        collection.replace_holds(at, &origin.holds_with_scopes());
         collection.origin = Some(Arc::new(origin.clone()));
         collection.is_restoring = true;
         collection.last_write = origin.created;
-        collection.end_restore_if_whole();
+        self.end_intake_if_whole(at, CollectionId(at.0));
         Ok(at)
     }
 
     /// Makes a later backup the goal of a restore. The writes so far stay, and the next batch must continue their chain.
     fn extend_restore(&mut self, at: Snapshot, spec: &CollectionSpec, origin: &Origin) -> Outcome {
+        let id = self.extend_schema(spec)?;
+        self.skip_past(at, origin.through);
+        self.trace_lineage(id, at, origin, None);
+        let collection = self.collection_mut(id);
+        collection.add_holds_of(at, origin);
+        collection.origin = Some(Arc::new(origin.clone()));
+        collection.scope_chains = None;
+        collection.mask_key = None;
+        Ok(at)
+    }
+
+    /// Gives a collection the attributes of a later backup, if its other settings are the same.
+    pub(crate) fn extend_schema(&mut self, spec: &CollectionSpec) -> Result<CollectionId, Error> {
         let existing = self.collection(&spec.name)?;
         let (id, schema) = (existing.id, (*existing.schema).clone());
         let keeps_attributes =
@@ -231,45 +227,10 @@ impl ClusterState {
         let begun_with = Schema { attributes: schema.attributes, ..spec.schema.clone() };
         if !keeps_attributes || !existing.satisfies(&CollectionSpec { schema: begun_with, ..spec.clone() }) {
             let message = format!("collection {} exists with other settings", spec.name);
-            return Err(Error::new(ErrorCode::Conflict, message).into());
+            return Err(Error::new(ErrorCode::Conflict, message));
         }
-        self.skip_past(at, origin.through);
-        self.trace_lineage(id, at, origin, None);
-        let collection = self.collection_mut(id);
-        collection.add_holds_of(at, origin);
-        collection.schema = Arc::new(spec.schema.clone());
-        collection.origin = Some(Arc::new(origin.clone()));
-        collection.scope_chains = None;
-        collection.mask_key = None;
-        Ok(at)
-    }
-
-    /// Appends a batch of archived writes, if it continues the collection's hash chain. A duplicate of the
-    /// last batch changes nothing.
-    pub(crate) fn restore(&mut self, at: Snapshot, restore: &RestoreBatch) -> Outcome {
-        let RestoreBatch { commit, after, head, shard_heads, last_purge } = restore;
-        let collection = self.collection_by_id(commit.collection)?;
-        if collection.chain == head.chain {
-            return Ok(self.position);
-        }
-        if !collection.is_restoring || collection.chain != *after {
-            return Err(Refusal::Outdated);
-        }
-        self.check_commit(commit)?;
-        let restored_at = (self.version >= Version::V5).then_some(at);
-        let collection = self.collection_mut(commit.collection);
-        collection.last_write = head.number;
-        collection.chain = head.chain;
-        if commit.purges {
-            collection.restored_purge = *last_purge;
-        }
-        for (part, &link) in commit.parts.iter().zip(shard_heads) {
-            let shard = Arc::make_mut(&mut collection.shards[part.shard.0 as usize]);
-            shard.append(link, head.chain, part, commit);
-            shard.pending.back_mut().expect("a write was appended").restored_at = restored_at;
-        }
-        collection.end_restore_if_whole();
-        Ok(at)
+        self.collection_mut(id).schema = Arc::new(spec.schema.clone());
+        Ok(id)
     }
 
     pub(crate) fn add_signer(&mut self, at: Snapshot, key: PublicKey, node: NodeId) -> Outcome {
@@ -301,7 +262,7 @@ impl ClusterState {
 
     /// Refuses to begin a restore if a key that its archive has retired was registered since the sender looked.
     pub(crate) fn require_rotation_for(&self, name: &str, ends: &crate::KeyEnds) -> Result<(), Refusal> {
-        let is_new = self.version >= Version::V6 && self.collection(name).is_err();
+        let is_new = self.version >= Version::V6 && self.any_collection(name).is_err();
         if is_new && self.has_lost_a_rotation(ends) { Err(Refusal::Outdated) } else { Ok(()) }
     }
 

@@ -52,7 +52,7 @@ impl ClusterState {
     pub fn knows_writes_after(&self, collection: &Collection, since: Snapshot) -> bool {
         // The writes of a restore keep their old numbers, and don't say which documents they change.
         self.recent_ids.as_ref().is_some_and(|window| window.has_all_after(since))
-            && collection.origin.as_ref().is_none_or(|origin| origin.last_write <= since)
+            && collection.restored_through() <= Some(since)
     }
 
     /// Whether it is certain that no write of this concern has named one of `ids` after the snapshot `since`.

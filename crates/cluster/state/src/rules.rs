@@ -116,6 +116,11 @@ impl ClusterState {
             Command::RotateSigners { seen } => Ok(self.rotate_signers(at, *seen)),
             Command::CreateKey(key) => self.create_api_key(at, key),
             Command::SetGrant { group, grant, seen } => self.set_grant(at, group, grant, *seen),
+            Command::Life { collection, seen, step } => self.take_life_step(at, *collection, *seen, step),
+            Command::Follow { spec, seen, archive, backup } => {
+                self.follow(at, (spec, *seen), archive, backup)
+            }
+            Command::FollowFurther(news) => Ok(self.follow_further(at, news)),
             Command::RevokeKey(name) => self.revoke_api_key(at, name),
         }?;
         self.position = self.position.max(effective);
@@ -238,7 +243,7 @@ impl ClusterState {
         seen: Snapshot,
         order: PlacementOrder,
     ) -> Outcome {
-        if let Ok(existing) = self.collection(&spec.name) {
+        if let Ok(existing) = self.any_collection(&spec.name) {
             let message = format!("collection {} exists with other settings", spec.name);
             let conflict = Error::new(ErrorCode::Conflict, message).into();
             return existing.satisfies(spec).then_some(Snapshot(existing.id.0)).ok_or(conflict);
@@ -278,6 +283,7 @@ impl ClusterState {
             upgraded_after: None,
             kept_at: None,
             restored_purge: None,
+            life: Default::default(),
         };
         Arc::make_mut(&mut self.names).insert(spec.name.clone(), collection.id);
         self.collections.insert(collection.id, Arc::new(collection));
@@ -292,7 +298,7 @@ impl ClusterState {
         attributes: &BTreeMap<String, AttributeKind>,
     ) -> Outcome {
         let collection = self.collection_by_id(id)?;
-        collection.require_whole()?;
+        collection.require_writable()?;
         let old = collection.schema.clone();
         let new = collection.schema.with_attributes(attributes)?;
         if *old == new {
@@ -321,29 +327,39 @@ impl ClusterState {
     }
 
     pub(crate) fn keep_collection(&mut self, at: Snapshot, id: CollectionId) -> Outcome {
-        self.collection_by_id(id)?;
+        self.any_by_id(id)?;
         self.collection_mut(id).kept_at = (self.version >= Version::V6).then_some(at);
         Ok(at)
     }
 
     fn drop_unless_kept(&mut self, at: Snapshot, id: CollectionId, seen: Snapshot) -> Outcome {
-        if self.collections.get(&id).is_some_and(|it| it.kept_at > Some(seen)) {
+        if self.any_by_id(id).is_ok_and(|it| it.kept_at > Some(seen)) {
             return Err(Refusal::Outdated);
         }
         self.drop_collection(at, id)
     }
 
     fn drop_collection(&mut self, at: Snapshot, id: CollectionId) -> Outcome {
-        let Some(collection) = self.collections.get(&id).cloned() else { return Ok(self.position) };
+        let collection = match self.any_by_id(id) {
+            Err(Refusal::Other(_)) => return Ok(self.position),
+            found => found?.clone(),
+        };
+        collection.require_own()?;
         collection.require_no_hold()?;
-        self.remember_namesake(at, &collection);
-        self.remember_remains(at, &collection);
-        self.collections.remove(&id);
+        Ok(self.remove_collection(at, &collection))
+    }
+
+    pub(crate) fn remove_collection(&mut self, at: Snapshot, collection: &Collection) -> Snapshot {
+        self.remember_namesake(at, collection);
+        self.remember_drop(at, collection);
+        if self.collections.remove(&collection.id).is_none() {
+            Arc::make_mut(&mut self.closed).remove(&collection.id);
+        }
         Arc::make_mut(&mut self.names).remove(&*collection.name);
         Arc::make_mut(&mut self.dropped).insert(collection.name.to_string(), at);
         self.placed_at = at;
         self.discarded_at = at;
-        Ok(at)
+        at
     }
 
     /// Applies a purge in the form that old logs have. It also skips the position past the expiry of every
@@ -374,7 +390,7 @@ impl ClusterState {
     /// Gives the write the number `at`, extends the hash chains, and adds each part to its shard's queue.
     fn commit(&mut self, at: Snapshot, commit: &Commit) -> Outcome {
         let collection = self.collection_by_id(commit.collection)?;
-        collection.require_whole()?;
+        collection.require_writable()?;
         self.check_commit(commit)?;
         if commit.purges {
             collection.allows_purge(commit.checked_at)?;
@@ -608,7 +624,8 @@ impl ClusterState {
     }
 
     pub(crate) fn collection_mut(&mut self, id: CollectionId) -> &mut Collection {
-        Arc::make_mut(self.collections.get_mut(&id).expect("the collection was looked up"))
+        let found = self.collections.get_mut(&id).or_else(|| Arc::make_mut(&mut self.closed).get_mut(&id));
+        Arc::make_mut(found.expect("the collection was looked up"))
     }
 
     pub(crate) fn shard_mut(&mut self, shard_ref: ShardRef) -> &mut ShardState {

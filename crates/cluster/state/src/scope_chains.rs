@@ -18,7 +18,7 @@ impl ClusterState {
     /// Whether the collection should have chains for its scopes, and these lack their beginning or their bases.
     pub fn lacks_scope_chains(&self, collection: &Collection) -> bool {
         self.version >= Version::V5
-            && !collection.is_restoring
+            && collection.require_writable().is_ok()
             && collection.scope_chains.as_ref().is_none_or(|chains| !chains.has_bases)
             && collection.schema.scoped_by().is_some()
     }
@@ -26,7 +26,7 @@ impl ClusterState {
     /// Whether some of the collection's scopes have been given up, and can be mended.
     pub fn has_scopes_to_mend(&self, collection: &Collection) -> bool {
         self.version >= Version::V7
-            && !collection.is_restoring
+            && collection.require_writable().is_ok()
             && collection
                 .scope_chains
                 .as_ref()
@@ -50,7 +50,7 @@ impl ClusterState {
         let collection = self.collection_by_id(id)?;
         let chains = match (command, &collection.scope_chains) {
             (ScopeCommand::Begin { secret }, None) => {
-                collection.require_whole()?;
+                collection.require_writable()?;
                 let mut chains = ScopeChains::new(*secret, collection.last_write, &collection.schema);
                 chains.has_bases = collection.chain == Digest::default();
                 chains
@@ -78,7 +78,7 @@ impl ClusterState {
                 chains.finish_mending().then_some(chains).ok_or(Refusal::Outdated)?
             }
             (&ScopeCommand::BeginMask { key }, None) => {
-                collection.require_whole()?;
+                collection.require_writable()?;
                 return Ok(self.give_mask_key(at, id, MaskKey { key, since: Snapshot(at.0 - 1) }));
             }
             (&ScopeCommand::RestoreMask { chain, key }, None) if collection.is_as_archived(chain) => {

@@ -55,6 +55,22 @@ impl ClusterState {
         &self.dropped_seals
     }
 
+    /// What is known of a collection's past up to the snapshot `through`, without asking a replica.
+    pub fn seals_of(&self, collection: &Collection, through: Snapshot) -> DroppedSeals {
+        let sealed = &collection.sealed;
+        DroppedSeals {
+            id: CollectionId(collection.made_at().0),
+            name: collection.name.clone(),
+            schema: collection.schema.clone(),
+            keys: collection.scope_chains.as_ref().map(|chains| chains.keys.clone()),
+            mask_key: collection.mask_key,
+            sealed: sealed[sealed.len().saturating_sub(MAX_SEALS_OF_A_DROP)..].to_vec().into(),
+            last: ChainLink { number: collection.last_write, chain: collection.chain },
+            through,
+            lost: self.lost_snapshots(collection),
+        }
+    }
+
     /// Keeps the seals of a collection that is being dropped, if it may have had any.
     pub(crate) fn remember_seals(&mut self, at: Snapshot, collection: &Collection) {
         // A restored one may be a forgery that is dropped for that very reason.
@@ -62,18 +78,7 @@ impl ClusterState {
         {
             return;
         }
-        let sealed = &collection.sealed;
-        let dropped = DroppedSeals {
-            id: collection.id,
-            name: collection.name.clone(),
-            schema: collection.schema.clone(),
-            keys: collection.scope_chains.as_ref().map(|chains| chains.keys.clone()),
-            mask_key: collection.mask_key,
-            sealed: sealed[sealed.len().saturating_sub(MAX_SEALS_OF_A_DROP)..].to_vec().into(),
-            last: ChainLink { number: collection.last_write, chain: collection.chain },
-            through: Snapshot(at.0 - 1),
-            lost: self.lost_snapshots(collection),
-        };
+        let dropped = self.seals_of(collection, Snapshot(at.0 - 1));
         let (all, mut weight) = (Arc::make_mut(&mut self.dropped_seals), 0);
         all.insert(0, dropped);
         all.retain(|it| {

@@ -25,7 +25,8 @@ impl ClusterState {
 
     pub(crate) fn give_missing_uids(&mut self) {
         for (name, &id) in self.names.clone().iter() {
-            let uid = self.collections[&id].uid.or_else(|| self.uid_for(id, name));
+            let Some(found) = self.collections.get(&id) else { continue };
+            let uid = found.uid.or_else(|| self.uid_for(id, name));
             let collection = self.collection_mut(id);
             if collection.uid != uid {
                 (collection.uid, collection.upgraded_after) = (uid, Some(collection.last_write));

@@ -48,6 +48,7 @@ impl Command {
             Command::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.since(),
             Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
             Command::ReportSwept { .. } => Version::V6,
+            Command::Life { .. } | Command::Follow { .. } | Command::FollowFurther(_) => Version::V7,
             Command::DropUnlessKept { .. } | Command::KeepCollection(_) => Version::V6,
             Command::AddNodes(_)
             | Command::DrainNode { .. }

@@ -32,6 +32,8 @@ pub enum ErrorCode {
     DiskFull,
     MemoryFull,
     ModelUnavailable,
+    Closed,
+    ReadOnly,
 }
 
 impl ErrorCode {

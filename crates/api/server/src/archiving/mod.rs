@@ -20,8 +20,9 @@ use tideline_archive::AllowedArchives;
 use tideline_archive::wire::{CopiedRun, PageRequest, Plan, PlanRequest, PurgesWait, RunRequest};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result};
 use tideline_node::Node;
+use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Account, RequestContext};
-use tideline_state::{ClusterState, Collection};
+use tideline_state::{ChainLink, ClusterState, Collection};
 use tideline_transport::{decode, encode};
 use tokio::sync::Semaphore;
 
@@ -45,7 +46,7 @@ pub struct Archiving {
     pub waiting_purges: WaitingPurges,
     node: Arc<Node>,
     node_name: String,
-    archives: AllowedArchives,
+    pub archives: AllowedArchives,
     stream_count: usize,
     run_bytes: u64,
     /// Limits the pages, runs and batches that this node works on at once.
@@ -123,7 +124,12 @@ impl Archiving {
                 "this command is of an earlier release than the node: use the node's own",
             ));
         }
+        let is_served = collection.life.follows.is_some() && !collection.is_restoring;
+        let served = ChainLink { number: collection.last_write, chain: collection.chain };
+        let intake = [if is_served { served } else { ChainLink::default() }, collection.reached()];
         Ok(Plan {
+            site: site_of(&cluster_state),
+            intake: Some(intake.map(|link| (link.number, link.chain.to_string()))),
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
             last_write: collection.last_write,
@@ -135,6 +141,12 @@ impl Archiving {
             run_bytes: self.run_bytes,
             pages: self.relay_count.min(self.stream_count * cluster_state.nodes().count()),
         })
+    }
+
+    /// The memory for the files that this node holds while it does a command's work.
+    pub fn reserve_for_a_command(&self) -> Result<Charge> {
+        let files = AllowedArchives::FILES_AT_ONCE as u64;
+        self.node.env.memory.reserve(files * COPIES_OF_A_RUN * self.run_bytes, Purpose::Retention)
     }
 
     async fn make_purges_wait(&self, name: &str, wait: PurgesWait) {
@@ -192,6 +204,11 @@ impl Archiving {
         };
         Some(RequestContext::new(account).scope(work).await)
     }
+}
+
+/// What stands for the cluster in an archive.
+pub fn site_of(cluster_state: &ClusterState) -> String {
+    format!("{:.32}", Digest::of(&encode(&("site", cluster_state.cluster_id()))).to_string())
 }
 
 /// An error of the cluster keeps its code. Any other is about the archive, and trying again wouldn't help.

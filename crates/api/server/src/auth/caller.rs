@@ -190,7 +190,7 @@ impl Caller {
     /// Fails unless the caller has `role` in the collection. The error is the same whether or not
     /// the collection exists, so a key can't discover the names of others' collections.
     pub fn may(&self, role: AccessRole, collection: &str, cluster_state: &ClusterState) -> Result<Self> {
-        let found = cluster_state.collection(collection);
+        let found = cluster_state.any_collection(collection);
         self.for_collection(collection)?.narrowed(|grant| match &found {
             _ if grant.role < role => {
                 require(false, &format!("this takes a key with the role {role:?}").to_lowercase())

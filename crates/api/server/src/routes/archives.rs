@@ -7,10 +7,15 @@ use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
-use tideline_api::{Ending, EndingKind, MAX_RESTORE_BYTES, Seal, parse};
-use tideline_model::{AccessRole, Error};
+use tideline_api::{Closure, Ending, MAX_RESTORE_BYTES, Seal, parse};
+use tideline_archive::wire::{EndingRequest, RenewRequest, Renewed, StoredSeal};
+use tideline_model::{AccessRole, Digest, Error, Version};
+use tideline_scheduler::Lane;
+use tideline_state::Stage;
 
 use super::Shared;
+use super::seals::{holds_of, seal_of};
+use crate::archiving::site_of;
 use crate::auth::Caller;
 use crate::extract::Path;
 use crate::reply::{HandlerResult, json};
@@ -38,37 +43,85 @@ pub async fn plan_backup(
 #[utoipa::path(get, path = "/v1/backup/dropped", responses((status = 200, body = Vec<String>)))]
 pub async fn dropped_names(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    let is_admin =
-        |name: &&String| caller.for_collection(name).is_ok_and(|it| it.grant().role >= AccessRole::Admin);
-    Ok(json(&Vec::from_iter(cluster_state.dropped_names().filter(is_admin))))
+    Ok(json(&Vec::from_iter(cluster_state.dropped_names().filter(|name| may_back_up(&caller, name)))))
 }
 
-/// Sign that a backup's collection was dropped
+/// Sign that a backup's collection was dropped or closed
 ///
-/// Only for the command of the same release. The answer is `null` unless this cluster has dropped the sealed collection.
+/// Only for the command of the same release. The answer is `null` unless this cluster has dropped the sealed collection,
+/// or no longer has it open.
 #[utoipa::path(post, path = "/v1/collections/{name}/backup/ending", params(("name" = String, Path)),
-    request_body = Seal, responses((status = 200, body = Option<Ending>)))]
+    request_body = Object, responses((status = 200, body = Option<Ending>)))]
 pub async fn sign_ending(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (seal, _share): (Seal, _) = app.other_bodies.read(body, parse).await?;
+    let (EndingRequest { seal, through }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     let sealed_by = seal.check()?;
     if seal.collection != name {
         return Err(Error::invalid(format!("seal: it must be of {name:?}")).into());
     }
     let (key, cluster_state) = app.node.key_in_use().await?;
-    let is_dropped = cluster_state.has_dropped_since_backup(
-        &name,
-        seal.created,
-        (seal.through, seal.chain.parse()?),
-        &sealed_by,
-    );
+    let chain = seal.chain.parse()?;
+    let is_dropped =
+        cluster_state.has_dropped_since_backup(&name, seal.created, (through, chain), &sealed_by);
+    let closed = cluster_state.any_collection(&name).ok().filter(|it| {
+        it.life.stage != Stage::Open
+            && it.life.follows.is_none()
+            && cluster_state.honours(it, &sealed_by)
+            && cluster_state.origin_for(it).created == seal.created
+    });
+    let closure = closed.and_then(|it| {
+        let elsewhere =
+            if it.chain == chain { None } else { Some(it.life.closed_into.as_deref()?.to_owned()) };
+        Some(Closure { site: site_of(&cluster_state), elsewhere, holds: holds_of(it) })
+    });
     let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-    Ok(json(&is_dropped.then(|| Ending::signed(EndingKind::Dropped, &seal, now, &key))))
+    Ok(json(&(is_dropped || closure.is_some()).then(|| Ending::signed(closure, &seal, now, &key))))
+}
+
+/// Renew seals
+///
+/// Only for the command of the same release. It signs those seals anew whose collections have not changed, and that the key
+/// may back up.
+#[utoipa::path(post, path = "/v1/backup/renew", request_body = Object, responses((status = 200, body = Object)))]
+pub async fn renew_seals(
+    State(app): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> HandlerResult {
+    let (RenewRequest { seals }, _share) = app.other_bodies.read(body, parse).await?;
+    caller.confirm(&app).await?;
+    if seals.len() > RenewRequest::MAX_SEALS {
+        return Err(Error::invalid(format!("seals: name at most {}", RenewRequest::MAX_SEALS)).into());
+    }
+    let (key, cluster_state) = app.node.key_in_use().await?;
+    let site = site_of(&cluster_state);
+    let renew = move |StoredSeal { collection: name, gist, through, files }| {
+        let collection = cluster_state.collection(&name).ok().filter(|it| {
+            may_back_up(&caller, &name)
+                && it.require_writable().is_ok()
+                && cluster_state.undone_purge(it).is_none()
+        })?;
+        let seal = Seal {
+            files: Some(files.parse::<Digest>().ok()?.to_string()),
+            ..seal_of(&cluster_state, collection)
+        };
+        let is_same = cluster_state.version() >= Version::V7
+            && through <= seal.through
+            && seal.gist().to_string() == gist;
+        is_same.then(|| (name, seal.signed(&key).into()))
+    };
+    let renewals =
+        app.node.env.compute_in(Lane::Long, move || seals.into_iter().filter_map(renew).collect()).await;
+    Ok(json(&Renewed { site, renewals }))
+}
+
+fn may_back_up(caller: &Caller, name: &str) -> bool {
+    caller.for_collection(name).is_ok_and(|it| it.grant().role >= AccessRole::Admin)
 }
 
 /// Read blocks for a backup

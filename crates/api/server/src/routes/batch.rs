@@ -109,7 +109,7 @@ pub async fn search_all(
         let _copies = copies;
         let each = forms.into_iter().zip(answers);
         let each = each.map(|(form, answer)| form.write(answer, &name, &caller, asked_at, (&node, &key)));
-        BatchResponse::write(snapshot, each, bytes)
+        super::receipts::marked_if_following(&node, &name, BatchResponse::write(snapshot, each, bytes))
     };
     Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
 }

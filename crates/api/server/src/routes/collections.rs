@@ -6,11 +6,11 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    AddAttributes, CollectionBody, CollectionList, CollectionSettings, Done, RaiseReplicas, Secret, TextRole,
-    parse,
+    AddAttributes, CollectionBody, CollectionList, CollectionSettings, CollectionState, Done, RaiseReplicas,
+    Secret, TextRole, parse,
 };
-use tideline_model::{Dated, Error, ErrorCode, Result, Schema, Sent};
-use tideline_state::{ClusterState, Collection, CollectionSpec};
+use tideline_model::{AccessRole, Dated, Error, ErrorCode, Result, Schema, Sent};
+use tideline_state::{ClusterState, Collection, CollectionSpec, Stage};
 
 use super::Shared;
 use crate::App;
@@ -75,7 +75,7 @@ async fn create_with_any_rule(app: &App, spec: CollectionSpec, sent: Sent) -> Re
     let with_rule =
         |token_rule| CollectionSpec { schema: Schema { token_rule, ..spec.schema.clone() }, ..spec.clone() };
     let existing = |cluster_state: &ClusterState| {
-        let found = cluster_state.collection(&spec.name).ok()?;
+        let found = cluster_state.any_collection(&spec.name).ok()?;
         found.satisfies(&with_rule(found.schema.token_rule)).then(|| found.clone())
     };
     spec.schema.check()?;
@@ -137,7 +137,7 @@ pub async fn describe(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> HandlerResult {
-    Ok(json(&described_to(&caller, &app, &*app.node.collection(&name).await?)))
+    Ok(json(&described_to(&caller, &app, &*app.node.any_collection(&name).await?)))
 }
 
 /// Drop a collection with all its snapshots
@@ -175,7 +175,10 @@ pub fn check_name(name: &str) -> Result<()> {
 /// because a hold's label may name a matter that the key must not know of. Nor does it learn when others purge.
 /// It is told only whether there has ever been a purge, which an import needs to keep purged mail out.
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
-    let body = described(app, collection);
+    let mut body = described(app, collection);
+    if !caller.for_collection(&collection.name).is_ok_and(|it| it.grant().role >= AccessRole::Admin) {
+        (body.archive, body.follows) = (None, None);
+    }
     let sees_all = caller.for_collection(&collection.name).is_ok_and(|it| !it.grant().is_confined());
     if sees_all {
         return body;
@@ -218,6 +221,15 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
             .collect(),
         last_purge: collection.last_purge(),
         erasing,
+        state: match collection.life.stage {
+            Stage::Open if collection.life.follows.is_some() => CollectionState::Following,
+            Stage::Open => CollectionState::Open,
+            Stage::Closing => CollectionState::Closing,
+            Stage::Closed => CollectionState::Closed,
+            Stage::Opening => CollectionState::Opening,
+        },
+        archive: collection.life.closed_into.as_deref().map(str::to_owned),
+        follows: collection.life.follows.as_deref().map(str::to_owned),
         restoring: collection.is_restoring,
         splitting: collection.splitting_into().is_some(),
         split: super::cluster::split_progress(&cluster_state, collection),

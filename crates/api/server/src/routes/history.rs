@@ -1,64 +1,50 @@
 //! The routes from which backups and restores are made: sealing a collection, reading its history
 //! and writing that history back.
 
-use std::sync::Arc;
-use std::time::SystemTime;
-
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use tideline_api::{
-    ArchivedWrite, BeginRestore, CollectionBody, CollectionSettings, Done, HistoryBody, KeyEndBody,
-    MAX_RESTORE_BYTES, RestoreRequest, Seal, SealFiles, parse,
+    ArchivedWrite, BeginRestore, CollectionBody, Done, HistoryBody, MAX_RESTORE_BYTES, RestoreRequest, Seal,
+    SealFiles, parse,
 };
 use tideline_model::{Dated, Digest, Error, ErrorCode, HistoryPage, Result, Sent, Snapshot};
 use tideline_scheduler::Demand;
-use tideline_state::{CollectionSpec, KeyEnd, KeyEnds, Origin};
 use utoipa::IntoParams;
 
 use super::Shared;
-use super::collections::{check_name, described};
+use super::collections::described;
+use super::seals::{Unsealed, seal_of, unseal};
 use crate::auth::Caller;
 use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json};
 use crate::responses::document_bytes;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SealParameters {
+    /// Also seals a collection that is `closing`. Only the backup that closes it may ask for that.
+    closing: Option<bool>,
+}
+
 /// Seal a collection
 ///
 /// Returns a signed statement of the collection's current settings and hash chain. Every backup
 /// begins with one.
-#[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path)),
+#[utoipa::path(get, path = "/v1/collections/{name}/seal", params(("name" = String, Path), SealParameters),
     responses((status = 200, body = Seal)))]
-pub async fn seal(State(app): Shared, Path(name): Path<String>) -> HandlerResult {
+pub async fn seal(
+    State(app): Shared,
+    Path(name): Path<String>,
+    QueryString(SealParameters { closing }): QueryString<SealParameters>,
+) -> HandlerResult {
     let (key, cluster_state) = app.node.key_in_use().await?;
     let collection = cluster_state.collection(&name)?;
-    collection.require_whole()?;
-    let Origin { created, last_write, through, chain, signers, holds, hold_scopes, lost, vague_through } =
-        cluster_state.origin_for(collection);
-    let shards = Some(collection.shard_count());
-    let replicas = Some(collection.replicas);
-    let ends = cluster_state.key_ends_for(collection).into_iter();
-    let seal = Seal {
-        version: Some(Seal::VERSION),
-        collection: name,
-        settings: CollectionSettings::new((*collection.schema).clone(), shards, replicas),
-        created,
-        last_write,
-        through,
-        lost,
-        vague_through,
-        chain: chain.to_string(),
-        holds: holds.into_iter().collect(),
-        hold_scopes: hold_scopes.into_iter().map(|(label, scope)| (label, scope.into())).collect(),
-        signers: signers.iter().map(ToString::to_string).collect(),
-        sealed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
-        ends: Some(ends.map(|(key, end)| (key.to_string(), end_body(end))).collect()),
-        ..Seal::default()
-    };
+    if closing == Some(true) { collection.require_history() } else { collection.require_whole() }?;
     app.node.note_seal(collection).await;
-    Ok(json(&seal.with_scope_chains(collection.chains_to_seal().as_deref()).signed(&key)))
+    Ok(json(&seal_of(&cluster_state, collection).signed(&key)))
 }
 
 /// Seal an archive's files
@@ -89,10 +75,6 @@ pub async fn seal_files(
         return Err(Error::new(ErrorCode::Conflict, message).into());
     }
     Ok(json(&Seal { files: Some(files.to_string()), ..seal }.signed(&key)))
-}
-
-fn end_body(KeyEnd { last_write, chain, in_use_through, retired_at }: KeyEnd) -> KeyEndBody {
-    KeyEndBody { last_write, chain: chain.to_string(), in_use_through, retired_at }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -151,20 +133,10 @@ pub async fn begin_restore(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (BeginRestore { seal, shards, replicas }, _share) = app.write_bodies.read(body, parse).await?;
+    let (begin, _share) = app.write_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    check_name(&name)?;
-    if seal.collection != name {
-        return Err(Error::invalid(format!(
-            "seal: it is of {:?}, the name in its receipts",
-            seal.collection
-        ))
-        .into());
-    }
-    seal.check()?;
-    let (origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
-    let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
-    let spec = CollectionSpec { name, schema: seal.settings.into_schema(), shards, replicas };
+    let Unsealed { spec, origin, key_ends, scope_chains } =
+        unseal(&*app.node.log.read_index().await?, &name, begin)?;
     Ok(json(&described(
         &app,
         &*app.node.begin_restore(Dated(spec, sent), origin, key_ends, scope_chains).await?,
@@ -192,62 +164,4 @@ pub async fn restore(
     caller.confirm(&app).await?;
     app.node.replication.restore(&name, writes, chain).await?;
     Ok(json(&Done {}))
-}
-
-fn origin_of(seal: &Seal) -> Result<Origin> {
-    let &Seal { created, last_write, through, .. } = seal;
-    let is_in_order = |&(first, last): &(Snapshot, Snapshot)| {
-        [first, last, through].is_sorted() && !(first..=last).contains(&last_write)
-    };
-    if ![created, last_write, through, max_restored_snapshot()].is_sorted()
-        || !seal.lost.iter().all(is_in_order)
-    {
-        return Err(Error::invalid("seal: its numbers are out of order or too large"));
-    }
-    let signers = seal.signers.iter().map(|key| key.parse()).collect::<Result<_>>()?;
-    let holds = seal.holds.iter().cloned().collect();
-    Ok(Origin {
-        created,
-        last_write,
-        through,
-        chain: seal.chain.parse()?,
-        signers,
-        holds,
-        hold_scopes: seal
-            .holds
-            .iter()
-            .filter_map(|it| Some((it.clone(), seal.hold_scopes.get(it)?.clone().into())))
-            .collect(),
-        lost: seal.lost.clone(),
-        vague_through: seal.version.map_or(Some(through), |_| seal.vague_through.min(Some(through))),
-    })
-}
-
-/// The ends of the seal's keys. An older archive shows only that the key which sealed it was in use.
-fn key_ends_of(seal: &Seal, origin: &Origin) -> Result<KeyEnds> {
-    let Some(sealed) = seal.ends_of_keys() else {
-        let end = KeyEnd { in_use_through: origin.through, ..origin.unknown_end() };
-        return Ok([(seal.signer.parse()?, end)].into());
-    };
-    let mut ends = KeyEnds::new();
-    for key in &origin.signers {
-        let Some(body) = sealed.get(&key.to_string()) else { continue };
-        let &KeyEndBody { last_write, in_use_through, retired_at, .. } = body;
-        if last_write > origin.last_write || in_use_through > origin.through {
-            return Err(Error::invalid("key_ends: a key ends after the archive"));
-        }
-        ends.insert(*key, KeyEnd { last_write, chain: body.chain.parse()?, in_use_through, retired_at });
-    }
-    Ok(ends)
-}
-
-/// The highest snapshot number that an archive may have. A restore raises the whole cluster's
-/// numbers above the archive's, and they must stay below 2^53 to be exact in JSON.
-///
-/// No fixed limit would do, because a cluster that had restored an archive at the limit would pass
-/// it, and its own backups could then never be restored. This one rises by a million a second,
-/// which is faster than any log, and reaches 2^53 in the year 2255.
-fn max_restored_snapshot() -> Snapshot {
-    let microseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
-    Snapshot(microseconds.clamp(1 << 50, 1 << 53) as u64)
 }

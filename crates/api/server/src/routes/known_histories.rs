@@ -30,9 +30,15 @@ pub struct KnownHistories {
 
 pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &ClusterState) -> KnownHistories {
     let (deadline, mut known) = (Instant::now() + PATIENCE, KnownHistories::default());
-    for collection in cluster_state.collections() {
+    for collection in cluster_state.all_collections() {
         let Ok(caller) = &caller.for_collection(&collection.name) else { continue };
         let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
+        if !collection.has_whole_history() && may_read_all(caller) {
+            let (history, mask) = history_by_seals(&cluster_state.seals_of(collection, through));
+            known.histories.push(history);
+            known.masks.insert(collection.id, mask);
+            continue;
+        }
         let early = collection.unrecorded_seals_through().min(through);
         let late = Snapshot(through.min(collection.last_write).0.saturating_sub(LISTED_SNAPSHOTS)).max(early);
         let listed = timeout_at(deadline, chains_for(app, caller, collection, [early, late, through])).await;
@@ -62,17 +68,19 @@ pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &Cluster
         cluster_state.rotated_at() > Some(Snapshot(it.id.0))
             && caller.for_collection(&it.name).is_ok_and(|caller| may_read_all(&caller))
     });
-    known.histories.extend(dropped.map(history_of_dropped));
+    known.histories.extend(dropped.map(|it| history_by_seals(it).0));
     known
 }
 
-fn history_of_dropped(dropped: &DroppedSeals) -> KnownHistory {
+/// What is known of a collection that has no replicas, and the mask of its digests.
+fn history_by_seals(dropped: &DroppedSeals) -> (KnownHistory, ChainMask) {
     let DroppedSeals { name, schema, keys, sealed, last, through, lost, .. } = dropped;
-    let chains = BTreeMap::from_iter(sealed.iter().chain([last]).map(|link| (link.number, link.chain)));
+    let links = sealed.iter().chain([last]).filter(|link| link.number <= *through);
+    let chains = BTreeMap::from_iter(links.map(|link| (link.number, link.chain)));
     let mask = dropped.chain_mask().anchored(chains.clone());
     let history = KnownHistory::new((name, schema, keys.as_deref()), *through, chains, mask);
-    let gap = Some((Snapshot(0), last.number));
-    KnownHistory { gap, lost: lost.clone(), ..history }
+    let gap = Some((Snapshot(0), last.number.min(*through)));
+    (KnownHistory { gap, lost: lost.clone(), ..history }, mask)
 }
 
 /// The numbers of writes tell when each was made, so they are for those who may read all writes.
@@ -82,7 +90,7 @@ fn may_read_all(caller: &Caller) -> bool {
 
 /// The newest snapshot of the collection for which a key that is no longer in use may have signed.
 fn reach_of_retired_keys(cluster_state: &ClusterState, collection: &Collection) -> Option<Snapshot> {
-    let rotated_at = cluster_state.rotated_at().filter(|&at| at > Snapshot(collection.id.0));
+    let rotated_at = cluster_state.rotated_at().filter(|&at| at > collection.made_at());
     let restored_through = collection.origin.as_ref().map(|origin| origin.through);
     rotated_at.max(restored_through).filter(|_| !collection.is_restoring)
 }

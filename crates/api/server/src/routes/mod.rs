@@ -23,9 +23,12 @@ mod rerun;
 mod retention;
 mod revisions;
 mod scopes;
+mod seals;
 mod search;
 mod second_snapshot;
 mod splits;
+mod states;
+mod steps;
 mod versions;
 
 use std::sync::Arc;
@@ -45,6 +48,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::states::StateChanges;
 use crate::App;
 use crate::auth::{authorize, header_parameters, refuse_unrouted};
 use crate::listener::{NAMES_IN_QUERIES, describe_names_in_queries};
@@ -73,6 +77,9 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(collections::raise_replicas))
         .routes(routes!(splits::split))
         .routes(routes!(splits::cancel_split))
+        .routes(routes!(states::close))
+        .routes(routes!(states::open))
+        .routes(routes!(states::promote))
         .routes(routes!(documents::write))
         .routes(routes!(load::load))
         .routes(routes!(documents::patch))
@@ -93,19 +100,9 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(retention::purge))
         .routes(routes!(retention::preview_purge))
         .routes(routes!(retention::place_hold, retention::release_hold))
-        .routes(routes!(history::seal))
-        .routes(routes!(history::seal_files))
-        .routes(routes!(history::read))
         .routes(routes!(scopes::history))
         .routes(routes!(production::sign))
-        .routes(routes!(history::begin_restore, history::restore))
-        .routes(routes!(archives::plan_backup))
-        .routes(routes!(archives::dropped_names))
-        .routes(routes!(archives::sign_ending))
-        .routes(routes!(archives::read_blocks))
-        .routes(routes!(archives::write_run))
-        .routes(routes!(archives::restore_blocks))
-        .routes(routes!(idempotency::read, idempotency::restore))
+        .merge(routes_of_archives())
         .routes(routes!(keys::whoami))
         .routes(routes!(keys::list))
         .routes(routes!(keys::create, keys::revoke))
@@ -125,6 +122,35 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(health::live))
         .routes(routes!(health::ready))
         .routes(routes!(health::metrics))
+}
+
+/// Those from which backups and restores are made.
+fn routes_of_archives() -> OpenApiRouter<Arc<App>> {
+    OpenApiRouter::new()
+        .routes(routes!(history::seal))
+        .routes(routes!(history::seal_files))
+        .routes(routes!(history::read))
+        .routes(routes!(history::begin_restore, history::restore))
+        .routes(routes!(archives::plan_backup))
+        .routes(routes!(archives::dropped_names))
+        .routes(routes!(archives::sign_ending))
+        .routes(routes!(archives::renew_seals))
+        .routes(routes!(archives::read_blocks))
+        .routes(routes!(archives::write_run))
+        .routes(routes!(archives::restore_blocks))
+        .routes(routes!(steps::take_step))
+        .routes(routes!(steps::followers))
+        .routes(routes!(steps::copy_access))
+        .routes(routes!(steps::restore_access))
+        .routes(routes!(idempotency::read, idempotency::restore))
+}
+
+/// What a node needs of its own routes to close or open a collection.
+fn own_router(app: Arc<App>) -> Router {
+    let routes = routes_of_archives().routes(routes!(collections::describe)).routes(routes!(rerun::signers));
+    Router::from(routes.routes(routes!(health::live)).with_state(app.clone()))
+        .route_layer(middleware::from_fn_with_state(app.clone(), authorize))
+        .layer(middleware::from_fn_with_state(app, observe))
 }
 
 /// The routes, the console and the description, behind the middleware that they need.

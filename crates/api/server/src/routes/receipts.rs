@@ -1,10 +1,19 @@
-//! Completes a receipt with what depends on its caller and its scope.
+//! Completes a receipt with what depends on its caller and its scope, and an answer with what depends on its site.
 
 use tideline_api::Receipt;
 use tideline_model::Value;
 use tideline_node::Node;
 
 use crate::auth::Caller;
+
+/// Adds `following` to the JSON of an answer, if its collection follows another site.
+pub(super) fn marked_if_following(node: &Node, collection: &str, mut json: Vec<u8>) -> Vec<u8> {
+    if node.log.cluster_state().any_collection(collection).is_ok_and(|it| it.life.follows.is_some()) {
+        assert_eq!(json.pop(), Some(b'}'), "an answer is an object");
+        json.extend_from_slice(br#","following":true}"#);
+    }
+    json
+}
 
 /// Names the caller. If the answer is of only a part of the collection, this also masks the hash chain, which covers the
 /// other parts too, and adds the root of the scope.
@@ -15,7 +24,8 @@ pub(super) fn issued_to(caller: &Caller, node: &Node, scope: Option<Value>, rece
     if !is_of_a_part {
         return receipt;
     }
-    let Some(collection) = cluster_state.collection(&receipt.collection).ok().filter(|it| !it.is_restoring)
+    let Some(collection) =
+        cluster_state.any_collection(&receipt.collection).ok().filter(|it| !it.is_restoring)
     else {
         return receipt.masked(Default::default(), Default::default(), None);
     };

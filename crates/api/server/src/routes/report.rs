@@ -13,7 +13,7 @@ use tideline_search::Options;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
-use super::receipts::issued_to;
+use super::receipts::{issued_to, marked_if_following};
 use crate::App;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
@@ -115,9 +115,10 @@ pub(super) async fn send(
     let collection = receipt.collection.clone();
     let snapshot = receipt.snapshot;
     let bytes = findings.bytes() + 3 * receipt.request.len();
+    let (node, name) = (app.node.clone(), collection.clone());
     let body = move || {
         let receipt = finish(receipt, &findings);
-        to_json(&findings.into_response(receipt))
+        marked_if_following(&node, &name, to_json(&findings.into_response(receipt)))
     };
     Ok(with_audited_snapshot(collection, snapshot, app.responses.send(bytes, body).await?))
 }

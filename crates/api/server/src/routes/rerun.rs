@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::known_histories::{KnownHistories, known_histories};
+use super::receipts::marked_if_following;
 use super::search::with_window;
 use super::second_snapshot::SecondSnapshot;
 use crate::App;
@@ -152,10 +153,9 @@ async fn rerun_search(app: &App, receipt: Receipt, search: Search, rerun: Rerun)
     let bytes = answer_bytes(&answer, receipt.request.len());
     app.node.env.memory.check_room_for_search(bytes as u64, bytes as u64)?;
     let count = answer.count;
-    let response = app
-        .responses
-        .send(bytes, move || SearchResponse::write(answer, receipt, include, &form, false))
-        .await?;
+    let (node, collection) = (app.node.clone(), name.clone());
+    let json = move || SearchResponse::write(answer, receipt, include, &form, false);
+    let response = app.responses.send(bytes, move || marked_if_following(&node, &collection, json())).await?;
     Ok(with_audited_snapshot(name, snapshot, with_window(window, count, response)))
 }
 
@@ -252,7 +252,7 @@ fn check_chain(
 #[utoipa::path(get, path = "/v1/signers", responses((status = 200, body = SignerList)))]
 pub async fn signers(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    let collections = || cluster_state.collections().filter(|it| caller.names(&it.name));
+    let collections = || cluster_state.all_collections().filter(|it| caller.names(&it.name));
     let KnownHistories { histories, masks, memory } = known_histories(&app, &caller, &cluster_state).await;
     let mut all = inherited_signers(collections(), &masks);
     let restored: Vec<_> = collections().filter(|it| it.origin.is_some()).collect();

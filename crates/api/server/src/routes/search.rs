@@ -17,7 +17,7 @@ use tideline_signature::SecretKey;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
-use super::receipts::issued_to;
+use super::receipts::{issued_to, marked_if_following};
 use super::second_snapshot::SecondSnapshot;
 use crate::auth::{Caller, KeyWait};
 use crate::extract::Path;
@@ -83,7 +83,9 @@ impl ReplyForm {
         let receipt =
             Receipt { hidden: self.hidden, ..Receipt::new(collection, &request, &answer, asked_at) };
         let receipt = issued_to(caller, node, request.scope.map(Into::into), receipt);
-        SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile)
+        let json =
+            SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile);
+        marked_if_following(node, collection, json)
     }
 }
 

@@ -78,7 +78,7 @@ fn may_get(request: &ApiCall, code: ErrorCode) -> bool {
         Conflict => matches!(request, Write { body, .. } if body.if_unchanged_since.is_some()),
         // No run is short of memory or uses an embedding model.
         MemoryFull | ModelUnavailable => false,
-        InvalidRequest | Unauthorized | Forbidden | TooLarge | CorruptData => false,
+        InvalidRequest | Unauthorized | Forbidden | TooLarge | CorruptData | Closed | ReadOnly => false,
     }
 }
 
@@ -88,7 +88,7 @@ fn status_of(code: ErrorCode) -> u16 {
         Unauthorized => 401,
         Forbidden => 403,
         NotFound => 404,
-        Conflict => 409,
+        Conflict | Closed | ReadOnly => 409,
         SnapshotPurged => 410,
         TooLarge => 413,
         Overloaded => 429,

@@ -35,6 +35,8 @@ pub enum Command {
     },
     /// Split a collection into more shards while it serves, and show the progress
     Split(crate::cluster::split::Arguments),
+    #[command(flatten)]
+    State(crate::records::states::Command),
     /// List all collections
     List(Output),
     /// Show a collection's settings and its last snapshot
@@ -114,6 +116,7 @@ pub async fn run(command: Command) -> Result<()> {
             output.print(output.connection.failover()?.change(raise).await?)
         }
         Command::Split(arguments) => crate::cluster::split::run(arguments).await,
+        Command::State(command) => crate::records::states::run(command).await,
         Command::List(Output { json, connection }) => {
             let all =
                 connection.failover()?.with_retries(|node| async move { node.collections().await }).await?;
@@ -182,10 +185,19 @@ fn print_rows(collections: &[CollectionBody]) -> std::io::Result<()> {
         let [rule, shards, replicas] =
             [it.token_rule.into(), it.shards, it.replicas].map(|number| number.to_string());
         let attributes = attributes.collect::<Vec<_>>().join(",");
-        [it.name.clone(), vectors, rule, shards, replicas, it.snapshot.to_string(), attributes]
+        [
+            it.name.clone(),
+            vectors,
+            rule,
+            shards,
+            replicas,
+            it.snapshot.to_string(),
+            it.state.to_string(),
+            attributes,
+        ]
     };
     print_table(
-        ["NAME", "VECTORS", "TOKEN RULE", "SHARDS", "REPLICAS", "SNAPSHOT", "ATTRIBUTES"],
+        ["NAME", "VECTORS", "TOKEN RULE", "SHARDS", "REPLICAS", "SNAPSHOT", "STATE", "ATTRIBUTES"],
         collections.iter().map(row),
     )
 }

@@ -2,10 +2,14 @@
 //! legal holds. `docs/guides/reruns.md` and `backups-and-purges.md` explain them.
 
 mod archive;
+mod backup;
 mod backups_made;
 mod progress;
 mod receipt;
+mod restore;
 mod retention;
+mod rounds;
+pub mod states;
 mod verify;
 
 use anyhow::Result;
@@ -19,9 +23,9 @@ pub enum Command {
     /// List or rotate the keys that sign receipts
     Signers(receipt::Signers),
     /// Back collections up to an archive in a folder or on S3. Only what is new is copied
-    Backup(archive::Backup),
+    Backup(backup::Backup),
     /// Restore collections from an archive, on any number of shards
-    Restore(archive::Restore),
+    Restore(restore::Restore),
     /// Read all of an archive, with no cluster, and name each file that is damaged
     CheckArchive(archive::CheckArchive),
     /// Erase documents, with all their versions, from every replica
@@ -35,8 +39,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Rerun(arguments) => receipt::rerun(arguments).await,
         Command::Verify(arguments) => verify::run(arguments).await,
         Command::Signers(arguments) => receipt::signers(arguments).await,
-        Command::Backup(arguments) => archive::backup(arguments).await,
-        Command::Restore(arguments) => archive::restore(arguments).await,
+        Command::Backup(arguments) => backup::run(arguments).await,
+        Command::Restore(arguments) => restore::run(arguments).await,
         Command::CheckArchive(arguments) => archive::check(arguments).await,
         Command::Purge(arguments) => retention::purge(arguments).await,
         Command::Hold(arguments) => retention::hold(arguments).await,

@@ -87,6 +87,15 @@ pub(crate) fn addressee<'a>(
     cluster_state.collection(name.0)
 }
 
+/// The same, for a request that a closed collection takes too.
+pub(crate) fn any_addressee<'a>(
+    cluster_state: &'a ClusterState,
+    name: Dated<&str>,
+) -> Result<&'a Arc<Collection>> {
+    require_undropped(cluster_state, name)?;
+    cluster_state.any_collection(name.0)
+}
+
 /// Refuses an undated request that destroys something, if its collection's name has had an earlier life.
 pub(crate) fn require_first_life(cluster_state: &ClusterState, Dated(name, sent): Dated<&str>) -> Result<()> {
     if sent == Sent::Undated && cluster_state.dropped_at(name).is_some() {

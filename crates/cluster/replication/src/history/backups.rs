@@ -30,7 +30,7 @@ impl Replication {
         is_wanted: ShardFilter<'_>,
     ) -> Result<BackupPage> {
         // The range may end among the snapshots that a restore has left out. They simply have no writes.
-        collection.require_whole()?;
+        collection.require_history()?;
         if through > cluster_state.origin_for(collection).through {
             return Err(Error::invalid(format!("snapshot {through} doesn't exist yet")));
         }

@@ -49,7 +49,8 @@ impl Replication {
     ) -> Result<Option<LinkedWrite>> {
         let collection = self.log.cluster_state().collection_by_id(id)?.clone();
         // A restore takes the chains from its archive.
-        let Some(chains) = collection.scope_chains.clone().filter(|_| !collection.is_restoring) else {
+        let Some(chains) = collection.scope_chains.clone().filter(|_| collection.awaited_end().is_none())
+        else {
             return Ok(None);
         };
         if split.parts.is_empty() {

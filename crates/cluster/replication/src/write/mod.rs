@@ -161,7 +161,7 @@ impl Replication {
             false => (self.log.read_index().await?, Group::none()),
         };
         let collection = cluster_state.collection(collection)?.clone();
-        collection.require_whole()?;
+        collection.require_writable()?;
         let id = collection.id;
         let inherited_keys =
             key.map_or_else(Vec::new, |key| cluster_state.inherited_keys(&collection, key.name));

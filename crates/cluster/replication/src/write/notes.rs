@@ -229,7 +229,7 @@ fn leased(note: &Note, shard: ShardRef) -> (Part, Lease) {
 /// For each shard whose queue has the write, how many writes that has up to and including it. A restored write is
 /// in a batch that has the number of a later one, so the newest batch stands for it.
 fn places_in_queues(collection: &Collection, number: Snapshot) -> BTreeMap<ShardId, usize> {
-    let through = collection.origin.as_ref().map_or(number, |origin| origin.last_write.max(number));
+    let through = collection.restored_through().map_or(number, |last| last.max(number));
     let touched =
         collection.all_shards().filter(|(_, it)| it.role.takes_notes() && it.last_write() >= number);
     let places = touched.filter_map(|(shard_ref, shard)| {

@@ -119,7 +119,7 @@ impl Replication {
     ) -> Result<()> {
         let Some((commit, summary)) = news else { return self.note_restored(id).await };
         let (collection, head) = (self.await_turn(id, summary.after.number).await?, summary.head);
-        if collection.last_write < head.number {
+        if collection.reached().number < head.number {
             let command = self.command_for(&collection, summary).await?;
             if let Err(refusal) = self.log.commit(command(commit)).await? {
                 return Err(Error { code: ErrorCode::ShardUnavailable, ..refusal.into() });
@@ -131,9 +131,9 @@ impl Replication {
     /// Waits until the collection has the write `after`, for as long as other batches are being committed.
     async fn await_turn(&self, id: CollectionId, after: Snapshot) -> Result<Arc<Collection>> {
         let mut collection = self.log.read_index().await?.collection_by_id(id)?.clone();
-        while collection.last_write < after {
+        while collection.reached().number < after {
             let has_moved = |state: &Arc<ClusterState>| {
-                !state.collection_by_id(id).is_ok_and(|it| it.last_write <= collection.last_write)
+                !state.collection_by_id(id).is_ok_and(|it| it.reached() <= collection.reached())
             };
             if timeout(TURN_PATIENCE, self.log.changes().wait_for(has_moved)).await.is_err() {
                 return Err(Error::new(
@@ -156,12 +156,11 @@ impl Replication {
     ) -> Result<Option<(Split, BatchSummary, IdempotencyHash, Charge)>> {
         let not_restored =
             || Error::new(ErrorCode::Conflict, format!("{} is not being restored", collection.name));
-        let origin = collection.origin.as_ref().ok_or_else(not_restored)?;
-        let last_write = origin.last_write;
+        let last_write = collection.restored_through().ok_or_else(not_restored)?;
         if writes.iter().any(|(number, _)| *number > last_write) {
             return Err(Error::invalid(format!("writes: the archive ends with write {last_write}")));
         }
-        let current = ChainLink { number: collection.last_write, chain: collection.chain };
+        let current = collection.reached();
         let after = if after.number > current.number { after } else { current };
         writes.retain(|(number, _)| *number > after.number);
         if writes.is_empty() {
@@ -169,9 +168,10 @@ impl Replication {
         }
         let memory =
             self.reserve_to_split(writes.iter().map(|(_, write)| memory_to_split(collection, write)).sum())?;
-        let (salt, is_last, restored) = (self.salt(), chain == origin.chain, collection.clone());
+        let is_last = collection.awaited_end().is_some_and(|end| end.chain == chain);
+        let (salt, restored) = (self.salt(), collection.clone());
         let divide = move || {
-            let erasures = is_last.then(|| Erasures::of(&writes, restored.shard_count()));
+            let erasures = is_last.then(|| Erasures::of(&writes, &restored));
             let last_purge = writes.iter().rfind(|(_, write)| write.purges()).map(|(number, _)| *number);
             let (split, head, shares) = ArchivedWrites::new(&restored, after, writes)?.split(&restored, salt);
             Ok::<_, Error>((split, BatchSummary { after, head, shares, erasures, last_purge }))
@@ -191,7 +191,7 @@ impl Replication {
         summary: BatchSummary,
     ) -> Result<impl Fn(Commit) -> Command + use<>> {
         let BatchSummary { after, head, shares, erasures, last_purge } = summary;
-        if after.chain != collection.chain {
+        if after.chain != collection.reached().chain {
             return Err(discontinuity());
         }
         if let Some(erasures) = erasures {
@@ -237,7 +237,7 @@ impl Replication {
 }
 
 impl Erasures {
-    fn of(writes: &[(Snapshot, Write)], shards: u32) -> Self {
+    fn of(writes: &[(Snapshot, Write)], collection: &Collection) -> Self {
         let mut erasures = Self::default();
         for change in writes.iter().flat_map(|(_, write)| &write.changes) {
             match change {
@@ -246,7 +246,7 @@ impl Erasures {
                 }
                 Change::Purge(id) => {
                     erasures.unexplained.remove(id);
-                    erasures.purged.entry(id.shard(shards)).or_default().insert(id.clone());
+                    erasures.purged.entry(collection.shard_of(id)).or_default().insert(id.clone());
                 }
                 Change::Upsert(_) | Change::Patch(_) | Change::Delete(_) => {}
             }

@@ -13,7 +13,7 @@ use crate::{
 impl Collection {
     /// Whether a split into so many shards would have to begin, or why it would be refused.
     pub fn would_split_into(&self, shards: u32) -> Result<bool, Error> {
-        self.require_whole()?;
+        self.require_writable()?;
         let (name, count) = (&self.name, self.shard_count());
         let conflict = |message| Err(Error::new(ErrorCode::Conflict, message));
         match self.splitting_into() {

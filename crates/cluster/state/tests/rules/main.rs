@@ -1,5 +1,6 @@
 //! Each rule of the cluster state, told as a short story.
 
+mod closing;
 mod edges;
 mod patches;
 mod recent_ids;

@@ -1,0 +1,132 @@
+//! Closes a collection into an archive, and opens it from there. Each step can be repeated, so either is finished by
+//! running it again.
+//!
+//! The archive becomes the only copy. So the cluster is told to delete the replicas only once the collection takes no more
+//! writes, every document has been read back, and an ending keeps other clusters from replacing the backup.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tideline_api::{CollectionState, Ending};
+use tideline_client::{CollectionBody, Failover};
+use tokio::time::{Instant, sleep};
+
+use crate::backup::{BackupOptions, backup};
+use crate::check::Damaged;
+use crate::ending::sign_ending;
+use crate::plan::{Progress, describe, site_of, take_step};
+use crate::reader::Reader;
+use crate::restore::fill;
+use crate::store::{Archive, Overtaken};
+use crate::wire::Step;
+
+/// A node that is up has deleted its replicas long before.
+const DELETED_WITHIN: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// A collection that has been closed, with the backup that holds it.
+pub struct Closed {
+    /// Its `erasing` names the nodes that have yet to delete their replicas.
+    pub collection: CollectionBody,
+    pub reader: Reader,
+}
+
+/// The archive must be from [`Archive::create_lasting`], with the secret key if it is encrypted.
+pub async fn close(
+    nodes: &Failover,
+    name: &str,
+    archive: &Archive,
+    options: BackupOptions,
+) -> Result<Closed> {
+    let found = describe(nodes, name).await?;
+    let options = BackupOptions { is_for_closing: true, ..options };
+    if found.state == CollectionState::Open {
+        // The collection serves during most of the copying, and goes on serving if the archive is unfit.
+        backup(nodes, name, archive, options.clone()).await?;
+        archive.reader(name).await?.require_identity().await?;
+    }
+    if take_step(nodes, name, &Step::BeginClosing).await?.state != CollectionState::Closing {
+        return wait_for_deletion(nodes, leave_to_archive(nodes, name, archive, &options.progress).await?)
+            .await;
+    }
+    let attempt = async |mends| {
+        backup(nodes, name, archive, BackupOptions { mends, ..options.clone() }).await?;
+        leave_to_archive(nodes, name, archive, &options.progress).await
+    };
+    let closed = match attempt(false).await {
+        Err(error) if error.is::<Damaged>() => attempt(true).await,
+        closed => closed,
+    };
+    let unfinished =
+        || format!("the closing of {name} has not ended: repeat it, or open {name} to give it up");
+    wait_for_deletion(nodes, closed.with_context(unfinished)?).await
+}
+
+/// Reads the backup back, and has the cluster delete the replicas. Its claim keeps other backups out meanwhile.
+async fn leave_to_archive(
+    nodes: &Failover,
+    name: &str,
+    archive: &Archive,
+    progress: &Progress,
+) -> Result<Closed> {
+    let claim = archive.claim(name).await?;
+    let lack = || format!("{} has no backup of {name}", archive.location);
+    let reader = Reader::decode(archive, name, claim.manifest.as_ref().with_context(lack)?)?;
+    let ending = sign_ending(nodes, &reader).await?;
+    let is_all_here = |it: &Ending| it.closure.as_ref().is_some_and(|closure| closure.elsewhere.is_none());
+    let ending = ending.filter(is_all_here).with_context(|| {
+        format!("{name} has been opened meanwhile, or {} doesn't have exactly its writes", archive.location)
+    })?;
+    reader.read_back(progress).await?;
+    if !reader.is_kept_from(&site_of(nodes).await?).await? {
+        reader.put_ending(&ending).await?;
+    }
+    ensure!(!archive.has_other_manifest(name, &claim).await?, Overtaken);
+    let close = Step::Close { seal: reader.seal().clone().into(), archive: archive.address()?, ending: None };
+    Ok(Closed { collection: take_step(nodes, name, &close).await?, reader })
+}
+
+async fn wait_for_deletion(nodes: &Failover, mut closed: Closed) -> Result<Closed> {
+    let end = Instant::now() + DELETED_WITHIN;
+    while !closed.collection.erasing.is_empty() && Instant::now() < end {
+        sleep(LOOK_EVERY).await;
+        closed.collection = describe(nodes, &closed.collection.name).await?;
+    }
+    Ok(closed)
+}
+
+/// Fills a closed collection from an archive that has exactly its writes. For one that is still closing, this gives that up,
+/// and doesn't call `archive`. That is told where the collection was closed into.
+pub async fn open(
+    nodes: &Failover,
+    name: &str,
+    archive: impl FnOnce(&str) -> Result<Archive>,
+    progress: Progress,
+) -> Result<CollectionBody> {
+    let Some(closed_into) = describe(nodes, name).await?.archive else {
+        return take_step(nodes, name, &Step::Open { seal: None }).await;
+    };
+    let mut reader = archive(&closed_into)?.reader(name).await?;
+    loop {
+        match open_from(nodes, &reader, &progress).await {
+            Err(error) => reader = reader.successor(error).await?,
+            opened => return opened,
+        }
+    }
+}
+
+async fn open_from(nodes: &Failover, reader: &Reader, progress: &Progress) -> Result<CollectionBody> {
+    let name = &reader.seal().collection;
+    reader.require_identity().await?;
+    reader.require_files().await?;
+    let begun = take_step(nodes, name, &Step::Open { seal: Some(reader.seal().clone().into()) }).await?;
+    if begun.state == CollectionState::Opening {
+        let filled = fill(nodes, reader, None, progress.clone()).await;
+        filled.with_context(|| {
+            format!("the opening of {name} has not ended: repeat it, or close {name} again")
+        })?;
+    }
+    let opened = describe(nodes, name).await?;
+    ensure!(opened.state == CollectionState::Open, "{name} is {} again", opened.state);
+    Ok(opened)
+}

@@ -1,0 +1,49 @@
+//! Repeats a command's work on a timer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use tideline_cli::stop_signal;
+use tokio::time::{MissedTickBehavior, interval};
+
+/// What a round has to tell.
+#[derive(Default)]
+pub struct Round {
+    /// Each is printed when it first occurs, and not again while it lasts.
+    pub troubles: BTreeSet<String>,
+    pub is_last: bool,
+}
+
+pub fn parse_interval(text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text)?;
+    anyhow::ensure!(!time.is_zero(), "it must be above zero");
+    Ok(time)
+}
+
+/// Begins a round every so often, until one is the last or a signal comes. An error is one more trouble, since a node or
+/// the archive may be back by the next round.
+pub async fn repeat_every(time: Duration, mut round: impl AsyncFnMut() -> Result<Round>) -> Result<()> {
+    let (stop, mut timer, mut told) = (stop_signal()?, interval(time), BTreeSet::new());
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let rounds = async {
+        loop {
+            timer.tick().await;
+            let failed = |error| Round { troubles: [format!("{error:#}")].into(), is_last: false };
+            let Round { troubles, is_last } = round().await.unwrap_or_else(failed);
+            troubles.difference(&told).for_each(|trouble| eprintln!("{trouble}"));
+            if troubles.is_empty() && !told.is_empty() {
+                eprintln!("all is well again");
+            }
+            told = troubles;
+            if is_last {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        () = rounds => {}
+        () = stop => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,200 @@
+//! `tideline collection close`, `open` and `promote`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use tideline_api::CollectionState;
+use tideline_archive::{
+    Archive, COLLECTIONS_AT_ONCE, Closed, Identities, Recipients, RestoreOptions, SecondSite,
+};
+use tideline_client::{CollectionBody, Failover};
+
+use super::backup::{backup_options, note_signature};
+use super::progress;
+use super::restore::TrustArguments;
+use crate::connection::ConnectionArguments;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Move a collection into an archive, so that it takes no memory or disk on any node
+    Close(Close),
+    /// Bring a closed collection back from its archive, or give up a closing
+    Open(Open),
+    /// Let a second site's collections take writes. What the first site has had since its last backup is lost
+    Promote(Promote),
+}
+
+#[derive(clap::Args)]
+pub struct Close {
+    name: String,
+    /// The archive, which becomes the only copy: a folder, or s3://bucket/prefix
+    #[arg(long)]
+    archive: String,
+    /// Encrypt for this public key from age-keygen [default: as the archive is]
+    #[arg(long = "recipient", value_name = "KEY")]
+    recipients: Vec<String>,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(clap::Args)]
+pub struct Open {
+    name: String,
+    /// The archive [default: the one that it was closed into]
+    #[arg(long)]
+    archive: Option<String>,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(clap::Args)]
+pub struct Promote {
+    #[arg(required_unless_present = "all")]
+    names: Vec<String>,
+    /// Promote every follower, and keep the first site from adding anything to their archives
+    #[arg(long, conflicts_with = "names")]
+    all: bool,
+    // Gains: a promotion needs no archive; there is nothing to measure. Off because the first site could then go on
+    // backing up, and this one never could. Give it for a drill, or if the archive is lost. See journal/a-second-site.md.
+    /// Leave the archive alone, as for a drill. The first site can then still add to it, and this one can't
+    #[arg(long)]
+    without_archive: bool,
+    #[command(flatten)]
+    trust: TrustArguments,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(clap::Args)]
+struct Access {
+    /// The file with the secret key, for an archive that is encrypted
+    #[arg(long = "identity", env = "TIDELINE_IDENTITY", value_name = "FILE")]
+    identities: Vec<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl Access {
+    fn open(&self) -> Result<(Failover, Identities)> {
+        Ok((self.connection.patient_failover()?, Identities::read(&self.identities)?))
+    }
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Close(arguments) => close(arguments).await,
+        Command::Open(Open { name, archive, access }) => {
+            let (nodes, identities) = access.open()?;
+            let archive = |recorded: &str| {
+                Ok(Archive::open(archive.as_deref().unwrap_or(recorded))?.with_identities(identities))
+            };
+            let opened = tideline_archive::open(&nodes, &name, archive, progress::shown_as(&name)).await?;
+            println!("{name} is open, with every write up to {}", opened.snapshot);
+            Ok(())
+        }
+        Command::Promote(arguments) => promote(arguments).await,
+    }
+}
+
+async fn close(Close { name, archive, recipients, access }: Close) -> Result<()> {
+    let ((nodes, identities), recipients) = (access.open()?, Recipients::parse(&recipients)?);
+    let archive = Archive::create_lasting(&archive, &name)?.with_identities(identities);
+    let options =
+        tideline_archive::BackupOptions { progress: progress::shown_as(&name), ..backup_options(recipients) };
+    let Closed { collection, reader } = tideline_archive::close(&nodes, &name, &archive, options).await?;
+    let seal = reader.seal();
+    note_signature(&name, &seal.signature, &seal.sealed_at);
+    println!(
+        "{name} is closed. {} is its only copy: up to write {}, read back whole, {}encrypted, and signed by {}",
+        reader.location(),
+        seal.last_write,
+        if reader.is_encrypted() { "" } else { "not " },
+        seal.signer
+    );
+    if !collection.erasing.is_empty() {
+        eprintln!(
+            "{name}: still to be deleted on {}, which do so when they are back",
+            collection.erasing.join(", ")
+        );
+    }
+    Ok(())
+}
+
+async fn promote(Promote { names, all, without_archive, trust, access }: Promote) -> Result<()> {
+    let (nodes, identities) = access.open()?;
+    let mut by_archive = BTreeMap::<String, Vec<String>>::new();
+    let found = nodes.with_retries(|node| async move { node.collections().await }).await?;
+    for name in &names {
+        ensure!(found.iter().any(|it| it.name == *name), "there is no collection named {name}");
+    }
+    for CollectionBody { name, follows, .. } in found.into_iter().filter(|it| all || names.contains(&it.name))
+    {
+        match follows {
+            Some(archive) => by_archive.entry(archive).or_default().push(name),
+            None if all => {}
+            None => println!("{name}: follows no archive"),
+        }
+    }
+    if all && by_archive.is_empty() {
+        println!("no collection follows an archive");
+    }
+    let mut failed = Vec::new();
+    for (location, mut names) in by_archive {
+        if without_archive {
+            failed.extend(promote_each(&nodes, None, names).await);
+            continue;
+        }
+        let hint = "--without-archive promotes what this site has";
+        let archive = &Archive::open(&location).context(hint)?.with_identities(identities.clone());
+        let options = RestoreOptions { trust: trust.read()?, ..RestoreOptions::default() };
+        let site = SecondSite::new(&nodes, archive, options).await?;
+        if all {
+            site.claim_archive().await.context(hint)?;
+            failed.extend(promote_each(&nodes, Some(&site), std::mem::take(&mut names)).await);
+            names = site.not_yet_followed().await?;
+        }
+        failed.extend(promote_each(&nodes, Some(&site), names).await);
+    }
+    ensure!(failed.is_empty(), "not promoted: {}", failed.join(", "));
+    Ok(())
+}
+
+/// Returns the names of those that have failed.
+async fn promote_each(nodes: &Failover, site: Option<&SecondSite<'_>>, names: Vec<String>) -> Vec<String> {
+    let options = &backup_options(Recipients::default());
+    let promote = |name: String| async move {
+        let outcome = promote_one(nodes, site.map(|site| (site, options)), &name).await;
+        outcome.inspect_err(|error| eprintln!("{name}: {error:#}")).err().map(|_| name)
+    };
+    let outcomes: Vec<_> =
+        stream::iter(names).map(promote).buffer_unordered(COLLECTIONS_AT_ONCE).collect().await;
+    outcomes.into_iter().flatten().collect()
+}
+
+async fn promote_one(
+    nodes: &Failover,
+    site: Option<(&SecondSite<'_>, &tideline_archive::BackupOptions)>,
+    name: &str,
+) -> Result<()> {
+    let mut until = String::new();
+    if let Some((site, options)) = site {
+        let Some(taken) = site.take_over(name, options).await? else {
+            println!("{name}: left out, since its first site no longer has it open, or in this archive");
+            return Ok(());
+        };
+        taken.own_seal.inspect(|seal| note_signature(name, &seal.signature, &seal.sealed_at));
+        until = taken
+            .known_until
+            .map(|time| format!(", which were all that the first site had at {time}"))
+            .unwrap_or_default();
+    }
+    let promoted = tideline_archive::promote(nodes, name).await?;
+    let state = if promoted.state == CollectionState::Open { "takes writes" } else { "stays closed" };
+    println!(
+        "{name}: promoted, and {state}. It has every write up to {}{until}. Any later one is lost",
+        promoted.snapshot
+    );
+    Ok(())
+}

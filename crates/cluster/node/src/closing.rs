@@ -1,0 +1,107 @@
+//! The cluster's steps in closing, opening, following and promoting a collection. Whoever takes them also reads the archive.
+
+use std::sync::Arc;
+
+use tideline_model::{Dated, Digest, Error, ErrorCode, Result, Snapshot, Version};
+use tideline_state::{Backup, ClusterState, Collection, CollectionSpec, Command, LifeStep, Origin, Stage};
+
+use crate::Node;
+use crate::late::{any_addressee, require_undropped};
+
+fn in_time<'a>(
+    cluster_state: &'a ClusterState,
+    name @ Dated(_, sent): Dated<&str>,
+) -> Result<&'a Arc<Collection>> {
+    let found = any_addressee(cluster_state, name)?;
+    let changed_at = Some(found.life.changed_at).filter(|&at| at > Snapshot(0));
+    sent.require_current(changed_at, false, "a change of the collection's state").map(|()| found)
+}
+
+impl Node {
+    /// Like [`Self::collection`], and it may be closed.
+    pub async fn any_collection(&self, name: &str) -> Result<Arc<Collection>> {
+        self.log.read_index().await?.any_collection(name).cloned()
+    }
+
+    /// The collection whose state a request would change. One that is dated before the last such change is refused as late.
+    pub async fn state_to_change(&self, name: Dated<&str>) -> Result<Arc<Collection>> {
+        in_time(&*self.log.read_index().await?, name).cloned()
+    }
+
+    /// Takes a step, or finds that it has been taken, and returns the collection as it is then.
+    pub async fn take_step(&self, name: impl Into<Dated<&str>>, step: LifeStep) -> Result<Arc<Collection>> {
+        let name = name.into();
+        let before = self.state_to_change(name).await?;
+        self.log.require_version(Version::V7, "closing and following").await?;
+        self.commit_planned(|cluster_state| {
+            let found = in_time(cluster_state, name)?;
+            Ok(Command::Life { collection: found.id, seen: cluster_state.position(), step: step.clone() })
+        })
+        .await?;
+        let now = self.log.cluster_state().any_collection(name.0).cloned().unwrap_or(before);
+        if step == LifeStep::Open {
+            // An opening that is resumed may have all its batches already, and the last one unnoted.
+            self.replication.note_restored(now.id).await?;
+        }
+        Ok(now)
+    }
+
+    /// Gives up a closing, or begins to fill a closed collection from an archive that has this hash chain.
+    pub async fn open_collection(
+        &self,
+        name: impl Into<Dated<&str>>,
+        chain: Option<Digest>,
+    ) -> Result<Arc<Collection>> {
+        let name = name.into();
+        let found = self.state_to_change(name).await?;
+        found.require_own()?;
+        if let Stage::Closed | Stage::Opening = found.life.stage {
+            let lack = || Error::new(ErrorCode::Closed, format!("{} has been closed meanwhile", found.name));
+            found.require_archived_chain(chain.ok_or_else(lack)?)?;
+        }
+        self.take_step(name, LifeStep::Open).await
+    }
+
+    /// Creates a follower of the archive, or has it go on to this backup.
+    pub async fn follow(
+        &self,
+        spec: impl Into<Dated<CollectionSpec>>,
+        archive: Arc<str>,
+        backup: Backup,
+    ) -> Result<Arc<Collection>> {
+        let Dated(spec, sent) = spec.into();
+        spec.schema.check()?;
+        self.log.require_version(Version::V7, "a second site").await?;
+        let cluster_state = self.log.read_index().await?;
+        require_undropped(&cluster_state, Dated(&spec.name, sent))?;
+        let existing = cluster_state.any_collection(&spec.name).ok();
+        existing.map_or(Ok(()), |it| it.require_following_to(&backup.origin))?;
+        self.skip_apart_from(&backup.origin).await?;
+        let (name, seen) = (spec.name.clone(), cluster_state.position());
+        let follow = |spec| Command::Follow { spec, seen, archive: archive.clone(), backup: backup.clone() };
+        match existing {
+            Some(_) => {
+                _ = self.commit(follow(CollectionSpec { shards: None, replicas: None, ..spec })).await?
+            }
+            None => _ = self.commit_creation(spec, follow).await?,
+        }
+        let follower = self.log.cluster_state().collection(&name)?.clone();
+        self.replication.note_restored(follower.id).await?;
+        Ok(follower)
+    }
+
+    /// Lets followers answer at later snapshots, up to which their first site has had no write after these hash chains.
+    pub async fn follow_further(&self, news: &[(String, Digest, Snapshot)]) -> Result<()> {
+        let cluster_state = self.log.read_index().await?;
+        let found = news.iter().filter_map(|(name, chain, through)| {
+            let follower = cluster_state.collection(name).ok().filter(|it| it.life.follows.is_some())?;
+            Some((follower, *chain, *through))
+        });
+        let found = Vec::from_iter(found);
+        let Some(&(newest, _, through)) = found.iter().max_by_key(|it| it.2) else { return Ok(()) };
+        let origin = newest.origin.as_deref().expect("a follower has an origin");
+        self.skip_apart_from(&Origin { through, ..origin.clone() }).await?;
+        let news = found.into_iter().map(|(follower, chain, through)| (follower.id, chain, through));
+        self.commit(Command::FollowFurther(news.collect())).await.map(drop)
+    }
+}

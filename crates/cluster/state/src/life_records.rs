@@ -1,0 +1,83 @@
+//! What the log and the cluster state record about closed and following collections. The modules `closing` and `following`
+//! explain them, and have their rules. All of it needs cluster version 7.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::scope_chain::ScopeChains;
+use tideline_model::{CollectionId, Digest, Snapshot, Value};
+
+use crate::{ChainLink, KeyEnds, Origin};
+
+/// Whether a collection's documents are on the nodes, or only in an archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Open,
+    /// It takes no more writes, so that a backup can hold them all.
+    Closing,
+    Closed,
+    /// It has new replicas, which are being filled from an archive.
+    Opening,
+}
+
+/// What closing and following have added to a collection's state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Life {
+    pub stage: Stage,
+    /// The position that last changed the stage.
+    pub changed_at: Snapshot,
+    /// Where its documents are, while it is closed or opening.
+    pub closed_into: Option<Arc<str>>,
+    /// The archive that it follows, as a second site's copy.
+    pub follows: Option<Arc<str>>,
+    /// The [`Backup::gist`] of the last backup that it has taken.
+    pub followed: Option<Digest>,
+    /// The id that it had before it was first opened again.
+    pub(crate) first_id: Option<CollectionId>,
+    /// Its last write when it was last closed.
+    pub(crate) closed_after: Snapshot,
+    /// How far an archive's writes have arrived, while it is opening or is taking a newer backup.
+    pub(crate) reached: Option<ChainLink>,
+    /// That newer backup.
+    pub(crate) next: Option<Arc<Backup>>,
+}
+
+impl Life {
+    pub(crate) fn is_plain(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// All that a follower takes from a backup, besides the schema and the writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Backup {
+    /// A digest of all that its seal says, but for how recent that is.
+    pub gist: Digest,
+    pub origin: Arc<Origin>,
+    pub key_ends: Arc<KeyEnds>,
+    pub scope_chains: Option<Arc<ScopeChains>>,
+}
+
+/// Legal holds by their labels, each with its scope if it has one.
+pub type Holds = BTreeMap<String, Option<Value>>;
+
+/// One step in a collection's life.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LifeStep {
+    BeginClosing,
+    /// Deletes the replicas. The sender has read all writes up to this hash chain back from the archive.
+    Close {
+        archive: Arc<str>,
+        chain: Digest,
+        /// For a collection that another cluster has closed, the holds that it has there.
+        holds: Option<Holds>,
+    },
+    /// Gives up a closing, or begins to open a closed collection.
+    Open,
+    /// Ends the following.
+    Promote,
+    /// Drops a follower, whatever its holds, because its first site has.
+    DropFollower,
+}

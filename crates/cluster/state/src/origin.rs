@@ -1,0 +1,47 @@
+//! What the cluster state records of the archive that a collection comes from.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{Digest, Snapshot, Value};
+use tideline_signature::PublicKey;
+
+/// What an archive says about its collection, besides the schema and the writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// The position that first created the collection, on whichever cluster that was.
+    pub created: Snapshot,
+    pub last_write: Snapshot,
+    /// The newest snapshot that existed when the archive was made. Later writes must be numbered above it.
+    pub through: Snapshot,
+    pub chain: Digest,
+    /// The keys whose receipts the restored collection accepts, besides those of its new cluster.
+    pub signers: BTreeSet<PublicKey>,
+    pub holds: BTreeSet<String>,
+    /// The scopes of some of those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hold_scopes: BTreeMap<String, Value>,
+    /// The snapshots up to `through` that the archived collection had lost already.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<SnapshotRange>,
+    /// [`crate::Collection::vague_through`] of the archived collection, from version 7 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vague_through: Option<Snapshot>,
+}
+
+pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;
+
+/// How far a signing key may have signed for a collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyEnd {
+    /// The collection's last write in the key's own cluster, and the hash chain after it.
+    pub last_write: Snapshot,
+    pub chain: Digest,
+    /// The key is known not to have been retired before this snapshot. It is 0 if nothing is known.
+    pub in_use_through: Snapshot,
+    /// The key is known to have been retired by this snapshot.
+    pub retired_at: Option<Snapshot>,
+}
+
+/// The first and the last of some consecutive snapshots.
+pub type SnapshotRange = (Snapshot, Snapshot);

@@ -1,0 +1,35 @@
+# A second site is a restore that never ends
+
+A follower takes each newer backup by the batches of a restore, and answers as of the last whole one. A promotion seals the archive anew from the second site, which the first can't continue.
+Keys and grants travel in one signed file, if they are asked for.
+
+## The problem
+
+A restored collection couldn't take later backups. It had to be dropped and restored whole, which a hold forbade, and no keys came along.
+
+## What a follower answers between two batches
+
+Each batch ends with a whole write, so it seemed that any prefix could be served. But a backup has already erased what its last purge names. A prefix before that purge would show a snapshot without
+a document that it had, with status 200. The scopes' hash chains also come only with the seal. So the newest snapshot moves once, with the last batch.
+
+## Keeping the first site out
+
+| option | outcome |
+|---|---|
+| A file that names the site | The first site may have read it just before, and then replaces the manifest. The second could never back up again. |
+| A backup from the follower | The manifest's conditional write decides, and the first site lacks the new seal's key. But a first site that kept backing up held the lock at every try, and new collections weren't covered. |
+| **Both** | The file stops the first site's next backup, and the manifest settles the one under way. |
+
+Nothing stops the first site from taking writes: the sites share only the archive. The numbers can't collide, because a follower's log has skipped to a random position, as after any restore.
+
+## A closed follower that is opened again
+
+Its archive may then have been rewritten by a purge, and no longer leads to the chain at which it closed. It is dropped and followed anew.
+
+## Keys and grants
+
+They are off by default, since filters can name clients and the manifest's folder may be given to others. Once the file exists every backup of all collections rewrites it, or a restore would revive revoked keys.
+
+## Not built
+
+A follower doesn't split, since a batch is cut only for the shards that serve.
