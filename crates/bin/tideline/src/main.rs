@@ -27,11 +27,12 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use tideline_cli::{LogArguments, exit_code, prepare_process, run_in_lab};
+use tideline_runtime::Recycling;
 
 use crate::process::block_on;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Recycling<mimalloc::MiMalloc> = Recycling::NEW;
 
 /// A sharded search engine for vectors and keywords whose every answer is exact.
 #[derive(Parser)]

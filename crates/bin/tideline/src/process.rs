@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tideline_node::Node;
-use tideline_runtime::{Memory, joined};
+use tideline_runtime::{Memory, free_recycled_blocks, joined, stop_recycling};
 use tokio::runtime::Runtime;
 
 /// The blocking pool has more threads than all of a node's bounded kinds of heavy work can use
@@ -30,6 +30,7 @@ pub fn block_on_within(
     task: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     if limit_bytes <= SMALL_LIMIT_BYTES {
+        stop_recycling();
         // Without a delay, the allocator no longer looks for pages that were waiting.
         release_free_pages_now();
         // SAFETY: no other thread may use the allocator meanwhile, and none has been started yet.
@@ -98,6 +99,7 @@ pub async fn keep_charging_recent_ids(node: Arc<Node>) {
 /// Hands the empty pages of this thread's heap to the allocator, so that [`release_free_pages`] finds them.
 #[allow(unsafe_code)]
 fn release_pages_of_this_thread() {
+    free_recycled_blocks();
     // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(false) }
 }
@@ -108,6 +110,7 @@ async fn release_free_pages() {
 
 #[allow(unsafe_code)]
 pub fn release_free_pages_now() {
+    free_recycled_blocks();
     // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
 }

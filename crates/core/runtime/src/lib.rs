@@ -15,6 +15,7 @@ mod pools;
 mod reading;
 mod real_disk;
 mod recent_searches;
+mod recycling;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub use reading::{
 };
 pub use real_disk::RealDisk;
 pub use recent_searches::{RecentSearches, SearchSummary};
+pub use recycling::{Recycling, free_recycled_blocks, stop_recycling};
 pub use tideline_scheduler::give_way;
 
 /// Work on more bytes than this may outlast a short turn of the scheduler, so it goes in the long lane.
