@@ -60,6 +60,9 @@ impl Postings {
     /// The cached set of the documents that hold the term, or `None` if the term is not common.
     pub(crate) fn common_holders(&self, entry: &TermEntry) -> Result<Option<&DocSet>> {
         let Some(kept) = self.common.slot(entry, self.documents()) else { return Ok(None) };
+        if let Some(holders) = kept.get() {
+            return Ok(Some(holders));
+        }
         let list = self.list_of(entry)?;
         Ok(Some(kept.get_or_init(|| {
             let mut builder = DocSetBuilder::new(0..self.documents());
