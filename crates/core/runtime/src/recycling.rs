@@ -251,7 +251,10 @@ mod tests {
     #[test]
     fn each_length_gets_the_least_size_that_holds_it() {
         let sizes = Vec::from_iter((0..SIZES).map(|size| Size(size).layout().size()));
-        assert_eq!((&sizes[6..13], sizes[SIZES - 1]), (&[112, 128, 160, 192, 224, 256, 320][..], LARGEST_BYTES));
+        assert_eq!(
+            (&sizes[6..13], sizes[SIZES - 1]),
+            (&[112, 128, 160, 192, 224, 256, 320][..], LARGEST_BYTES)
+        );
         for bytes in 1..2 * LARGEST_BYTES {
             let least = sizes.iter().position(|&size| size >= bytes).map(Size);
             assert_eq!(Size::of(Layout::from_size_align(bytes, 1).unwrap()), least, "{bytes} bytes");
@@ -284,7 +287,9 @@ mod tests {
                     assert!(has(moved, old.size().min(bytes), mark));
                     (moved, Layout::from_size_align(bytes, old.align()).unwrap())
                 };
-                assert!(block.addr().is_multiple_of(layout.align()) && LIVE.lock()[&block.addr()].size() >= bytes);
+                assert!(
+                    block.addr().is_multiple_of(layout.align()) && LIVE.lock()[&block.addr()].size() >= bytes
+                );
                 block.write_bytes(step as u8, bytes);
                 held.push((block, layout, step as u8));
             }

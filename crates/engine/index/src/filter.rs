@@ -7,7 +7,7 @@ use tideline_model::{Counts, Filter, Like, Result, Value};
 use tideline_postings::{DocSet, DocSetBuilder, Pacer};
 
 use crate::SegmentView;
-use crate::segment::{Column, HashedId, places_within};
+use crate::segment::{Cluster, Column, HashedId, places_within};
 use crate::values::{LOOKUP_HOLDERS, Layer};
 
 /// The least effort of testing one keyword against a pattern, and of looking one value up, in the
@@ -21,6 +21,14 @@ const PLACE_BYTES: usize = 48;
 /// When more than one row in this many passes, it is quicker to fill a bitset over all rows than to
 /// find the set's tight bounds first.
 const DENSE: usize = 16;
+
+impl SegmentView {
+    /// Those of `within` that are in the cluster. `None` unless its attribute is `cluster_by` and a table has its place.
+    /// That attribute can't be patched, so the result holds at every snapshot.
+    pub fn members_of(&self, cluster: &Cluster, within: &DocSet) -> Option<DocSet> {
+        self.segment.known_run_of(cluster).map(|run| within.within(run))
+    }
+}
 
 /// Finds the documents of one segment that pass conditions on attributes.
 pub(crate) struct AttributeFilter<'a> {
@@ -38,8 +46,8 @@ impl AttributeFilter<'_> {
             Filter::In { attribute, values } if attribute == Filter::ID => {
                 Ok(self.with_ids(values, within, pace).await)
             }
-            Filter::In { attribute, values }
-                if let Some(run) = self.in_one_cluster(attribute, values, within) =>
+            _ if let Some(run) =
+                Cluster::named_by(filter).and_then(|it| self.view.members_of(&it, within)) =>
             {
                 Ok(run)
             }
@@ -86,13 +94,6 @@ impl AttributeFilter<'_> {
             all = all.or(&marked(places.map(|it| part_in(column.holders(it..it + 1), &bounds)), documents));
         }
         Ok(all)
-    }
-
-    /// A shortcut for a filter on a single value of `cluster_by`, or `None` if it doesn't apply.
-    /// That attribute can't be patched, so the result holds at every snapshot.
-    fn in_one_cluster(&self, attribute: &str, values: &[Value], within: &DocSet) -> Option<DocSet> {
-        let [value] = values else { return None };
-        self.view.segment.clusters.get()?.as_ref()?.holders(attribute, &value.key(), within)
     }
 
     /// The members of `within` that hold one of the values that `choose` picks from the attribute's

@@ -61,7 +61,7 @@ pub use cost::{RewriteCost, memory_to_prepare};
 pub use folder::{FileListing, MANIFEST, SavedLog, SavedLogs, SegmentFile};
 pub use history_files::HistoryFile;
 pub use report::{TermCounter, TermHits};
-pub use segment::{CommittedWrite, Dots, PreparedWrite, prepare};
+pub use segment::{Cluster, CommittedWrite, Dots, PreparedWrite, prepare};
 pub use selection::Selection;
 pub use settings::Settings;
 pub use shard::{Division, HistoryEnd, RemovalBytes, ShardStore};

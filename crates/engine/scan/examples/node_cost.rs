@@ -71,7 +71,8 @@ fn cpu_time() -> Duration {
 impl Node {
     fn open(corpus: Corpus, folder: &Path, shards: u64) -> Result<Self> {
         let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
-        let open = |it: u64| ShardStore::open(disk.clone(), &it.to_string(), corpus.schema(), Default::default());
+        let open =
+            |it: u64| ShardStore::open(disk.clone(), &it.to_string(), corpus.schema(), Default::default());
         Ok(Self { shards: (0..shards).map(open).collect::<Result<_>>()?, corpus })
     }
 
@@ -107,7 +108,8 @@ impl Node {
     fn write(&self, documents: impl Iterator<Item = Document>) -> Result<()> {
         let mut parts = vec![Vec::new(); self.shards.len()];
         for document in documents {
-            let hash = document.id.as_str().bytes().fold(0, |hash, byte| (31 * hash + usize::from(byte)) % 65_521);
+            let hash =
+                document.id.as_str().bytes().fold(0, |hash, byte| (31 * hash + usize::from(byte)) % 65_521);
             parts[hash % self.shards.len()].push(Change::Upsert(document));
         }
         let (schema, number) = (self.corpus.schema(), Snapshot(self.newest().0 + 1));
@@ -145,7 +147,8 @@ impl Node {
             }
             for query in rankings(search) {
                 if running.len() == SEARCHES_AT_ONCE {
-                    let finished: Result<u64> = running.join_next().await.expect("some run").expect("none panics");
+                    let finished: Result<u64> =
+                        running.join_next().await.expect("some run").expect("none panics");
                     sum += finished?;
                 }
                 running.spawn(scan(engine.clone(), self.views(), query));

@@ -114,7 +114,7 @@ impl Engine {
         let job =
             Job::new(Shards::new(views), query, advisor, self.settings, self.room.clone(), place, reply);
         let _waits = job.parking.give_up_on_drop();
-        if self.settings.threads > 0 && job.is_tiny() {
+        if self.settings.threads > 0 && job.is_tiny {
             let turns = self.turns.clone();
             let whole = move || {
                 while job.take_turn() != Next::Turns(0) {}

@@ -3,13 +3,14 @@
 use std::ops::Index;
 use std::sync::OnceLock;
 
-use tideline_index::{SegmentView, View};
-use tideline_model::{Result, TextQuery};
-use tideline_postings::{Term, look_up};
+use tideline_index::{Cluster, SegmentView, View};
+use tideline_model::{Filter, Result, TextQuery};
+use tideline_postings::{DocSet, Term, look_up};
 
 pub struct Shards {
     pub views: Vec<View>,
     segments: OnceLock<Result<Segments>>,
+    in_one_cluster: OnceLock<Option<Vec<DocSet>>>,
 }
 
 /// The segments of several views, numbered from 0.
@@ -24,12 +25,26 @@ pub struct Segments {
 
 impl Shards {
     pub fn new(views: Vec<View>) -> Self {
-        Self { views, segments: OnceLock::new() }
+        Self { views, segments: OnceLock::new(), in_one_cluster: OnceLock::new() }
     }
 
     /// The first call may read files.
     pub fn segments(&self) -> Result<&Segments> {
         self.segments.get_or_init(|| Segments::of(&self.views)).as_ref().map_err(Clone::clone)
+    }
+
+    /// Each segment's documents that pass the filter, if that only names a value of `cluster_by`. Every call must have the
+    /// same filter.
+    pub fn in_one_cluster(&self, filter: Option<&Filter>) -> Option<&[DocSet]> {
+        let find = || {
+            let cluster = Cluster::named_by(filter?)?;
+            self.segments()
+                .ok()?
+                .iter()
+                .map(|segment| segment.members_of(&cluster, segment.visible()))
+                .collect()
+        };
+        self.in_one_cluster.get_or_init(find).as_deref()
     }
 
     /// The place of the view that a segment is from.

@@ -5,8 +5,10 @@
 //! column could answer that, but its binary search takes a dozen cache misses, one after another.
 //! This table takes two.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
-use tideline_postings::DocSet;
+use tideline_model::Filter;
 
 use super::column::Column;
 
@@ -23,6 +25,25 @@ fn inline(bytes: &[u8]) -> Option<Inline> {
 
 /// With more values than this, the table would take more memory than it is worth.
 const MAX_VALUES: usize = 4096;
+
+/// One value of an attribute that may be `cluster_by`, in the form in which the tables have it.
+pub struct Cluster {
+    attribute: Inline,
+    key: Inline,
+}
+
+impl Cluster {
+    pub(crate) fn new(attribute: &str, key: &[u8]) -> Option<Self> {
+        Some(Self { attribute: inline(attribute.as_bytes())?, key: inline(key)? })
+    }
+
+    /// If the filter asks for nothing but one short value.
+    pub fn named_by(filter: &Filter) -> Option<Self> {
+        let Filter::In { attribute, values } = filter else { return None };
+        let [value] = &values[..] else { return None };
+        Self::new(attribute, &value.key())
+    }
+}
 
 /// For one segment, the range of ordinals that each value of the `cluster_by` attribute covers.
 pub(crate) struct Clusters {
@@ -54,14 +75,10 @@ impl Clusters {
         inline(attribute.as_bytes()) == Some(self.attribute)
     }
 
-    /// The members of `within` that have this key of the attribute, or `None` if the table can't
-    /// tell.
-    pub fn holders(&self, attribute: &str, key: &[u8], within: &DocSet) -> Option<DocSet> {
-        if !self.is_by(attribute) {
-            return None;
-        }
-        let run = self.runs.as_ref()?.get(&inline(key)?);
-        Some(run.map_or_else(DocSet::default, |&(first, last)| within.within(first..last + 1)))
+    /// The ordinals of the cluster's documents, or `None` if the table can't tell.
+    pub fn run_of(&self, cluster: &Cluster) -> Option<Range<u32>> {
+        let runs = self.runs.as_ref().filter(|_| cluster.attribute == self.attribute)?;
+        Some(runs.get(&cluster.key).map_or(0..0, |&(first, last)| first..last + 1))
     }
 
     pub fn heap_bytes(&self) -> u64 {

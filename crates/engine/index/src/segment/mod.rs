@@ -48,6 +48,7 @@ use crate::purge::Purges;
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
 pub(crate) use by_ordinal::ByOrdinal;
+pub use clusters::Cluster;
 pub(crate) use clusters::Clusters;
 pub(crate) use codes::intern;
 pub(crate) use column::{Column, keys_of, places_within};
@@ -198,6 +199,9 @@ impl Segment {
     /// The ordinals of the documents that have one key of `cluster_by`. They are consecutive,
     /// because segments are sorted by that attribute.
     pub fn run_of(&self, cluster_by: &str, key: &[u8]) -> Result<Range<u32>> {
+        if let Some(run) = Cluster::new(cluster_by, key).and_then(|it| self.known_run_of(&it)) {
+            return Ok(run);
+        }
         let Some(column) = self.column(cluster_by)? else { return Ok(0..0) };
         let holders = column.place_of(key).map_or(&[][..], |place| column.holders(place..place + 1));
         match (holders.first(), holders.last()) {
@@ -207,6 +211,11 @@ impl Segment {
             (Some(_), _) => Err(Error::corrupt(format!("a segment is not in the order of {cluster_by:?}"))),
             (None, _) => Ok(0..0),
         }
+    }
+
+    /// Like [`Self::run_of`], if [`Self::clusters`] can tell.
+    pub fn known_run_of(&self, cluster: &Cluster) -> Option<Range<u32>> {
+        self.clusters.get()?.as_ref()?.run_of(cluster)
     }
 
     /// The size of an upsert's record.

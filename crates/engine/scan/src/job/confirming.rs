@@ -3,7 +3,7 @@
 //! Reading a document's positions costs far more than scoring it. So the plan holds candidates, which
 //! only have the right words. They are scored first and confirmed best first, in batches. Each batch
 //! raises the cutoff, and the positions of a candidate that falls below it are never read. Until there is a
-//! cutoff, a slice that one batch would take whole is confirmed first, and only its matches are scored.
+//! cutoff, no score can spare any reading. So those batches are confirmed first, and only their matches are scored.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -141,11 +141,8 @@ impl SliceScan {
     fn begin_batch(&mut self, shared: &Confirming, job: &Job, collector: &Collector) -> Result<()> {
         let size = shared.batch_size(job.query.limit);
         let is_unbounded = job.query.ranking.text().is_some() && collector.least_score() <= Score::ZERO;
-        if is_unbounded
-            && self.contenders.is_empty()
-            && self.candidates_left() as usize <= size.saturating_mul(2)
-        {
-            let candidates = self.slice.passing.within(std::mem::take(&mut self.rest));
+        if is_unbounded && self.contenders.is_empty() {
+            let candidates = self.take_unscored(size);
             self.batch = Some((
                 Batch::Unscored(candidates.len()),
                 shared.confirm(job, self.slice.segment, candidates),
@@ -157,6 +154,15 @@ impl SliceScan {
             self.batch = Some((Batch::Scored(batch), work));
         }
         Ok(())
+    }
+
+    /// Takes about `size` of the next candidates, or all if few would be left.
+    fn take_unscored(&mut self, size: usize) -> DocSet {
+        let share = size as f64 / f64::from(self.candidates_left());
+        let length = if share < 0.5 { (share * self.rest.len() as f64).ceil() as u32 } else { u32::MAX };
+        let taken = self.rest.start..self.rest.end.min(self.rest.start.saturating_add(length));
+        self.rest.start = taken.end;
+        self.slice.passing.within(taken)
     }
 
     /// About how many candidates have yet to be looked at.

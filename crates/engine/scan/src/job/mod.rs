@@ -14,23 +14,23 @@ mod scout;
 mod sorted;
 mod sweep;
 mod text;
+mod tiny;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tideline_index::{SegmentView, View};
+use tideline_index::SegmentView;
 use tideline_kernels::{prefetch_to_write, prefetch_whole};
-use tideline_model::{
-    Advisor, Error, ErrorCode, Filter, RankKey, Ranking, Result, Room, ShardHits, ShardQuery,
-};
+use tideline_model::{Advisor, Error, ErrorCode, RankKey, Ranking, Result, Room, ShardHits, ShardQuery};
+use tideline_postings::DocSet;
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_vectors::RotatedQueries;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::filtering::{Filtering, Progress};
+use crate::filtering::{Filtering, Passing, Progress};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::settings::Settings;
 use crate::shards::{Segments, Shards};
@@ -47,12 +47,6 @@ pub use sweep::{Sweep, Swept};
 use text::TextSide;
 
 const SMALL_SLICES_AT_ONCE: usize = 16;
-/// A search within all of the `TINY` limits runs on the caller's thread.
-const MAX_TINY_LIMIT: u32 = 100;
-const MAX_TINY_ROWS: u64 = 1 << 16;
-/// The limit on rows is higher if at most `MAX_TINY_ROWS` documents hold the search's terms.
-const MAX_TINY_ROWS_FOR_RARE_TERMS: u64 = 1 << 18;
-const MAX_TINY_VALUES: usize = 256;
 /// With more terms, a search takes too long to be tiny, or to share a sweep with others.
 const MAX_SHARED_TERMS: usize = 32;
 /// With more, one slice takes too long for a short turn.
@@ -74,8 +68,10 @@ pub struct Outcome {
 }
 
 pub struct Job {
-    /// Its filter lacks the terms that are [`Required`] of the scorer instead.
+    /// Unless it counts, its filter lacks the terms that are [`Required`] of the scorer instead.
     pub query: Arc<ShardQuery>,
+    /// Whether it takes too little time to be worth a change of threads.
+    pub is_tiny: bool,
     pub shards: Arc<Shards>,
     pub settings: Settings,
     pub context: Arc<RequestContext>,
@@ -121,11 +117,15 @@ impl Job {
         reply: oneshot::Sender<Result<Outcome>>,
     ) -> Self {
         let shards = Arc::new(shards);
-        let (query, required) = match Required::of(&query) {
+        let required = Required::of(&query);
+        let is_tiny = tiny::is_tiny(&shards, &query, required.as_ref());
+        let (query, required) = match required {
+            Some(Required { terms, .. }) if query.count => (Arc::new(query), terms),
             Some(Required { terms, rest }) => (Arc::new(ShardQuery { filter: rest, ..query }), terms),
             None => (Arc::new(query), Vec::new()),
         };
         Self {
+            is_tiny,
             text_side: TextSide::new(&query, required, &room),
             best_text_search: OnceLock::new(),
             best_texts: OnceLock::new(),
@@ -152,22 +152,6 @@ impl Job {
             scanned: AtomicU64::new(0),
             failure: OnceLock::new(),
         }
-    }
-
-    /// Whether it takes too little time to be worth a change of threads.
-    pub fn is_tiny(&self) -> bool {
-        let views = &self.shards.views;
-        let holding = self.query.statistics.holding.iter();
-        let is_rare = self.query.ranking.text().is_some()
-            && holding.fold(0, |sum: u64, &it| sum.saturating_add(it)) <= MAX_TINY_ROWS;
-        let max_rows = if is_rare { MAX_TINY_ROWS_FOR_RARE_TERMS } else { MAX_TINY_ROWS };
-        self.query.limit <= MAX_TINY_LIMIT
-            && !self.has_vector()
-            && !matches!(self.query.ranking, Ranking::Sorted(_))
-            && !self.has_many_terms()
-            && self.has_plain_filter()
-            && views.iter().map(View::rows).sum::<u64>() <= max_rows
-            && views.iter().all(View::is_in_memory)
     }
 
     pub fn lane(&self) -> Lane {
@@ -296,12 +280,8 @@ impl Job {
         matches!(self.query.ranking, Ranking::Vector(_) | Ranking::Sum { .. })
     }
 
-    fn has_plain_filter(&self) -> bool {
-        match &self.query.filter {
-            None | Some(Filter::Range { .. }) => true,
-            Some(Filter::In { values, .. }) => values.len() <= MAX_TINY_VALUES,
-            Some(_) => false,
-        }
+    fn is_sorted(&self) -> bool {
+        matches!(self.query.ranking, Ranking::Sorted(_))
     }
 
     fn has_many_terms(&self) -> bool {
@@ -370,7 +350,15 @@ impl Job {
         if let Some(search) = self.best_text_search.get() {
             return search.take_turn(self);
         }
-        match (self.filtering.take_turn()?, &self.query.ranking) {
+        let at_once = self.shards.in_one_cluster(self.query.filter.as_ref()).filter(|_| !self.is_sorted());
+        let progress = match at_once {
+            Some(sets) => {
+                let passing = |set: &DocSet| Passing { documents: set.clone(), unconfirmed: None };
+                Progress::Done(sets.iter().map(passing).collect())
+            }
+            None => self.filtering.take_turn()?,
+        };
+        match (progress, &self.query.ranking) {
             (Progress::Done(passing), Ranking::Sum { .. }) => {
                 let search = || BestTextSearch::new(passing, self.settings.slice_rows, &self.room);
                 self.best_text_search.get_or_init(search).take_turn(self)

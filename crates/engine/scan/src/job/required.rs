@@ -2,6 +2,7 @@
 //!
 //! A search for `a AND b` is nearly always ranked by `a b` too. The scorer reads those lists anyway, and only
 //! where a document could win. So it is told to require the terms, and the filter needn't find all their documents first.
+//! A count does need them all, but then knows that each of them matches the ranking.
 
 use tideline_model::{Filter, Match, Pattern, Ranking, ShardQuery, TextQuery};
 
@@ -13,9 +14,9 @@ pub struct Required {
 }
 
 impl Required {
-    /// `None` if no term is required, or if the search needs all the documents that pass its filter.
+    /// `None` if no term is required.
     pub fn of(query: &ShardQuery) -> Option<Self> {
-        let (Ranking::Text(text), Some(filter), false) = (&query.ranking, &query.filter, query.count) else {
+        let (Ranking::Text(text), Some(filter)) = (&query.ranking, &query.filter) else {
             return None;
         };
         let mut parts = Conjuncts { text, terms: Vec::new(), filters: Vec::new(), expressions: Vec::new() };

@@ -123,7 +123,12 @@ impl Job {
         self.collect(slice, |segment, collector| {
             offer_scores(self.scorer(slice.segment, lists, &slice.passing, slice.documents)?, collector)?;
             let count = || segment.postings().holding_any(text, &slice.passing);
-            Ok(if self.query.count { count()?.len().into() } else { 0 })
+            Ok(match self.query.count {
+                true if self.text_side.required.is_empty() => count()?.len().into(),
+                // The whole filter has been applied, and lets only holders of the required terms pass.
+                true => slice.documents.into(),
+                false => 0,
+            })
         })
     }
 }
