@@ -1,7 +1,8 @@
-//! The merge policy, which chooses the segments to merge next. It looks only at their sizes, and
-//! does no IO.
+//! The merge policy, which chooses the segments to merge next. It looks only at their sizes and at how
+//! often they are searched, and does no IO.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::Settings;
 
@@ -16,6 +17,49 @@ const MAX_MEMORY_FAN_IN: usize = 4;
 /// merge divided by these, for files and for memory. Those of a bulk load are larger than that.
 const PAIRED_FILE_SHARE: u64 = 64;
 const PAIRED_MEMORY_SHARE: u64 = 8;
+
+/// One more segment costs a search about as much as merging this many bytes does.
+const MERGED_BYTES_PER_SEARCH: u64 = 256;
+
+/// Counts a shard's searches, which pay for merges that would not be due otherwise.
+///
+/// Whenever the count has passed a multiple of some power of two, the segments that so many searches pay for become
+/// one. A segment is then merged only once its searches have cost as much as that does, and a shard that nobody searches
+/// merges no more than before. This is the rule Adaptive-Binary of Mathieu, Rajaraman, Young and Yousefi (2021).
+#[derive(Default)]
+pub(crate) struct Searches {
+    count: AtomicU64,
+    /// The count when files were last chosen, and when segments in memory were.
+    for_files: AtomicU64,
+    for_recent: AtomicU64,
+}
+
+impl Searches {
+    pub fn count_one(&self) {
+        self.count.fetch_add(1, Relaxed);
+    }
+
+    /// Like [`files_to_merge`], for the small files that the searches since the last call pay for.
+    pub fn files_paid_for(&self, segments: &[Size], settings: &Settings) -> Option<Vec<usize>> {
+        self.paid_for(&self.for_files, segments, settings.max_segment_bytes / PAIRED_FILE_SHARE)
+    }
+
+    /// The same for the segments that are only in memory.
+    pub fn recent_paid_for(&self, segments: &[Size], settings: &Settings) -> Option<Vec<usize>> {
+        self.paid_for(&self.for_recent, segments, settings.max_memory_merge_bytes / 2)
+    }
+
+    fn paid_for(&self, last: &AtomicU64, segments: &[Size], max_bytes: u64) -> Option<Vec<usize>> {
+        let count = self.count.load(Relaxed);
+        let searches: u64 = 1 << (count ^ last.swap(count, Relaxed)).checked_ilog2()?;
+        let paid_bytes = searches.saturating_mul(MERGED_BYTES_PER_SEARCH);
+        let is_paid = |&place: &usize| segments[place].bytes <= paid_bytes && !segments[place].is_history();
+        let mut places = Vec::from_iter((0..segments.len()).filter(is_paid));
+        places.sort_by_key(|&place| segments[place].bytes);
+        places.truncate(fitting(places.iter().map(|&place| segments[place].bytes), max_bytes));
+        (places.len() > 1).then_some(places)
+    }
+}
 
 /// What the merge policy needs to know about a segment.
 #[derive(Clone, Copy, Debug)]
@@ -163,6 +207,63 @@ mod tests {
     fn a_trickle_of_writes_leaves_few_segments() {
         let (merges, segments) = grow(1 << 20, 1_000);
         assert!(merges <= 6.0 && segments <= 8.0, "{merges} merges, {segments} segments");
+    }
+
+    /// Like [`grow`], for 400 small writes in memory with so many `searches` after each.
+    fn trickle(searches: u64) -> (f64, f64) {
+        const WRITE_BYTES: u64 = 4 << 10;
+        let (settings, counter, mut segments) = (Settings::default(), Searches::default(), Vec::new());
+        let (mut written, mut counted) = (0, 0);
+        for _ in 0..400 {
+            segments.push(live(WRITE_BYTES));
+            let choose = |it: &[Size]| {
+                counter.recent_paid_for(it, &settings).unwrap_or(recent_to_merge(it, &settings))
+            };
+            while let places @ [_, ..] = &mut choose(&segments)[..] {
+                places.sort_unstable();
+                let bytes = places.iter().rev().map(|&place| segments.remove(place).bytes).sum();
+                segments.push(live(bytes));
+                written += bytes;
+            }
+            (0..searches).for_each(|_| counter.count_one());
+            counted += segments.len();
+        }
+        (written as f64 / 400.0, counted as f64 / 400.0)
+    }
+
+    #[test]
+    fn searches_buy_fewer_segments_for_less_than_those_would_have_cost_them() {
+        let cost = |(bytes, segments): (f64, f64), searches| {
+            bytes + segments * (searches * MERGED_BYTES_PER_SEARCH) as f64
+        };
+        let unsearched = trickle(0);
+        assert!(unsearched.1 > 3.0 && trickle(1).0 < 1.02 * unsearched.0, "{unsearched:?}, {:?}", trickle(1));
+        for (searches, most_segments) in [(600, 2.2), (3000, 1.5), (20_000, 1.0)] {
+            let searched = trickle(searches);
+            assert!(searched.1 <= most_segments, "{searches}: {searched:?}");
+            assert!(
+                cost(searched, searches) < cost(unsearched, searches),
+                "{searches}: {searched:?}, {unsearched:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn searches_pay_once_and_only_for_small_files_of_the_present() {
+        let segments = [
+            live(20 << 20),
+            live(1 << 20),
+            Size { dead: 10_000, ..live(1_000) },
+            live(2 << 20),
+            live(12 << 20),
+        ];
+        let counter = Searches::default();
+        let chosen_at = |count| {
+            counter.count.store(count, Relaxed);
+            counter.files_paid_for(&segments, &Settings::default())
+        };
+        let chosen = [8191, 8192, 8192, 1 << 40].map(chosen_at);
+        assert_eq!(chosen, [None, Some(vec![1, 3]), None, Some(vec![1, 3, 4])]);
     }
 
     #[test]

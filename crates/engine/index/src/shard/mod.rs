@@ -28,6 +28,7 @@ pub use self::memory::RemovalBytes;
 use self::open::{Reserve, load};
 use self::scrub::ScrubProgress;
 use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
+use crate::policy::Searches;
 use crate::segment::{SavedFile, Segment, build_run, check_open, removals};
 use crate::view::{KeySource, Searchable};
 use crate::{CheckpointExport, CommittedWrite, PreparedWrite, Settings, View};
@@ -40,6 +41,7 @@ pub struct ShardStore {
     pub(crate) schema: Arc<Schema>,
     pub(crate) settings: Settings,
     bases: Bases,
+    searches: Searches,
     saves_patch_logs: AtomicBool,
     /// About how many patches the next start would read.
     patches_to_replay: AtomicUsize,
@@ -142,6 +144,7 @@ impl ShardStore {
             schema: Arc::new(schema),
             settings,
             bases: Bases::default(),
+            searches: Searches::default(),
             saves_patch_logs: settings.saves_patch_logs.into(),
             patches_to_replay: replayed.into(),
             closed: AtomicBool::new(false),
@@ -304,6 +307,7 @@ impl ShardStore {
     /// The shard as it was at `snapshot`. The caller must have applied every write to this shard up
     /// to that number.
     pub fn view(&self, snapshot: Snapshot) -> View {
+        self.searches.count_one();
         let mut state = self.state.lock();
         let segments = state.segments.clone();
         let searchable = state.searchable_at(snapshot);

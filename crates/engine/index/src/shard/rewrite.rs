@@ -93,7 +93,10 @@ impl ShardStore {
     pub fn merge_once_within<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<bool> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
-        let mut claim = self.claim(true, |sizes| policy::files_to_merge(sizes, &self.settings));
+        let mut claim = self.claim(true, |sizes| {
+            let paid = self.searches.files_paid_for(sizes, &self.settings);
+            paid.unwrap_or_else(|| policy::files_to_merge(sizes, &self.settings))
+        });
         if claim.segments.is_empty() {
             let due =
                 self.outdated_file().map_or_else(|| self.file_to_rotate(&reserve), |file| Ok(Some(file)));
@@ -238,7 +241,10 @@ impl ShardStore {
     /// the `changing` lock.
     pub(super) fn merge_recent(&self) -> Result<()> {
         while !self.closed.load(Ordering::Relaxed) {
-            let claim = self.claim(false, |sizes| policy::recent_to_merge(sizes, &self.settings));
+            let claim = self.claim(false, |sizes| {
+                let paid = self.searches.recent_paid_for(sizes, &self.settings);
+                paid.unwrap_or_else(|| policy::recent_to_merge(sizes, &self.settings))
+            });
             let inputs = &claim.segments;
             if inputs.is_empty() {
                 break;
