@@ -204,13 +204,13 @@ impl Batch {
             return Ok(false);
         }
         let Some((totals, parts)) = word.read_all()? else { return Ok(false) };
-        let (first, bits) = (totals[0], totals[totals.len() - 1].wrapping_sub(totals[0]));
+        let first = totals[0] - totals[0] % u64::BITS;
+        let bits = totals[totals.len() - 1] - first;
         if bits >= MOST_MARKED_BITS {
             return Ok(false);
         }
         for (span, part) in self.spans[documents].iter_mut().zip(parts) {
-            *span =
-                (totals[part.start].wrapping_sub(first), totals[part.end].wrapping_sub(totals[part.start]));
+            *span = (totals[part.start] - first, totals[part.end] - totals[part.start]);
         }
         self.marks.clear();
         self.marks.resize((bits / u64::BITS + 1) as usize, 0);

@@ -219,6 +219,41 @@ fn plain_phrases_are_found_in_long_texts() {
     }
 }
 
+/// Each text ends with the phrase's first word and begins with its second, so only a border parts them. The kinds of
+/// text give a batch too many ends, a run too many bits to mark, and a word too many positions for its few ends.
+#[test]
+fn a_plain_phrase_stays_within_one_text_however_its_words_are_read() {
+    let fillings =
+        [("a c ", 200, 400), ("c ", 5000, 130), ("b c ", 60, 400), ("", 0, 9000), ("a c b c ", 70, 600)];
+    for (filling, repeats, documents) in fillings {
+        let has_it = |ordinal: u32| ordinal % 7 == 3 || ordinal % 256 == 255;
+        let text = |ordinal| {
+            let [before, after] = [ordinal as usize % 3, repeats].map(|count| filling.repeat(count));
+            format!("b {before}{}{after}a", if has_it(ordinal) { "a b " } else { "" })
+        };
+        let corpus = Corpus::of((0..documents).map(text).collect());
+        let phrase = Match::Phrase(["a", "b"].map(|word| Pattern::Term(word.into())).into());
+        assert_eq!(
+            matching(&corpus, &phrase),
+            Vec::from_iter(corpus.all().filter(|&it| has_it(it))),
+            "{filling:?}"
+        );
+    }
+}
+
+/// Gaps that overlap those of the text before could pass for its positions.
+#[test]
+fn a_plain_phrase_takes_no_position_from_a_neighbour() {
+    let texts = ["c a", "b a c", "a c b", "b c c a", "c c b a", "a c c c b", "b a", "c a c b b"];
+    let rng = &mut seeded(5);
+    let corpus = Corpus::of((0..2000).map(|_| texts.choose(rng).unwrap().to_string()).collect());
+    for words in [["a", "b"], ["b", "a"], ["a", "c"], ["c", "a"], ["b", "c"], ["c", "b"]] {
+        let phrase = Match::Phrase(words.map(|word| Pattern::Term(word.into())).into());
+        let expected = corpus.all().filter(|&it| holds(&phrase, &corpus.tokens[it as usize]));
+        assert_eq!(matching(&corpus, &phrase), Vec::from_iter(expected), "{words:?}");
+    }
+}
+
 fn matching(corpus: &Corpus, expression: &Match) -> Vec<u32> {
     corpus.postings.matching(expression, &DocSet::range(corpus.all()), &|| false).unwrap().iter().collect()
 }

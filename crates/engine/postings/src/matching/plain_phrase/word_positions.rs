@@ -135,7 +135,7 @@ impl<'a> WordPositions<'a> {
     }
 
     /// Exactly the totals of the [hull](Self::hull), after the one before it, and each document's part of those. `None`
-    /// if the last might lie 2^32 or more above the first, which takes at least as many tokens.
+    /// if the totals might wrap around, which takes 2^32 tokens.
     #[inline(always)]
     pub fn read_all(&mut self) -> Result<Option<(&[u32], impl Iterator<Item = Range<usize>>)>> {
         if self.postings.tokens() > u32::MAX.into() {
