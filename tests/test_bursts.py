@@ -4,8 +4,6 @@ import time
 from contextlib import ExitStack
 from http.client import HTTPResponse
 
-import pytest
-
 from support import Cluster
 from test_late_requests import connect, deliver, head_and_body, put_a_follower_first, stall
 
@@ -38,8 +36,6 @@ def test_simultaneous_purges_of_one_id_all_succeed(cluster, empty):
         assert [child.wait() for child in children] == [0] * 16
 
 
-# It isn't strict, since the bug shows only until the waiting patches reach their deadline.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_one_keys_waiting_patches_leave_a_place_for_anothers(tmp_path, monkeypatch):
     monkeypatch.setenv("TIDELINE_MEMORY_LIMIT", "256MiB")
     with Cluster(tmp_path / "cluster") as cluster, ExitStack() as stack:

@@ -1,11 +1,14 @@
 //! Limits the memory that all responses take together, from the start of a search until the client
 //! has read the last byte.
 
+use std::collections::BTreeMap;
+
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::response::{IntoResponse, Response};
+use parking_lot::Mutex;
 use tideline_model::{Answer, Document, Error, ErrorCode, Result, Search};
 use tideline_runtime::{ByteAccount, Charge, Memory};
-use tideline_scheduler::{Phase, Scheduler, timed};
+use tideline_scheduler::{Phase, RequestContext, Scheduler, timed};
 
 use crate::body::{sized, within_limit};
 use crate::budget::{Budget, Portion};
@@ -22,6 +25,8 @@ const NUMBER_BYTES: usize = 16;
 const SMALL_BYTES: usize = 16 << 10;
 /// One patch by filter may run for so much of the budget. Small ones could otherwise fill it to the last byte.
 const BYTES_PER_PATCH: u64 = 1 << 20;
+/// A key may have at most this many times as many of those places as are free, so it leaves some for the next key.
+const PLACES_PER_FREE_PLACE: u64 = 7;
 
 /// The memory that is set aside for responses. A request that finds too little is refused as
 /// `overloaded`.
@@ -34,7 +39,8 @@ pub struct ResponseMemory {
     /// The responses that had to be sent although there was no room for them.
     overdraft: ByteAccount,
     max_overdraft_bytes: u64,
-    patches: ByteAccount,
+    /// By key.
+    patches: Mutex<BTreeMap<u64, ByteAccount>>,
     scheduler: Scheduler,
 }
 
@@ -64,7 +70,7 @@ impl ResponseMemory {
             most_bytes: bytes,
             max_share_bytes: bytes / 4 * 3,
             overdraft: ByteAccount::default(),
-            patches: ByteAccount::default(),
+            patches: Mutex::default(),
             max_overdraft_bytes: memory.least_for_a_budget(),
             scheduler,
         }
@@ -77,7 +83,12 @@ impl ResponseMemory {
 
     /// Takes one of the places for patches by filter.
     pub fn admit_patch(&self) -> Result<Charge> {
-        self.patches.charge_within(BYTES_PER_PATCH, self.most_bytes as u64).ok_or_else(spent)
+        let mut patches = self.patches.lock();
+        patches.retain(|_, taken| taken.bytes() > 0);
+        let free = (self.most_bytes as u64).saturating_sub(patches.values().map(ByteAccount::bytes).sum());
+        let own = patches.entry(RequestContext::current().account.key).or_default();
+        let has_room = free >= BYTES_PER_PATCH && own.bytes() < PLACES_PER_FREE_PLACE * free;
+        has_room.then(|| own.charge(BYTES_PER_PATCH)).ok_or_else(spent)
     }
 
     /// Builds a response from the JSON that `make` returns, which should be about `bytes` long.
