@@ -115,6 +115,22 @@ async fn a_search_that_was_paused_across_a_switch_is_answered_by_the_new_shards(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_search_that_was_paused_while_a_lone_replica_moved_is_answered_by_its_new_node() {
+    let mut cluster = Cluster::with_shards(3, 3, 2, 1).await;
+    let (node, (searches, expected)) = (cluster.nodes[0].clone(), searches_and_answers(&mut cluster).await);
+    let mut paused =
+        Box::pin(join_all(searches.into_iter().map(|it| node.searcher.search(CASES, it, patient()))));
+    cluster.tamper(|_| Vec::new());
+    assert!(timeout(Duration::from_millis(200), &mut paused).await.is_err());
+    cluster.tamper(Packet::pass);
+    assert_eq!(node.log.cluster_state().shards_on(NodeId(2)).count(), 1);
+    node.drain_node("n2", true).await.unwrap();
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(node.log.cluster_state().shards_on(NodeId(2)).count(), 0);
+    assert_eq!(Vec::from_iter(paused.await.into_iter().map(|it| without_profile(it.unwrap()))), expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_and_reports_that_were_paused_across_a_switch_are_answered_by_the_new_shards() {
     let mut cluster = Cluster::with_shards(3, 3, 2, 1).await;
     let (node, search, report) =
