@@ -37,6 +37,7 @@ use crate::late_requests::LateRequests;
 pub use crate::links::run_with_broken_links;
 pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
 use crate::lost_disks::LostDisks;
+pub use crate::network::NetworkConditions;
 use crate::replica_growth::ReplicaGrowth;
 use crate::retention::RetentionClient;
 use crate::shortages::Shortages;

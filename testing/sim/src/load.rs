@@ -16,10 +16,9 @@ use tideline_state::CollectionSpec;
 use tokio::sync::oneshot;
 
 use crate::cluster::{Cluster, STEP_MS};
-use crate::network::SimulatedNetwork;
+use crate::network::{NetworkConditions, SimulatedNetwork};
 
 const COLLECTION: &str = "cases";
-const NODES: u32 = 3;
 const CORES: usize = 2;
 const TURN: Duration = Duration::from_millis(1);
 const DOCUMENTS: u64 = 1200;
@@ -66,11 +65,12 @@ impl Outcomes {
     }
 }
 
-/// Three nodes that hold a small corpus.
+/// Nodes that hold a small corpus.
 pub struct BusyCluster {
     cluster: Cluster,
     rng: SeededRng,
     stalled_until_ms: u64,
+    slowdowns: Vec<(u64, NodeId, u32)>,
     /// The light searches and the heavy ones, each with its right answer.
     searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
 }
@@ -83,14 +83,18 @@ struct Pending {
 }
 
 impl BusyCluster {
+    /// Three nodes with three shards.
     pub fn start(seed: u64) -> Self {
+        Self::of(3, 3, Settings::default(), seed)
+    }
+
+    pub fn of(nodes: u32, shards: u32, settings: Settings, seed: u64) -> Self {
         let engine = || {
             let scan = tideline_scan::Settings { threads: CORES, ..tideline_scan::Settings::small() };
             Engine::on(Scheduler::simulated(CORES, TURN), scan)
         };
         let network = SimulatedNetwork::new(SeededRng::new(&[seed, 2]));
-        let cluster =
-            Cluster::of(NODES, NODES, network, Settings::default(), engine, SeededRng::new(&[seed, 0]));
+        let cluster = Cluster::of(nodes, 3, network, settings, engine, SeededRng::new(&[seed, 0]));
         // All files are cached. Otherwise the capacity that a test has measured would halve at the first checkpoint.
         let cache = SimulatedCache { hit_rate: 1.0, longest_read: Duration::ZERO };
         cluster.machines.values().for_each(|machine| machine.disk.set_cache(cache));
@@ -98,6 +102,7 @@ impl BusyCluster {
             cluster,
             rng: SeededRng::new(&[seed, 1]),
             stalled_until_ms: 0,
+            slowdowns: Vec::new(),
             searches: Default::default(),
         };
         let settings = tideline_corpus::Settings {
@@ -108,7 +113,7 @@ impl BusyCluster {
             shape: Shape::Plain,
         };
         let corpus = Corpus::new(settings);
-        let snapshot = busy.load(&corpus);
+        let snapshot = busy.load(&corpus, shards);
         let mut history = History::default();
         history.apply(
             snapshot,
@@ -134,6 +139,15 @@ impl BusyCluster {
         self.stalled_until_ms = self.cluster.now_ms + ms;
     }
 
+    /// After `ms`, the node's turns last so many `times` their cost, or it is paused if that is 0. Clients avoid a paused one.
+    pub fn slow_down(&mut self, ms: u64, node: u32, times: u32) {
+        self.slowdowns.push((self.cluster.now_ms + ms, NodeId(node), times));
+    }
+
+    pub fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.cluster.network.conditions = conditions;
+    }
+
     /// Lets the groups send for `seconds`, and then waits for all their searches to end.
     pub fn run(&mut self, seconds: u64, groups: &[Senders]) -> Vec<Outcomes> {
         let mut outcomes = Vec::from_iter(groups.iter().map(|_| Outcomes::default()));
@@ -151,6 +165,11 @@ impl BusyCluster {
             if self.cluster.now_ms >= self.stalled_until_ms {
                 self.cluster.network.cut.clear();
             }
+            let now_ms = self.cluster.now_ms;
+            for (_, node, times) in self.slowdowns.extract_if(.., |it| it.0 <= now_ms) {
+                self.cluster.machine(node).paused = times == 0;
+                self.cluster.machines[&node].inspect(|node| node.engine.scheduler().slow_down(times.max(1)));
+            }
             self.cluster.step();
             pending.retain_mut(|search| !search.settle(self.cluster.now_ms, is_sending, &mut outcomes));
         }
@@ -161,12 +180,12 @@ impl BusyCluster {
         outcomes
     }
 
-    fn load(&mut self, corpus: &Corpus) -> Snapshot {
+    fn load(&mut self, corpus: &Corpus, shards: u32) -> Snapshot {
         self.settle();
         let spec = CollectionSpec {
             name: COLLECTION.into(),
             schema: corpus.schema(),
-            shards: Some(NODES),
+            shards: Some(shards),
             replicas: None,
         };
         let write = corpus.write(0..DOCUMENTS);
@@ -204,7 +223,11 @@ impl BusyCluster {
         let (first, last) = senders.users;
         let user = first + self.rng.below(last + 1 - first);
         let account = Account::new(senders.key, &user.to_string(), senders.weight);
-        let node = *self.rng.pick(&self.cluster.ids());
+        let mut nodes = self.cluster.ids();
+        nodes.retain(|id| {
+            !self.cluster.machines[id].paused && self.slowdowns.iter().all(|it| (it.1, it.2) != (*id, 0))
+        });
+        let node = *self.rng.pick(&nodes);
         let answer = self.spawn(node, async move |node| {
             let search = node.searcher.search(COLLECTION, search, Options::default());
             let answer = RequestContext::new(account).scope(search).await?;

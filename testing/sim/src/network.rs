@@ -1,11 +1,11 @@
-//! A network that loses, delays, repeats and reorders, forges cutoffs, and may be cut one way.
+//! A network that loses, delays, repeats and reorders, forges cutoffs and rotas, and may be cut one way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tideline_corpus::SeededRng;
 use tideline_model::{Digest, NodeId, RankKey, Score};
-use tideline_protocol::{Frame, Order};
+use tideline_protocol::{Frame, Order, Reply, Rota};
 use tideline_transport::{Handler, NoReply, Service, decode, encode};
 
 use crate::machine::Machine;
@@ -101,14 +101,25 @@ impl SimulatedNetwork {
         }
     }
 
-    /// Turns a cutoff or a probe into a cutoff that the coordinator never sent.
+    /// Turns a cutoff or a probe into a cutoff that the coordinator never sent, and falsifies rotas and speeds.
     fn forge(&mut self, frame: &mut Bytes) {
         let mut forged = decode(frame);
         if let Some(Frame::Bundle(mut frames)) = forged {
             frames.iter_mut().for_each(|frame| self.forge(frame));
             return *frame = encode(&Frame::Bundle(frames));
         }
-        let Some(Frame::Order(_, order)) = &mut forged else { return };
+        let order = match &mut forged {
+            Some(Frame::Order(_, order)) => order,
+            Some(Frame::Rota(rota)) => {
+                self.forge_rota(rota);
+                return *frame = encode(&forged.expect("it has a rota"));
+            }
+            Some(Frame::Reply(_, Reply::Spent(spent))) => {
+                (spent.millicores, spent.cpu_us) = *self.rng.pick(&[(1, u32::MAX.into()), (u64::MAX, 0)]);
+                return *frame = encode(&forged.expect("it has a reply"));
+            }
+            _ => return,
+        };
         if let Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe = order {
             let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
             let key = RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() };
@@ -119,6 +130,17 @@ impl SimulatedNetwork {
             };
             *frame = encode(&forged.expect("it has an order"));
         }
+    }
+
+    /// The result may pass for the newest rota for good, and may deal shards twice or not at all.
+    fn forge_rota(&mut self, rota: &mut Rota) {
+        let mut pieces = rota.pieces.to_vec();
+        match self.rng.below(3) {
+            0 => pieces.reverse(),
+            1 => pieces.iter_mut().for_each(|it| *it = *self.rng.pick(&[0, 8, u8::MAX])),
+            _ => pieces.truncate(pieces.len() / 2),
+        }
+        (rota.pieces, rota.edition) = (pieces.into(), *self.rng.pick(&[0, rota.edition, u64::MAX]));
     }
 
     fn happens(&mut self, in_a_thousand: u64) -> bool {

@@ -1,7 +1,8 @@
 //! Fair shares and overload, on the real scheduler and admission in simulated time.
 
 use rayon::prelude::*;
-use tideline_sim::{BusyCluster, Outcomes, Pace, Senders};
+use tideline_node::Settings;
+use tideline_sim::{BusyCluster, NetworkConditions, Outcomes, Pace, Senders};
 
 const LAWYERS: Senders =
     Senders { key: "firm", weight: 1, users: (1, 500), are_heavy: false, pace: Pace::InFlight(200) };
@@ -85,6 +86,50 @@ fn a_burst_on_an_idle_cluster_is_not_refused() {
         cluster.run(10, &[]);
         assert_eq!(cluster.run(1, &[lawyers(1.4 * capacity)])[0].refused_after_ms.len(), 0);
     });
+}
+
+/// Nine nodes with four shards each, and the searches that they can do in a second. If the cluster `is_large`, its last
+/// nodes coordinate for all.
+fn nine_nodes(is_large: bool) -> (BusyCluster, f64) {
+    let mut settings = Settings::default();
+    settings.search.rows_worth_a_request = 0;
+    settings.log.direct_nodes = if is_large { 3 } else { 9 };
+    let mut cluster = BusyCluster::of(9, 36, settings, 1);
+    let capacity = cluster.run(2, &[LAWYERS])[0].served_meanwhile as f64 / 2.0;
+    (cluster, capacity)
+}
+
+#[test]
+fn a_node_that_falls_to_a_fraction_of_its_speed_makes_next_to_no_search_late() {
+    let (mut cluster, capacity) = nine_nodes(false);
+    cluster.slow_down(1000, 5, 16);
+    let outcomes = cluster.run(4, &[lawyers(0.6 * capacity)]).remove(0);
+    let served = &outcomes.served_after_ms;
+    println!(
+        "{} of {} missed, p50 {} p90 {} p99 {}",
+        outcomes.missed(),
+        served.len(),
+        percentile(served, 50),
+        percentile(served, 90),
+        percentile(served, 99)
+    );
+    assert!(outcomes.missed() * 100 < served.len());
+}
+
+/// [`BusyCluster`] checks each answer, and allows no other failure than `overloaded`.
+#[test]
+fn false_advice_and_the_loss_of_coordinators_change_no_answer_and_leave_no_trace() {
+    let (mut cluster, capacity) = nine_nodes(true);
+    let conditions = NetworkConditions { lost: 0, repeated: 50, straggling: 2, forged: 200, jitter_ms: 5 };
+    cluster.set_conditions(conditions);
+    [(500, 9, 0), (1000, 4, 4), (2500, 9, 1), (3000, 8, 0), (3500, 4, 1), (3900, 8, 1)]
+        .into_iter()
+        .for_each(|(ms, node, times)| cluster.slow_down(ms, node, times));
+    let faulty = cluster.run(4, &[lawyers(0.2 * capacity)]).remove(0);
+    assert!(faulty.refused_after_ms.len() * 10 < faulty.served_after_ms.len());
+    cluster.set_conditions(NetworkConditions::default());
+    cluster.run(8, &[lawyers(10.0)]);
+    assert_eq!(cluster.run(2, &[lawyers(0.5 * capacity)])[0].missed(), 0);
 }
 
 /// While no search ends, no node learns that the cluster is full.

@@ -62,14 +62,6 @@ pub trait Round {
     }
 }
 
-/// Which of the nodes that have not answered yet lose their shards to other replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hedge {
-    /// Only those that have left a probe unanswered. A node that is merely busy still answers probes.
-    Unresponsive,
-    All,
-}
-
 /// What a round asks, and of which replicas. Most fields are passed on in each [`NodeRequest`].
 #[derive(Clone, Debug)]
 pub struct RoundPlan {
@@ -291,7 +283,7 @@ impl Dispatch {
     }
 
     pub fn link_lost(&mut self, node: NodeId) {
-        self.abandon(|attempt| attempt.node == node, &AttemptFault::Unreachable);
+        self.abandon(|_, attempt| attempt.node == node, &AttemptFault::Unreachable);
     }
 
     /// The shards that `node` has yet to answer in this attempt.
@@ -300,25 +292,23 @@ impl Dispatch {
         attempt.into_iter().flat_map(|attempt| &attempt.open).copied().collect()
     }
 
-    /// Moves the shards that are still waiting for their first replica to their second. That can't change the
-    /// answer. It happens to each shard only once, so it can't keep a round from ending either. No work is given up
-    /// for a replica that `is_absent`.
-    pub fn hedge(&mut self, hedge: Hedge, is_absent: impl Fn(NodeId) -> bool) {
-        let spared = self
-            .shards
-            .iter()
-            .filter(|(_, it)| it.replicas.untried_spare().is_some_and(|node| !is_absent(node)));
-        let spared: BTreeSet<ShardId> = spared.map(|(&shard, _)| shard).collect();
-        let rescanned = BTreeSet::from_iter(spared.iter().copied().filter(|it| self.shards[it].is_rescanned));
+    /// Moves the shards that are still waiting for their first replica to their second, if the first has left a probe
+    /// unanswered or `is_slow`. That can't change the answer. It happens to each shard only once, so it can't keep a
+    /// round from ending either. No work is given up for a replica that `is_absent`.
+    pub fn hedge(&mut self, is_slow: impl Fn(NodeId) -> bool, is_absent: impl Fn(NodeId) -> bool) {
         let is_late = |it: &Attempt| {
-            let must_be_unresponsive = hedge == Hedge::Unresponsive || !it.open.is_disjoint(&rescanned);
-            !it.is_backup && it.probed_ticks() >= must_be_unresponsive.then_some(PROBE_TICKS)
+            let mut open = it.open.iter().map(|shard| &self.shards[shard]);
+            let is_unresponsive = it.probed_ticks() >= Some(PROBE_TICKS);
+            !it.is_backup
+                && (is_unresponsive || is_slow(it.node) && !open.clone().any(|it| it.is_rescanned))
+                && open.all(|it| it.replicas.untried_spare().is_some_and(|node| !is_absent(node)))
         };
-        self.abandon(|it| is_late(it) && it.open.is_subset(&spared), &AttemptFault::Slow);
+        let late = BTreeSet::from_iter(self.attempts.iter().filter(|it| is_late(it.1)).map(|it| *it.0));
+        self.abandon(|number, _| late.contains(&number), &AttemptFault::Slow);
     }
 
     /// Asks the second replica of each shard that is still waiting for its first, and goes on waiting for both.
-    /// These are the backup requests of Dean and Barroso, "The Tail at Scale" (2013).
+    /// That is for a node which may be stuck, or may be at long work that should not be thrown away.
     pub fn send_backups(&mut self) {
         let mut batches = BTreeMap::<NodeId, Vec<ShardId>>::new();
         for &shard in self.attempts.values().filter(|it| !it.is_backup).flat_map(|it| &it.open) {
@@ -342,7 +332,7 @@ impl Dispatch {
             attempt.quiet_ticks += 1;
         }
         let factor = if self.has_long_timeouts { LONG_TIMEOUT_FACTOR } else { 1 };
-        let is_silent = |it: &Attempt| it.probed_ticks() >= Some(it.timeout_ticks * factor - PROBE_TICKS);
+        let is_silent = |_, it: &Attempt| it.probed_ticks() >= Some(it.timeout_ticks * factor - PROBE_TICKS);
         self.abandon(is_silent, &AttemptFault::Silent);
         for (&number, attempt) in &self.attempts {
             if attempt.probed_ticks().is_some_and(|ticks| ticks.is_multiple_of(PROBE_TICKS * factor))
@@ -546,8 +536,9 @@ impl Dispatch {
         }
     }
 
-    fn abandon(&mut self, should_abandon: impl Fn(&Attempt) -> bool, fault: &AttemptFault) {
-        let abandoned: Vec<_> = self.attempts.extract_if(.., |_, attempt| should_abandon(attempt)).collect();
+    fn abandon(&mut self, should_abandon: impl Fn(u32, &Attempt) -> bool, fault: &AttemptFault) {
+        let abandoned: Vec<_> =
+            self.attempts.extract_if(.., |&number, it| should_abandon(number, it)).collect();
         for (number, attempt) in abandoned {
             // A node that is merely slow is told to stop, so that it doesn't scan for nothing. An unreachable
             // node is left to its lease, since sending it a frame would only fail again.

@@ -45,15 +45,15 @@ mod replicas;
 mod task_table;
 
 pub use collapse::{Among, Collapse, Grouped, PageRequest};
-pub use dispatch::{Dispatch, Hedge, Round, RoundPlan, ShardTarget, TICK};
+pub use dispatch::{Dispatch, Round, RoundPlan, ShardTarget, TICK};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};
-pub use frame::Frame;
 pub use frame::batch::ReplyBatch;
 pub use frame::message::{
     AttemptId, Ending, Guess, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress, Scoring,
     ScoringBasis, ShardRequest, Spent, Task,
 };
 pub use frame::multicast::Multicast;
+pub use frame::{Frame, Rota};
 pub use fusion::fuse;
 pub use gather::Gather;
 pub use guess::{TermRepeats, conjuncts, highest_exact_score, rescored, score_of};

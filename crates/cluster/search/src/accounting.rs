@@ -29,7 +29,8 @@ impl Drop for Admitted<'_> {
         // A search that failed after failovers probably waited for a lost shard. That wait says nothing
         // about the load, and must not lower the limit for other searches.
         if self.is_served || self.trace.profile().failovers == 0 {
-            self.permit.report(&self.context, self.began.elapsed(), self.is_served);
+            let took = self.began.elapsed().saturating_sub(*self.trace.lost_to_faults.lock());
+            self.permit.report(&self.context, took, self.is_served);
         }
     }
 }
@@ -51,7 +52,7 @@ pub(crate) fn context_for(client: Requester) -> Arc<RequestContext> {
     context
 }
 
-pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration) -> Spent {
+pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration, cores: f32) -> Spent {
     let time_in = |phase| microseconds(context.time_in(phase));
     Spent {
         elapsed_us: microseconds(elapsed),
@@ -61,6 +62,7 @@ pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration) -> Spent {
         cpu_us: time_in(Phase::Cpu),
         disk_us: time_in(Phase::Disk),
         disk_reads: context.disk_reads(),
+        millicores: ((cores * 1e3) as u64).max(1),
     }
 }
 

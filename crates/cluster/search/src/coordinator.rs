@@ -18,7 +18,7 @@ use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection};
 use tideline_transport::encode;
 
-use crate::choice::Strategy;
+use crate::rota::Work;
 use crate::trace::Trace;
 use crate::turns::decode_answers;
 use crate::{Asker, Searcher};
@@ -32,6 +32,9 @@ const STATISTICS_TRIES: u32 = 4;
 
 /// Fusing up to this many hits takes a fraction of a millisecond, so it needs no turn of the scheduler.
 const QUICK_FUSION_HITS: usize = 2048;
+
+/// From this size, a vector scan of a twentieth of a shard saves more by sharing a pass than its extra frames cost.
+const LARGE_SHARD_ROWS: u64 = 1 << 18;
 
 /// The sort value of `after` is held in hex: in the query, in the query of a page, and in its task.
 const AFTER_COPIES: usize = 6;
@@ -331,13 +334,13 @@ impl<'a> Coordinator<'a> {
         if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
             return early.ranked;
         }
-        let strategy = self.strategy(query);
-        let mut targets = self.targets(self.every_shard(), strategy);
+        let work = self.work_of(query);
+        let mut targets = self.targets(self.every_shard(), work);
         if is_first_try {
             match self.guessing_ranker(query, targets) {
                 Ok(ranker) => {
                     let _encoded = self.room.hold(query.filter.as_ref().map_or(0, Filter::value_bytes))?;
-                    return self.scan(ranker, strategy, pending()).await;
+                    return self.scan(ranker, work, pending()).await;
                 }
                 Err(unused) => targets = unused,
             }
@@ -351,7 +354,7 @@ impl<'a> Coordinator<'a> {
             Some(text) => {
                 let (sums, visible_terms) = Box::pin(self.statistics(text)).await?;
                 // The round may have shown some replicas to be down.
-                targets = self.targets(self.every_shard(), strategy);
+                targets = self.targets(self.every_shard(), work);
                 (Some(sums), visible_terms)
             }
         };
@@ -363,33 +366,32 @@ impl<'a> Coordinator<'a> {
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes())?;
         let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
-        let mut ranked = self.scan(ranker, strategy, pending()).await?;
+        let mut ranked = self.scan(ranker, work, pending()).await?;
         if let Ranked::Proven { visible, .. } = &mut ranked {
             *visible = visible_terms;
         }
         Ok(ranked)
     }
 
-    fn strategy(&self, query: &ShardQuery) -> Strategy {
+    fn work_of(&self, query: &ShardQuery) -> Work {
         let shard_rows = || self.searcher.worker.shard_rows(self.collection.id);
         let shards = u64::from(self.collection.shard_count());
         let nodes = shards.min(self.searcher.log.router().grid().nodes().len() as u64);
         let is_tiny = |rows| rows * shards < nodes * self.searcher.rows_worth_a_request;
-        if nodes > 0 && shard_rows().is_some_and(is_tiny) {
-            Strategy::FewNodes
-        } else {
-            Strategy::of(query, shard_rows)
-        }
+        let is_long = |rows| !is_tiny(rows) && (query.filter.is_none() || rows >= LARGE_SHARD_ROWS);
+        let has_vector = matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. });
+        // Only a large cluster has nodes that hold none of the shards.
+        if has_vector && shard_rows().is_none_or(is_long) { Work::Long } else { Work::Short }
     }
 
     /// Only a ranker that begins early waits for the `confirmation`.
     pub async fn scan(
         &self,
         ranker: Ranker,
-        strategy: Strategy,
+        work: Work,
         confirmation: impl Future<Output = Result<Arc<Collection>>>,
     ) -> Result<Ranked> {
-        let scan = self.searcher.rounds.run_early(self.trace, &self.room, ranker, strategy, confirmation);
+        let scan = self.searcher.rounds.run_early(self.trace, &self.room, ranker, work, confirmation);
         let (ranked, held) = timed(Phase::Scan, scan).await?;
         self.keep(held);
         Ok(ranked)
@@ -438,17 +440,15 @@ impl<'a> Coordinator<'a> {
     ) -> Result<(BTreeMap<ShardId, T>, Held)> {
         let _encoded = self.room.hold(task.value_bytes())?;
         // A term report is long work, which should keep all nodes busy.
-        let strategy =
-            if let Task::Terms(_) = task { Strategy::PreferredReplicas } else { Strategy::FewNodes };
-        let plan = self.plan(task, self.targets(shards, strategy));
+        let work = if let Task::Terms(_) = task { Work::Long } else { Work::Short };
+        let plan = self.plan(task, self.targets(shards, work));
         let phase = match task {
             Task::Statistics(_) => Phase::Statistics,
             Task::Fetch(_) => Phase::Fetch,
             _ => Phase::OtherRounds,
         };
         let (answers, held) =
-            timed(phase, self.searcher.rounds.run(self.trace, &self.room, Gather::new(plan), strategy))
-                .await?;
+            timed(phase, self.searcher.rounds.run(self.trace, &self.room, Gather::new(plan), work)).await?;
         if let Task::Lifetimes = task {
             let bytes: usize = answers.values().map(|bytes| bytes.len()).sum();
             self.keep(self.room.hold(bytes * LIFETIMES_GROWTH)?);
@@ -468,32 +468,35 @@ impl<'a> Coordinator<'a> {
     pub fn targets(
         &self,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
-        strategy: Strategy,
+        work: Work,
     ) -> Vec<ShardTarget> {
-        let target = |(shard, ids)| {
-            let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
-            let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
-            ShardTarget {
-                request: ShardRequest { shard, needs: placed.needed_for(self.snapshot), ids },
-                replicas,
-            }
-        };
-        let mut targets: Vec<ShardTarget> = shards.map(target).collect();
+        let mut targets = Vec::from_iter(shards.map(|(shard, ids)| self.target(shard, ids)));
         for node in self.searcher.rounds.prefer_replicas(
+            &self.collection,
             &mut targets,
-            strategy,
+            work,
             self.trace.tolerates_slow_nodes,
             self.random,
         ) {
-            self.check(node, &targets);
+            self.check(node);
         }
         targets
     }
 
+    fn target(&self, shard: ShardId, ids: Vec<DocId>) -> ShardTarget {
+        let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
+        let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
+        ShardTarget {
+            request: ShardRequest { shard, needs: placed.needed_for(self.snapshot), ids },
+            replicas,
+        }
+    }
+
     /// Starts a health check. It asks `node` alone for the cheapest thing that needs its replicas to have caught up.
-    fn check(&self, node: NodeId, targets: &[ShardTarget]) {
-        let held = targets.iter().filter(|target| target.replicas.contains(&node));
-        let alone = held.map(|target| ShardTarget { request: target.request.clone(), replicas: vec![node] });
+    fn check(&self, node: NodeId) {
+        let all = self.every_shard().map(|(shard, ids)| self.target(shard, ids));
+        let held = all.filter(|target| target.replicas.contains(&node));
+        let alone = held.map(|target| ShardTarget { replicas: vec![node], ..target });
         tokio::spawn(self.searcher.rounds.clone().check(node, self.plan(&Task::Chain, alone.collect())));
     }
 

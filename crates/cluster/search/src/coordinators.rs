@@ -40,9 +40,13 @@ impl Traffic {
     /// How many of a cluster's `nodes` should coordinate.
     pub fn coordinators_wanted(&self, nodes: usize) -> usize {
         let for_traffic = self.everywhere.lock().div_ceil(SEARCHES_PER_COORDINATOR);
-        let for_size = nodes.div_ceil(NODES_PER_COORDINATOR).max(FEWEST_COORDINATORS);
-        for_traffic.min(nodes / FEWEST_NODES_PER_COORDINATOR).max(for_size)
+        for_traffic.max(nodes.div_ceil(NODES_PER_COORDINATOR)).clamp(FEWEST_COORDINATORS, most(nodes))
     }
+}
+
+/// The most that any traffic makes [`Traffic::coordinators_wanted`].
+pub(crate) fn most(nodes: usize) -> usize {
+    (nodes / FEWEST_NODES_PER_COORDINATOR).max(FEWEST_COORDINATORS)
 }
 
 /// All of the `live` nodes that hold no replicas, and others if those are fewer than are `wanted`.

@@ -23,8 +23,8 @@ use tideline_state::Collection;
 use tideline_transport::{decode, encode};
 use tokio::time::{Instant, timeout};
 
-use crate::choice::Strategy;
 use crate::coordinator::Coordinator;
+use crate::rota::Work;
 use crate::trace::Trace;
 use crate::{Asker, Searcher};
 
@@ -61,6 +61,7 @@ struct Outcome {
     /// The position of the log that it read.
     position: Snapshot,
     profile: Profile,
+    lost_to_faults: Duration,
     /// In the order of [`Phase::ALL`].
     times: Vec<Duration>,
     disk_reads: u64,
@@ -93,7 +94,10 @@ impl Searcher {
             }
         };
         // The others are taken to spend their time as this one has. More coordinators would not shorten a scan.
-        let share_on_shards = (time_on_shards() - before).div_duration_f32(began.elapsed()).min(1.0);
+        let on_shards = time_on_shards() - before;
+        let share_on_shards = on_shards.div_duration_f32(began.elapsed()).min(1.0);
+        let wait = began.elapsed().saturating_sub(on_shards);
+        self.rounds.rotas.paces.lock().note_wait(coordinators[0], Work::Coordination, wait, Instant::now());
         self.rounds.traffic.note((searches as f32 * (1.0 - share_on_shards)) as usize, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
         match answer {
@@ -123,8 +127,8 @@ impl Searcher {
         let plan = self.plan_delegation(trace, name, search, asker, coordinators)?;
         // This round's shard is none of the collection's, so no error may name it.
         let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
-        [trace, &own].iter().for_each(|trace| trace.is_delegated.store(true, Relaxed));
-        let round = self.rounds.run(&own, &room, Gather::new(plan), Strategy::FewNodes).await;
+        trace.is_delegated.store(true, Relaxed);
+        let round = self.rounds.run(&own, &room, Gather::new(plan), Work::Coordination).await;
         trace.is_delegated.store(false, Relaxed);
         trace.profile().failovers += own.into_profile().failovers;
         let (mut answers, held) = round.ok()?;
@@ -133,6 +137,7 @@ impl Searcher {
         trace.held.lock().push(held);
         let failovers = trace.profile().failovers + outcome.profile.failovers;
         *trace.profile() = Profile { failovers, ..take(&mut outcome.profile) };
+        *trace.lost_to_faults.lock() += outcome.lost_to_faults;
         let context = RequestContext::current();
         Phase::ALL.into_iter().zip(&outcome.times).for_each(|((phase, _), &time)| context.add(phase, time));
         context.add_disk_reads(outcome.disk_reads);
@@ -231,6 +236,7 @@ impl Searcher {
             answer,
             position: *trace.position.lock(),
             profile: trace.profile().clone(),
+            lost_to_faults: *trace.lost_to_faults.lock(),
             times: Phase::ALL.map(|(phase, _)| context.time_in(phase)).into(),
             disk_reads: context.disk_reads(),
         };

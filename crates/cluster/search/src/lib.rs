@@ -6,9 +6,7 @@
 //! `delegation`), and their searches share packets (`ticks`).
 
 mod accounting;
-mod backups;
 mod batch;
-mod choice;
 mod collapse;
 mod coordinator;
 mod coordinators;
@@ -30,6 +28,7 @@ mod reply_channel;
 mod report;
 mod requests;
 mod retry_budget;
+mod rota;
 mod rounds;
 mod shelves;
 mod sorted;
@@ -39,7 +38,6 @@ mod tally;
 mod ticks;
 mod trace;
 mod turns;
-mod weight;
 mod worker;
 
 use std::sync::Arc;
@@ -99,8 +97,6 @@ pub struct Settings {
     pub reporting_rows: u64,
     /// So is a scan that seems to have less work left than this.
     pub reporting_work: Duration,
-    /// A short round sends backup requests once no more than one in this many of its nodes have yet to answer.
-    pub nodes_per_backup: usize,
     /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
     /// Looking up and scoring more of them again would cost more than the round that it saves.
     pub guessed_hits_a_node: usize,
@@ -130,7 +126,6 @@ impl Default for Settings {
             page_hits: 1024,
             reporting_rows: 1 << 18,
             reporting_work: Duration::from_micros(500),
-            nodes_per_backup: 20,
             guessed_hits_a_node: 128,
             rows_worth_a_request: 8192,
             longest_tick: Duration::from_millis(40),
@@ -159,7 +154,6 @@ impl Settings {
             page_hits: 4,
             reporting_rows: 0,
             reporting_work: Duration::ZERO,
-            nodes_per_backup: 2,
             guessed_hits_a_node: 16,
             rows_worth_a_request: 0,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
@@ -241,13 +235,7 @@ impl Searcher {
             content_memory: fetch::ContentMemory::new(settings.content_bytes),
             requests: Requests::new(settings.max_searches),
             admission: Admission::new(settings.latency_goal),
-            rounds: Arc::new(Rounds::new(
-                env.random(),
-                network.clone(),
-                log.clone(),
-                settings.nodes_per_backup,
-                settings.longest_tick,
-            )),
+            rounds: Arc::new(Rounds::new(env.random(), network.clone(), log.clone(), settings.longest_tick)),
             worker: Worker::start(
                 env.clone(),
                 searcher.clone(),
@@ -488,6 +476,7 @@ impl Searcher {
             Some(Frame::Reply(attempt, reply)) => self.rounds.deliver(peer, attempt, reply, length),
             Some(Frame::Batch(attempt, batch)) => self.rounds.deliver_batch(peer, attempt, batch, length),
             Some(Frame::RequestRefused(attempt, error)) => self.rounds.request_refused(peer, attempt, error),
+            Some(Frame::Rota(rota)) => self.rounds.take_rota(peer, &rota),
             Some(Frame::Multicast(multicast)) => self.pass_on(peer, multicast),
             Some(
                 Frame::Bundle(_) | Frame::Relayed { .. } | Frame::Unreachable(_) | Frame::RoundRefused(..),

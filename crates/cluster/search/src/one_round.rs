@@ -15,8 +15,8 @@ use tideline_state::{ClusterState, Collection, ShardState};
 use tokio::time::Instant;
 
 use crate::Searcher;
-use crate::choice::Strategy;
 use crate::coordinator::{Coordinator, EarlyRanking, shard_query};
+use crate::rota::Work;
 use crate::trace::Trace;
 
 /// Each hit comes with a count for each term, so a longer query takes the round of statistics.
@@ -67,8 +67,7 @@ impl<'a> Coordinator<'a> {
         let query = shard_query(ranking.clone(), search.k, &search);
         self.scope = search.scope;
         let lineage = self.searcher.log.lineage();
-        let mut ranker =
-            self.guessing_ranker(&query, self.targets(self.every_shard(), Strategy::FewNodes)).ok()?;
+        let mut ranker = self.guessing_ranker(&query, self.targets(self.every_shard(), Work::Short)).ok()?;
         ranker.dispatch().begin_early();
         let is_confirmed = AtomicBool::new(false);
         let confirmation = async {
@@ -79,7 +78,7 @@ impl<'a> Coordinator<'a> {
             is_confirmed.store(true, Relaxed);
             Ok(now)
         };
-        let ranked = self.scan(ranker, Strategy::FewNodes, confirmation).await;
+        let ranked = self.scan(ranker, Work::Short, confirmation).await;
         if self.trace.profile().rescans * SHARDS_PER_RESCAN > self.collection.shard_count() {
             *self.searcher.rounds.early_from.lock() = Instant::now() + PAUSE_AFTER_MANY_RESCANS;
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_model::{CutoffChange, Error, ErrorCode, Held, NodeId, Result, Room};
 use tideline_protocol::{
-    AttemptFault, AttemptId, Frame, Gather, Hedge, Order, Reply, ReplyBatch, Round, RoundId, RoundPlan,
+    AttemptFault, AttemptId, Frame, Gather, Order, Reply, ReplyBatch, Rota, Round, RoundId, RoundPlan,
     ShardTarget, Spent, TICK,
 };
 use tideline_scheduler::{Phase, RequestContext};
@@ -22,11 +22,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::accounting::{client_of, explain_round};
-use crate::backups::Backups;
-use crate::choice::{Holders, Strategy};
 use crate::health::Peers;
 use crate::retry_budget::RetryBudget;
-use crate::stragglers::Stragglers;
+use crate::rota::{Rotas, Work, draw_for};
+use crate::stragglers::{Hedge, Stragglers};
 use crate::ticks::{Seat, Ticks};
 use crate::trace::Trace;
 use crate::{coordinators, from_version_6};
@@ -84,11 +83,11 @@ pub(crate) struct Rounds {
     ticks: Arc<Ticks>,
     log: Arc<Log>,
     peers: Peers,
+    pub rotas: Rotas,
     pub traffic: coordinators::Traffic,
     /// No scan begins early before this time.
     pub early_from: Mutex<Instant>,
     budget: RetryBudget,
-    nodes_per_backup: usize,
     inboxes: Mutex<BTreeMap<RoundId, Inbox>>,
 }
 
@@ -96,8 +95,9 @@ pub(crate) struct Rounds {
 struct Running<'a, R: Round> {
     rounds: &'a Rounds,
     trace: &'a Trace,
-    stragglers: Stragglers<'a>,
+    stragglers: Stragglers,
     round: R,
+    work: Work,
     has_asked: bool,
     /// Its place in the ticks, if its orders go in them.
     seat: Option<Seat<'a>>,
@@ -107,8 +107,6 @@ struct Running<'a, R: Round> {
     confirmed_at: Instant,
     /// The times of the attempt that ended last.
     last_spent: Spent,
-    /// `None` if this round sends no backup requests, or has already decided about them.
-    backups: Option<Backups>,
     has_backed_up_lone_node: bool,
     /// The memory of the requests that it has sent, each of which has a copy of the task.
     held: Held,
@@ -118,17 +116,12 @@ struct Running<'a, R: Round> {
 
 impl Rounds {
     /// `boot_id` tells this start of the node from all others.
-    pub fn new(
-        boot_id: u64,
-        network: Arc<dyn Network>,
-        log: Arc<Log>,
-        nodes_per_backup: usize,
-        longest_tick: Duration,
-    ) -> Self {
+    pub fn new(boot_id: u64, network: Arc<dyn Network>, log: Arc<Log>, longest_tick: Duration) -> Self {
         Self {
             boot_id,
             begun: AtomicU64::new(0),
             me: network.me(),
+            rotas: Rotas::new(network.me()),
             ticks: Ticks::start(network.clone(), longest_tick),
             network,
             log,
@@ -136,7 +129,6 @@ impl Rounds {
             traffic: Default::default(),
             early_from: Mutex::new(Instant::now()),
             budget: RetryBudget::default(),
-            nodes_per_backup,
             inboxes: Mutex::default(),
         }
     }
@@ -145,23 +137,57 @@ impl Rounds {
         RoundId { boot_id: self.boot_id, number: self.begun.fetch_add(1, Ordering::Relaxed) }
     }
 
-    /// Puts each target's healthiest and least loaded replica first. Returns the nodes to [check](Self::check).
+    /// Puts each target's best replica first. Returns the nodes to [check](Self::check).
     pub fn prefer_replicas(
         &self,
+        collection: &Collection,
         targets: &mut [ShardTarget],
-        strategy: Strategy,
+        work: Work,
         is_overloaded: bool,
         random: u64,
     ) -> Vec<NodeId> {
-        let holders = Holders::of(targets);
         let seems_alive = |node| self.log.seems_alive(node);
-        let (statuses, to_check) = self.peers.statuses(&holders.nodes, seems_alive, is_overloaded, random);
-        holders.choose(targets, &statuses, strategy, self.me, random);
+        let (plan, revised) =
+            self.rotas.plan(collection, work, |node| seems_alive(node) && !self.peers.is_unfit(node));
+        revised.into_iter().for_each(|rota| self.send_rota(rota));
+        let (healths, to_check) = self.peers.healths(plan.nodes(), seems_alive, is_overloaded);
+        // One zone holds every shard, so it makes the smallest cover. A large cluster's coordinators have work enough.
+        let grid = self.log.router().grid();
+        let near = match grid.nodes() {
+            [] => self.me,
+            nodes => nodes[(random >> 8) as usize % nodes.len()],
+        };
+        let nearness =
+            |node| u8::from(grid.are_in_one_zone([node, near].into_iter())) + u8::from(node == near);
+        plan.order(targets, work, &healths, nearness, random);
         self.probe(&to_check);
         to_check
     }
 
-    /// The nodes that should coordinate a search, best first, which is this one if it is among them. There are none
+    /// Sends it to all nodes that may be coordinating.
+    fn send_rota(&self, rota: Rota) {
+        if !from_version_6::is_upgraded(&self.log) {
+            return;
+        }
+        let (cluster_state, frame) = (self.log.cluster_state(), encode(&Frame::Rota(rota)));
+        let live = cluster_state.nodes().map(|it| &it.spec).filter(|it| self.log.seems_alive(it.id));
+        let audience =
+            coordinators::pick(live, self.size_of_large_cluster().map_or(usize::MAX, coordinators::most));
+        audience
+            .into_iter()
+            .filter(|&node| node != self.me)
+            .for_each(|node| self.network.send(node, frame.clone()));
+    }
+
+    pub fn take_rota(&self, author: NodeId, rota: &Rota) {
+        if let Ok(collection) = self.log.cluster_state().collection_by_id(rota.collection)
+            && let Some(newer) = self.rotas.receive(author, collection, rota)
+        {
+            self.network.send(author, encode(&Frame::Rota(newer)));
+        }
+    }
+
+    /// The nodes that should coordinate a search, best first, which is this one if it is among them and not slow. There are none
     /// if every node coordinates its own, or if this one is cut off from the log and can't know. It also
     /// returns how many they were drawn from.
     pub fn coordinators(&self, random: u64) -> (Vec<NodeId>, usize) {
@@ -175,7 +201,10 @@ impl Rounds {
         let first = random as usize % picked.len().max(1);
         picked.rotate_left(first);
         picked.retain(|&node| node == self.me || !self.peers.is_silent(node));
-        picked.sort_by_key(|&node| node != self.me);
+        let shares = self.rotas.paces.lock().shares(&picked, Work::Coordination, Instant::now());
+        let is_slow = |(&node, share): (&NodeId, f32)| (draw_for(node, random) >= share).then_some(node);
+        let slow = Vec::from_iter(picked.iter().zip(shares).filter_map(is_slow));
+        picked.sort_by_key(|node| (slow.contains(node), *node != self.me));
         let count = picked.len();
         picked.truncate(COORDINATORS_TRIED);
         (picked, count)
@@ -190,19 +219,24 @@ impl Rounds {
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
     /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
     pub async fn check(self: Arc<Self>, node: NodeId, plan: RoundPlan) {
+        if self.peers.checked(node, self.time_check(node, plan).await) {
+            self.rotas.review_soon();
+        }
+    }
+
+    async fn time_check(&self, node: NodeId, plan: RoundPlan) -> Option<Duration> {
         if !self.peers.await_probe_reply(node).await {
-            return self.peers.checked(node, None);
+            return None;
         }
         if !self.peers.has_open_circuit(node) {
-            return self.peers.checked(node, Some(Duration::ZERO));
+            return Some(Duration::ZERO);
         }
         // Asking a slow node again would tell nothing, and add to its queue.
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let began = Instant::now();
         let answers =
-            timeout(CHECK_LIMIT, self.run(&trace, &Room::default(), Gather::new(plan), Strategy::FewNodes))
-                .await;
-        self.peers.checked(node, matches!(answers, Ok(Ok(_))).then(|| began.elapsed()));
+            timeout(CHECK_LIMIT, self.run(&trace, &Room::default(), Gather::new(plan), Work::Short)).await;
+        matches!(answers, Ok(Ok(_))).then(|| began.elapsed())
     }
 
     /// Sends probes that no search waits for to those of `nodes` that are silent.
@@ -219,9 +253,9 @@ impl Rounds {
         trace: &Trace,
         room: &Room,
         round: R,
-        strategy: Strategy,
+        work: Work,
     ) -> Result<(R::Output, Held)> {
-        self.run_early(trace, room, round, strategy, pending()).await
+        self.run_early(trace, room, round, work, pending()).await
     }
 
     /// Like [`Self::run`], for a round that may have [begun early](tideline_protocol::Dispatch::begin_early). Its
@@ -231,7 +265,7 @@ impl Rounds {
         trace: &Trace,
         room: &Room,
         mut round: R,
-        strategy: Strategy,
+        work: Work,
         confirmation: impl Future<Output = Result<Arc<Collection>>>,
     ) -> Result<(R::Output, Held)> {
         let mut confirmation = pin!(confirmation);
@@ -242,15 +276,15 @@ impl Rounds {
         let mut running = Running {
             rounds: self,
             trace,
-            stragglers: Stragglers::new(&self.peers),
+            stragglers: Stragglers::new(),
             round,
+            work,
             has_asked: false,
             seat: None,
             context: RequestContext::current(),
             began: Instant::now(),
             confirmed_at: Instant::now(),
             last_spent: Spent::default(),
-            backups: Backups::for_round(strategy, trace.tolerates_slow_nodes),
             has_backed_up_lone_node: false,
             held: room.held(),
             shortage: None,
@@ -263,7 +297,6 @@ impl Rounds {
                 let held = self.inboxes.lock().remove(&id).map(|inbox| inbox.held).unwrap_or_default();
                 return Ok((outcome?, held));
             }
-            running.consider_backups();
             running.flush();
             if let Some(error) = running.shortage.take() {
                 return Err(error);
@@ -279,8 +312,12 @@ impl Rounds {
     }
 
     pub fn deliver(&self, from: NodeId, attempt: AttemptId, reply: Reply, bytes: usize) {
-        if !matches!(reply, Reply::Spent(_)) {
-            self.peers.heard_from(from);
+        match reply {
+            Reply::Spent(Spent { millicores: 0, .. }) => {}
+            Reply::Spent(spent) => {
+                self.rotas.paces.lock().note_cores(from, spent.millicores as f32 / 1e3, Instant::now())
+            }
+            _ => self.peers.heard_from(from),
         }
         if let Some(inbox) = self.inboxes.lock().get_mut(&attempt.round) {
             let needed = match &reply {
@@ -343,11 +380,11 @@ impl<R: Round> Running<'_, R> {
                 }
             }
             Event::Unreachable(node) => self.round.dispatch().link_lost(node),
-            Event::Reply { reply: Reply::Spent(spent), .. } => {
+            Event::Reply { from, attempt, reply: Reply::Spent(spent), .. } => {
                 self.context.add(Phase::Cpu, Duration::from_micros(spent.cpu_us));
                 self.context.add_disk_reads(spent.disk_reads);
                 self.last_spent = spent;
-                self.backups.iter_mut().for_each(|backups| backups.note(spent));
+                self.stragglers.note_spent(from, attempt.number, spent);
             }
             Event::Reply { from, attempt, reply, bytes } => {
                 self.trace.profile().bytes_received += bytes as u64;
@@ -375,14 +412,6 @@ impl<R: Round> Running<'_, R> {
         self.confirmed_at = Instant::now();
     }
 
-    fn consider_backups(&mut self) {
-        if self.stragglers.awaits_few(self.rounds.nodes_per_backup)
-            && self.backups.take().is_some_and(|backups| backups.would_pay(self.began.elapsed()))
-        {
-            self.round.dispatch().send_backups();
-        }
-    }
-
     fn tick(&mut self) {
         let budget = &self.rounds.budget;
         let before = self.round.dispatch().failovers();
@@ -391,11 +420,10 @@ impl<R: Round> Running<'_, R> {
         );
         self.round.dispatch().excuse(|node| self.rounds.network.is_moving_backlog(node));
         self.round.tick();
-        // Work moves off a slow node only if there is capacity to spare, but off an unresponsive node in any case.
+        // Work moves off a slow node only if there is capacity to spare, but off an unresponsive or fallen one in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
         // A coordinator is asked alone, but unlike a lone replica it has others that are as good.
-        let of_coordinator =
-            (may_move_any && self.trace.is_delegated.load(Ordering::Relaxed)).then_some(Hedge::Unresponsive);
+        let of_coordinator = (may_move_any && self.work == Work::Coordination).then_some(Hedge::Unresponsive);
         if let Some(hedge) = self
             .stragglers
             .hedge(&self.rounds.log.router().grid())
@@ -403,7 +431,10 @@ impl<R: Round> Running<'_, R> {
             .filter(|_| !budget.is_spent())
         {
             let is_absent = |node| self.rounds.peers.is_silent(node) && !self.rounds.log.seems_alive(node);
-            self.round.dispatch().hedge(if may_move_any { hedge } else { Hedge::Unresponsive }, is_absent);
+            let has_fallen = |node| hedge >= Hedge::Fallen && self.rounds.rotas.paces.lock().has_fallen(node);
+            self.round
+                .dispatch()
+                .hedge(|node| hedge == Hedge::All && may_move_any || has_fallen(node), is_absent);
         }
         budget.spend(self.round.dispatch().failovers() - before);
         // The wait for a stuck node looks like an overload, so only the budget limits this.
@@ -456,11 +487,13 @@ impl<R: Round> Running<'_, R> {
             });
             orders.retain(|(.., order)| !matches!(order, Order::Ask(_)));
         }
-        self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
-            Order::Ask(ask) => Some((*node, ask.shard_requests.len() as i32)),
-            _ => None,
-        }));
         let is_first = !replace(&mut self.has_asked, true);
+        if is_first {
+            self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
+                Order::Ask(ask) => Some((*node, ask.shard_requests.len() as u32)),
+                _ => None,
+            }));
+        }
         let is_wide = |nodes: usize| orders.len() > (nodes / NODES_PER_PROMPT_REQUEST).max(1);
         if is_first && self.rounds.size_of_large_cluster().is_some_and(is_wide) {
             self.seat = Some(self.rounds.ticks.seat());
@@ -477,11 +510,7 @@ impl<R: Round> Running<'_, R> {
             (node, encode(&Frame::Order(attempt, order)))
         });
         match self.seat.as_mut().filter(|_| may_wait) {
-            Some(seat) => {
-                // A backup would take the wait for a tick for a slow network, and add packets where they are dear.
-                let is_waiting = seat.send(frames.collect());
-                self.backups.take_if(|_| is_waiting);
-            }
+            Some(seat) => _ = seat.send(frames.collect()),
             None => frames.for_each(|(node, frame)| self.rounds.ticks.send_now(node, frame)),
         }
     }
@@ -495,6 +524,13 @@ impl<R: Round> Drop for Running<'_, R> {
         if !dispatch.is_early() {
             self.trace.abandoned.lock().extend(dispatch.awaited());
             explain_round(&self.context, self.confirmed_at.elapsed(), self.last_spent);
+        }
+        if let Some(median) = self.stragglers.median.filter(|_| self.work != Work::Coordination) {
+            self.rounds.peers.note_round(median);
+            self.rounds.rotas.paces.lock().note_round(self.work, self.stragglers.timings(), Instant::now());
+            if dispatch.failovers() > 0 {
+                *self.trace.lost_to_faults.lock() += self.began.elapsed().saturating_sub(median);
+            }
         }
         dispatch.cancel();
         self.flush();

@@ -1,157 +1,111 @@
-//! Times the nodes of one round against each other. Shards are alike, so the time that the median
+//! Times the nodes of one round against each other. Each was given work for its speed, so the time that the median
 //! node took tells what the others should need, whatever the search and however busy the cluster.
 
 use std::time::Duration;
 
 use tideline_model::NodeId;
-use tideline_protocol::Hedge;
+use tideline_protocol::Spent;
 use tideline_routing::Grid;
 use tokio::time::Instant;
 
-use crate::health::{GRACE, Peers};
+use crate::health::GRACE;
+use crate::rota::Timing;
 
 /// A node that answers probes is a straggler once it has taken this many times as long as the median.
 const STRAGGLER_FACTOR: u32 = 3;
+/// If more than two nodes are left, and more than one in this many, the cause is load, which a hedge would add to.
+const FEW_NODES: usize = 2;
+const NODES_PER_STRAGGLER: usize = 32;
 
-/// Dropping it tells [`Peers`] how each node did.
-pub(crate) struct Stragglers<'a> {
-    peers: &'a Peers,
+pub(crate) struct Stragglers {
     began: Instant,
-    attempts: Vec<Attempt>,
-    /// How many attempts the round began with, how many of those have ended, and how long half took.
-    first: usize,
+    /// The attempts that the round began with, in their order, and how many shards each has yet to answer.
+    timings: Vec<Timing>,
+    open_shards: Vec<u32>,
+    /// How many of those have ended, and how long half took.
     ended: usize,
-    median: Option<Duration>,
+    pub median: Option<Duration>,
 }
 
-struct Attempt {
-    node: NodeId,
-    open_shards: i32,
-    took: Option<Duration>,
+/// Which of the nodes that have yet to answer are given up. Each kind includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Hedge {
+    /// Those that have left a probe unanswered. A node that is merely busy still answers probes.
+    Unresponsive,
+    /// Those that have lost much of their speed since they were given their work.
+    Fallen,
+    All,
 }
 
-impl<'a> Stragglers<'a> {
-    pub fn new(peers: &'a Peers) -> Self {
-        Self { peers, began: Instant::now(), attempts: Vec::new(), first: 0, ended: 0, median: None }
+impl Stragglers {
+    pub fn new() -> Self {
+        Self { began: Instant::now(), timings: Vec::new(), open_shards: Vec::new(), ended: 0, median: None }
     }
 
-    /// Takes each new attempt's node and number of shards, in the order of the attempts.
-    pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, i32)>) {
-        let known = self.attempts.len();
-        self.attempts.extend(attempts.map(|(node, open_shards)| Attempt { node, open_shards, took: None }));
-        self.peers.count_in_flight(self.attempts[known..].iter().map(|it| (it.node, it.open_shards)));
-        if known == 0 {
-            self.first = self.attempts.len();
-        }
+    /// Takes the node and the number of shards of each attempt that the round begins with.
+    pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, u32)>) {
+        self.timings.extend(attempts.map(|(node, shards)| Timing {
+            node,
+            shards,
+            took: Duration::ZERO,
+            spent: None,
+        }));
+        self.open_shards.extend(self.timings.iter().map(|it| it.shards));
+    }
+
+    fn open_attempt(&mut self, node: NodeId, number: u32) -> Option<(&mut Timing, &mut u32)> {
+        let attempt = self.timings.get_mut(number as usize).zip(self.open_shards.get_mut(number as usize));
+        attempt.filter(|(timing, open)| timing.node == node && **open > 0)
+    }
+
+    pub fn note_spent(&mut self, node: NodeId, number: u32, spent: Spent) {
+        self.open_attempt(node, number).into_iter().for_each(|(timing, _)| timing.spent = Some(spent));
     }
 
     /// One shard of an attempt has answered.
     pub fn answered(&mut self, node: NodeId, number: u32) {
-        let attempt = self.attempts.get_mut(number as usize);
-        let Some(attempt) = attempt.filter(|it| it.node == node && it.open_shards > 0) else { return };
-        attempt.open_shards -= 1;
-        self.peers.count_in_flight([(node, -1)]);
-        if attempt.open_shards == 0 && (number as usize) < self.first {
-            attempt.took = Some(self.began.elapsed());
+        let began = self.began;
+        let Some((timing, open)) = self.open_attempt(node, number) else { return };
+        *open -= 1;
+        if *open == 0 {
+            let took = began.elapsed();
+            timing.took = took;
             self.ended += 1;
-            if self.median.is_some() {
-                self.peers.count_overdue([node], -1);
-            } else if 2 * self.ended >= self.first {
-                self.median = attempt.took;
-                self.peers.count_overdue(self.unanswered(), 1);
-            }
+            self.median = self.median.or((2 * self.ended >= self.timings.len()).then_some(took));
         }
-    }
-
-    /// The nodes of the attempts that the round began with, and that are still open.
-    fn unanswered(&self) -> impl Iterator<Item = NodeId> + Clone {
-        self.attempts[..self.first].iter().filter(|it| it.took.is_none()).map(|it| it.node)
     }
 
     /// Whether several nodes were asked, and most have yet to answer. Then the cause is not one of them.
     pub fn awaits_most(&self) -> bool {
-        self.first > 1 && self.median.is_none()
+        self.timings.len() > 1 && self.median.is_none()
     }
 
     /// Whether the round asked only one node, and that has yet to answer. No median says how long it should take.
     pub fn awaits_lone_node(&self) -> bool {
-        self.first == 1 && self.ended == 0
+        self.timings.len() == 1 && self.ended == 0
     }
 
-    /// Whether only the last few nodes have yet to answer: at most one in `one_in`.
-    pub fn awaits_few(&self, one_in: usize) -> bool {
-        (1..=self.first / one_in).contains(&(self.first - self.ended))
-    }
-
-    /// Which of the nodes that have yet to answer are late enough to be given up.
     pub fn hedge(&self, grid: &Grid) -> Option<Hedge> {
+        let unanswered =
+            self.timings.iter().zip(&self.open_shards).filter(|it| *it.1 > 0).map(|it| it.0.node);
         // A zone holds a replica of every shard, so most of a round's nodes may be cut off together.
-        if self.awaits_most() && grid.are_in_one_zone(self.unanswered()) {
+        if self.awaits_most() && grid.are_in_one_zone(unanswered) {
             return Some(Hedge::Unresponsive);
         }
         let median = self.median?;
+        let are_few =
+            self.timings.len() - self.ended <= FEW_NODES.max(self.timings.len() / NODES_PER_STRAGGLER);
         match self.began.elapsed().checked_sub(GRACE)? {
-            elapsed if elapsed > median * STRAGGLER_FACTOR => Some(Hedge::All),
-            elapsed if elapsed > median => Some(Hedge::Unresponsive),
+            elapsed if elapsed > median * STRAGGLER_FACTOR && are_few => Some(Hedge::All),
+            elapsed if elapsed > median => Some(Hedge::Fallen),
             _ => None,
         }
     }
 
-    fn times(&self) -> impl Iterator<Item = (NodeId, Duration)> + Clone {
-        let elapsed = self.began.elapsed();
-        self.attempts[..self.first].iter().map(move |attempt| (attempt.node, attempt.took.unwrap_or(elapsed)))
-    }
-}
-
-impl Drop for Stragglers<'_> {
-    fn drop(&mut self) {
-        let open = self.attempts.iter().filter(|attempt| attempt.open_shards > 0);
-        self.peers.count_in_flight(open.map(|attempt| (attempt.node, -attempt.open_shards)));
-        if let Some(median) = self.median {
-            self.peers.count_overdue(self.unanswered(), -1);
-            // A node that was asked alone has no others to be compared with.
-            self.peers.note_round(median, self.times().filter(|_| self.first > 1));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::choice::Health;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_node_that_keeps_being_late_is_left_out_of_most_searches_even_in_an_overload() {
-        let peers = Peers::default();
-        let nodes = [0, 1, 2].map(NodeId);
-        for _ in 0..5 {
-            let mut round = Stragglers::new(&peers);
-            round.asked(nodes.iter().map(|&node| (node, 1)));
-            (0..2).for_each(|attempt| round.answered(NodeId(attempt), attempt));
-            tokio::time::advance(Duration::from_millis(100)).await;
-        }
-        let uses = |place: usize| {
-            let statuses = (0..256).map(|random| peers.statuses(&nodes, |_| true, true, random << 24).0);
-            statuses.filter(|statuses| statuses[place].health == Health::Healthy).count()
-        };
-        assert_eq!([0, 1].map(uses), [256, 256]);
-        assert!((1..32).contains(&uses(2)), "{}", uses(2));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_node_counts_as_loaded_for_lagging_behind_the_others_and_not_for_the_round_trip() {
-        let peers = Peers::default();
-        let nodes = [0, 1, 2, 3].map(NodeId);
-        let loads =
-            || Vec::from_iter(peers.statuses(&nodes, |_| true, false, 0).0.iter().map(|it| it.load.round()));
-        let mut round = Stragglers::new(&peers);
-        round.asked(nodes[..3].iter().map(|&node| (node, 1)));
-        tokio::time::advance(Duration::from_millis(80)).await;
-        assert_eq!(loads(), [11.0, 11.0, 11.0, 10.0]);
-        (0..2).for_each(|attempt| round.answered(NodeId(attempt), attempt));
-        tokio::time::advance(Duration::from_millis(40)).await;
-        assert_eq!(loads(), [10.0, 10.0, 51.0, 10.0]);
-        drop(round);
-        assert_eq!(loads(), [10.0, 10.0, 20.0, 10.0]);
+    /// Ends the timing. A node that has yet to answer has taken at least until now.
+    pub fn timings(&mut self) -> &[Timing] {
+        let (elapsed, attempts) = (self.began.elapsed(), self.timings.iter_mut().zip(&self.open_shards));
+        attempts.filter(|it| *it.1 > 0).for_each(|(timing, _)| timing.took = elapsed);
+        &self.timings
     }
 }

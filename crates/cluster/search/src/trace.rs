@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tideline_model::{Held, Profile, ShardId, Snapshot};
@@ -18,6 +19,8 @@ pub(crate) struct Trace {
     pub position: Mutex<Snapshot>,
     /// Set while it waits for another node to coordinate it.
     pub is_delegated: AtomicBool,
+    /// How much longer its rounds with failovers took than their median nodes. That says nothing of the load.
+    pub lost_to_faults: Mutex<Duration>,
     pub profile: Mutex<Profile>,
     pub abandoned: Mutex<BTreeSet<ShardId>>,
     /// The memory of the hits and buckets that have been found, which last as long as the search.
@@ -32,6 +35,7 @@ impl Default for Trace {
             began: Instant::now(),
             position: Mutex::default(),
             is_delegated: AtomicBool::new(false),
+            lost_to_faults: Mutex::default(),
             profile: Mutex::default(),
             abandoned: Mutex::default(),
             held: Mutex::default(),

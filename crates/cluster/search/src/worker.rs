@@ -337,7 +337,8 @@ impl LeafTask {
 
     /// Tells the coordinator where this attempt's time went. Call it before the last frame, which may end the round.
     fn report_times(&self) {
-        self.channel.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed())));
+        let cores = self.worker.engine.scheduler().cores();
+        self.channel.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed(), cores)));
     }
 
     /// The search's own times are in its outcome.

@@ -7,6 +7,7 @@
 
 mod admission;
 mod context;
+mod cores;
 mod fair_queue;
 mod lane;
 mod parking;
@@ -16,7 +17,7 @@ mod request_memory;
 mod scheduler;
 mod turn;
 
-pub use admission::{Admission, Demand, Permit};
+pub use admission::{Admission, Demand, FadingMean, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
 pub use fair_queue::{FairQueue, Length};
 pub use lane::Lane;

@@ -10,6 +10,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::cores::CoreShare;
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
 use crate::lane::{BATCH_DELAY, Lane};
 use crate::priority::{ARE_TURNS_WAITING, lower_thread_priority};
@@ -69,6 +70,9 @@ struct State {
     active_threads: usize,
     /// The threads that have handed over their core.
     waiting_threads: usize,
+    core_share: CoreShare,
+    /// A simulated turn lasts its cost, and this many times that in addition.
+    simulated_loss: u32,
     is_closed: bool,
 }
 
@@ -167,7 +171,7 @@ impl Scheduler {
         let pool = self.pool(Lane::Short);
         let mut turn = match pool.simulated_cost {
             None => Turn::real(first),
-            Some(cost) => Turn::simulated(first, cost),
+            Some(cost) => Turn::simulated(first, cost, cost),
         };
         let result = work();
         turn.share_among(requests.iter().map(|request| &**request));
@@ -183,6 +187,17 @@ impl Scheduler {
             0 => 0,
             idle => idle.saturating_sub(pool.state.lock().queue.len()),
         }
+    }
+
+    /// How many cores short turns have had at their disposal lately.
+    pub fn cores(&self) -> f32 {
+        let pool = self.pool(Lane::Short);
+        pool.cores as f32 * pool.state.lock().core_share.value(Instant::now())
+    }
+
+    /// Makes simulated turns last `times` their cost, as if other programs had the rest of the cores.
+    pub fn slow_down(&self, times: u32) {
+        self.0.0.iter().for_each(|pool| pool.state.lock().simulated_loss = times - 1);
     }
 
     pub fn waiting_turns(&self) -> usize {
@@ -220,7 +235,8 @@ impl State {
         self.queue.charge(context.account, length_of(context), context.take_uncharged());
     }
 
-    fn settle(&mut self, EndedTurn { context, cpu, next }: EndedTurn) {
+    fn settle(&mut self, EndedTurn { context, cpu, elapsed, next }: EndedTurn) {
+        self.core_share.note_turn(cpu, elapsed, self.active_threads.max(1));
         self.queue.charge_turn(context.account, length_of(&context), context.take_uncharged(), cpu);
         if let Some((lane, work)) = next {
             self.push(context, lane, work);
@@ -367,9 +383,10 @@ impl Pool {
         let mut unspent = Duration::ZERO;
         for turns in 0.. {
             let Some(Task { context, work, .. }) = self.next_task(&mut self.state.lock()) else { break };
-            let mut turn = Turn::simulated(context.clone(), turn_cost);
+            let length = turn_cost * (1 + self.state.lock().simulated_loss);
+            let mut turn = Turn::simulated(context.clone(), length, turn_cost);
             context.sync_scope(|| work(&mut turn));
-            unspent += if turns < PAUSED_TURNS { turn_cost.max(TICK) } else { turn_cost };
+            unspent += if turns < PAUSED_TURNS { length.max(TICK) } else { length };
             if unspent >= TICK {
                 tokio::time::sleep(std::mem::take(&mut unspent)).await;
             } else {

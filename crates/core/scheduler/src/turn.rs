@@ -18,6 +18,7 @@ pub struct Turn {
     clock: Clock,
     /// The CPU time counted so far, for whichever requests.
     cpu: Duration,
+    elapsed: Duration,
     next: Option<(Lane, Work)>,
 }
 
@@ -26,6 +27,7 @@ pub(crate) struct EndedTurn {
     pub context: Arc<RequestContext>,
     /// All of the turn's CPU time, including what it spent for other requests.
     pub cpu: Duration,
+    pub elapsed: Duration,
     pub next: Option<(Lane, Work)>,
 }
 
@@ -35,8 +37,11 @@ enum Clock {
         lapped_at: Instant,
         cpu_at_lap: Duration,
     },
-    /// What the turn is taken to cost, until that has been charged.
-    Simulated(Duration),
+    /// How long the turn is taken to last, and what it is taken to cost, until that has been charged.
+    Simulated {
+        length: Duration,
+        cost: Duration,
+    },
 }
 
 impl Turn {
@@ -46,19 +51,26 @@ impl Turn {
             context,
             clock: Clock::Real { began: now, lapped_at: now, cpu_at_lap: thread_cpu() },
             cpu: Duration::ZERO,
+            elapsed: Duration::ZERO,
             next: None,
         }
     }
 
-    pub(crate) fn simulated(context: Arc<RequestContext>, cost: Duration) -> Self {
-        Self { context, clock: Clock::Simulated(cost), cpu: Duration::ZERO, next: None }
+    pub(crate) fn simulated(context: Arc<RequestContext>, length: Duration, cost: Duration) -> Self {
+        Self {
+            context,
+            clock: Clock::Simulated { length, cost },
+            cpu: Duration::ZERO,
+            elapsed: Duration::ZERO,
+            next: None,
+        }
     }
 
     /// Whether work that can stop should do so now, and [continue](Self::continue_with) in a later turn.
     pub fn is_over(&self) -> bool {
         match self.clock {
             Clock::Real { began, .. } => began.elapsed() >= TURN_TIME,
-            Clock::Simulated(_) => true,
+            Clock::Simulated { .. } => true,
         }
     }
 
@@ -72,6 +84,7 @@ impl Turn {
     pub fn share_among<'a>(&mut self, requests: impl ExactSizeIterator<Item = &'a RequestContext>) {
         let (elapsed, cpu) = self.clock.lap();
         self.cpu += cpu;
+        self.elapsed += elapsed;
         let count = requests.len() as u32;
         for request in requests {
             request.add(Phase::Work, elapsed / count);
@@ -82,7 +95,7 @@ impl Turn {
     /// Gives the rest of the time to the turn's own request.
     pub(crate) fn end(mut self) -> EndedTurn {
         self.count_time();
-        EndedTurn { context: self.context, cpu: self.cpu, next: self.next }
+        EndedTurn { context: self.context, cpu: self.cpu, elapsed: self.elapsed, next: self.next }
     }
 
     /// Call before handing over a result, so that whoever takes it sees all of the request's time.
@@ -104,7 +117,7 @@ impl Clock {
                     cpu.saturating_sub(std::mem::replace(cpu_at_lap, cpu)),
                 )
             }
-            Clock::Simulated(cost) => (*cost, std::mem::take(cost)),
+            Clock::Simulated { length, cost } => (std::mem::take(length), std::mem::take(cost)),
         }
     }
 }

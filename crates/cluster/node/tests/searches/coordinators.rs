@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_model::{ErrorCode, NodeId, Ranking, Search, TextQuery};
-use tideline_protocol::TICK;
+use tideline_model::{ErrorCode, NodeId};
+use tideline_protocol::{Frame, TICK};
 use tideline_search::Options;
 use tideline_transport::Handler;
 use tokio::time::{Instant, sleep};
@@ -140,23 +140,25 @@ async fn a_node_that_is_behind_the_log_has_caught_up_when_it_answers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn backup_requests_hide_a_node_that_is_too_little_late_to_be_hedged() {
-    let cluster = Cluster::with_shards(NODES, NODES, 1, 3).await;
-    let search = Search::top(10, Ranking::Text(TextQuery::new("bid")));
-    // Backups go out only if the network takes longer than the work. Its simulated turns take a few milliseconds,
-    // and a late thread would add up to 39.
+async fn a_slow_coordinator_gets_few_searches_until_it_has_recovered() {
+    let mut cluster = Cluster::of(NODES, 1, 1).await;
     cluster.nodes.iter().for_each(|node| node.env.make_threads_prompt());
-    let (hop, lateness) = (Duration::from_millis(2), Duration::from_millis(30));
-    for late in (1..=12).map(NodeId) {
+    let mut taken_of_sixty = async |delay| {
+        let taken = Arc::new(Mutex::new(0));
+        let counted = taken.clone();
         cluster.tamper(move |packet| {
-            let delay = if packet.from == late { lateness } else { hop };
-            packet.after(delay)
+            *counted.lock() += u32::from(packet.to == COORDINATORS[0] && packet.is_delegation());
+            let is_late = packet.from == COORDINATORS[0] && matches!(packet.frame, Frame::Order(..));
+            packet.after(if is_late { delay } else { Duration::ZERO })
         });
-        let began = Instant::now();
-        assert_eq!(cluster.check(15, &search).await.profile.failovers, 0);
-        assert!(began.elapsed() < lateness, "on the paused clock, it waited for node {late}");
-        sleep(Duration::from_secs(10)).await;
-    }
+        for _ in 0..60 {
+            assert_eq!(timed(&mut cluster).await.1, 0);
+        }
+        sleep(Duration::from_secs(30)).await;
+        *taken.lock()
+    };
+    let taken = [taken_of_sixty(Duration::from_millis(300)).await, taken_of_sixty(Duration::ZERO).await];
+    assert!((1..=8).contains(&taken[0]) && taken[1] > 12, "{taken:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -252,6 +252,9 @@ pub struct Spent {
     /// How many of its reads missed the page cache.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub disk_reads: u64,
+    /// How many thousandths of a core the node has for scans at present, or 0 if it doesn't say.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub millicores: u64,
 }
 
 fn is_zero(number: &u64) -> bool {

@@ -12,7 +12,7 @@ pub mod multicast;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tideline_model::{Error, NodeId};
+use tideline_model::{CollectionId, Error, NodeId, Snapshot};
 
 use crate::{AttemptId, Multicast, Order, Reply, ReplyBatch, RoundId};
 
@@ -47,4 +47,17 @@ pub enum Frame {
     /// Encoded frames that share a packet: a coordinator's orders of one tick, or a node's replies. The replies
     /// to a request that came in a bundle may wait for others. It needs cluster version 7.
     Bundle(Vec<Bytes>),
+    /// From one coordinator to the others. It needs cluster version 7.
+    Rota(Rota),
+}
+
+/// Advice on which replicas should scan a collection's shards. No answer depends on it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rota {
+    pub collection: CollectionId,
+    /// The position that last changed any shard's replicas.
+    pub placed_at: Snapshot,
+    pub edition: u64,
+    /// For each replica of each shard in turn, how many eighths of the shard's scans are its.
+    pub pieces: Bytes,
 }

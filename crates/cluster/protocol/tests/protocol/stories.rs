@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tideline_model::{Error, ErrorCode, NodeId, ShardId, Snapshot};
 use tideline_protocol::{
-    AttemptFault, AttemptId, Frame, Hedge, Order, Pruning, Reply, Round, ScoringBasis, TaskTable,
+    AttemptFault, AttemptId, Frame, Order, Pruning, Reply, Round, ScoringBasis, TaskTable,
 };
 
 use crate::world::{COORDINATOR, Corpus, Packet, ROUND, Scan, World, key, one_shard_request};
@@ -93,7 +93,7 @@ fn either_of_two_racing_attempts_may_fail_and_nobody_else_is_asked() {
 fn a_hedge_gives_up_the_first_replica_but_not_its_backup() {
     let mut world = world(1, 3, 3, 3);
     world.send_backups();
-    world.ranker.dispatch().hedge(Hedge::All, |_| false);
+    world.ranker.dispatch().hedge(|_| true, |_| false);
     assert_eq!(world.ranker.dispatch().take_faults(), [(NodeId(0), AttemptFault::Slow)]);
     assert_eq!(finish(&mut world, 64, |packet| (packet.0 == NodeId(1)).then_some(packet)), 0);
     assert_served(&world);
@@ -102,7 +102,7 @@ fn a_hedge_gives_up_the_first_replica_but_not_its_backup() {
 #[test]
 fn a_hedge_gives_up_no_work_for_an_absent_replica() {
     let mut world = world(1, 2, 2, 3);
-    world.ranker.dispatch().hedge(Hedge::All, |node| node == NodeId(1));
+    world.ranker.dispatch().hedge(|_| true, |node| node == NodeId(1));
     assert_eq!(world.ranker.dispatch().take_faults(), []);
     assert_eq!(finish(&mut world, 64, |packet| (packet.0 == NodeId(0)).then_some(packet)), 0);
     assert_served(&world);

@@ -38,7 +38,7 @@ impl FadingSum {
 
 /// A mean in which the weight of each term decays in the same way.
 #[derive(Clone, Copy)]
-pub(super) struct FadingMean {
+pub struct FadingMean {
     count: FadingSum,
     sum: FadingSum,
 }

@@ -22,6 +22,7 @@ use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+pub use fading::FadingMean;
 pub use policy::Demand;
 use policy::{Decision, Policy, Request};
 

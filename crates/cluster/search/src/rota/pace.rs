@@ -1,0 +1,165 @@
+//! What a coordinator has measured of each node: how fast it scans, and how long work waits there. No IO.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tideline_model::NodeId;
+use tideline_protocol::Spent;
+use tideline_scheduler::FadingMean;
+use tokio::time::Instant;
+
+use super::Work;
+use super::deal::Terms;
+
+/// Each mean includes an imagined round of this weight that showed nothing, so a node that isn't asked is tried again.
+const PRIOR_ROUNDS: f64 = 0.2;
+/// For each kind of [`Work`]: how long waits are remembered, and a wait below which they hardly matter.
+const WAITS: [(Duration, f64); 3] =
+    [(Duration::from_millis(300), 0.005), (Duration::from_millis(600), 0.05), (Duration::from_secs(5), 0.04)];
+/// One search that was stuck for a minute must not outweigh hundreds that were prompt.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// Work that can go anywhere begins to avoid a node whose wait is this many times the median.
+const TOLERATED_WAIT: f32 = 1.5;
+/// A node's speed is divided by this power of its wait for scans, relative to the median. That corrects whatever the
+/// speed misses. Near the highest rate a wait grows four times as fast as the load, so much more would swing.
+const WAIT_EXPONENT: f32 = 0.3;
+const MOST_PROMPTNESS: f32 = 1.3;
+/// How long a node's cores and its cost of a scan are remembered.
+const SPEED_MEMORY: Duration = Duration::from_secs(3);
+/// A node has *fallen* while it has less than this share of the cores that it lately had.
+const FALL: f32 = 0.6;
+/// Speeds count in full from this time of a scan. For a shorter one, no move would be worth a cold cache.
+const LONG_SCAN_SECONDS: f64 = 0.05;
+/// Shards may be divided for so long after scans have queued for so long.
+const CROWDED_FOR: Duration = Duration::from_secs(10);
+const CROWDED_QUEUE_US: u64 = 20_000;
+/// What a move must gain if scans wait for no disk, and if they do so for this share of their time. A replica's rows
+/// are then unlikely to be in memory before it is given the shard, and would displace others.
+const LEAST_GAINS: [f32; 2] = [0.04, 0.3];
+const MUCH_DISK: f64 = 0.2;
+const DISK_MEMORY: Duration = Duration::from_secs(30);
+
+/// One node's part in a round.
+pub(crate) struct Timing {
+    pub node: NodeId,
+    pub shards: u32,
+    /// Until its last answer, or until the round gave it up or ended.
+    pub took: Duration,
+    pub spent: Option<Spent>,
+}
+
+struct Pace {
+    /// What it last reported, the mean of that, and when.
+    cores: Option<(f32, f32, Instant)>,
+    /// The logarithm of its CPU time for a shard, relative to the median node of each round.
+    cost: FadingMean,
+    /// For each kind of work, the seconds of an attempt that were not its own work.
+    waits: [FadingMean; 3],
+}
+
+pub(crate) struct Paces {
+    nodes: HashMap<NodeId, Pace>,
+    scan_seconds: FadingMean,
+    disk_share: FadingMean,
+    crowded_until: Instant,
+}
+
+fn median(numbers: impl Iterator<Item = f32>) -> Option<f32> {
+    let mut numbers = Vec::from_iter(numbers);
+    let middle = numbers.len().checked_sub(1)? / 2;
+    Some(*numbers.select_nth_unstable_by(middle, f32::total_cmp).1)
+}
+
+impl Paces {
+    pub fn new(now: Instant) -> Self {
+        let [scan_seconds, disk_share] = [SPEED_MEMORY, DISK_MEMORY].map(|it| FadingMean::new(it, now));
+        Self { nodes: HashMap::default(), scan_seconds, disk_share, crowded_until: now }
+    }
+
+    fn of(&mut self, node: NodeId, now: Instant) -> &mut Pace {
+        self.nodes.entry(node).or_insert_with(|| Pace {
+            cores: None,
+            cost: FadingMean::new(SPEED_MEMORY, now),
+            waits: WAITS.map(|(memory, _)| FadingMean::new(memory, now)),
+        })
+    }
+
+    pub fn note_cores(&mut self, node: NodeId, cores: f32, now: Instant) {
+        let known = &mut self.of(node, now).cores;
+        let (_, usual, at) = known.unwrap_or((cores, cores, now));
+        *known =
+            Some((cores, usual + (cores - usual) * (now - at).div_duration_f32(SPEED_MEMORY).min(1.0), now));
+    }
+
+    pub fn has_fallen(&self, node: NodeId) -> bool {
+        self.nodes
+            .get(&node)
+            .and_then(|pace| pace.cores)
+            .is_some_and(|(cores, usual, _)| cores < FALL * usual)
+    }
+
+    pub fn note_wait(&mut self, node: NodeId, work: Work, wait: Duration, now: Instant) {
+        self.of(node, now).waits[work as usize].add(wait.min(LONGEST_WAIT).as_secs_f64(), now);
+    }
+
+    pub fn note_round(&mut self, work: Work, timings: &[Timing], now: Instant) {
+        for Timing { node, took, spent, .. } in timings {
+            let own = Duration::from_micros(spent.map_or(0, |spent| spent.work_us));
+            self.note_wait(*node, work, took.saturating_sub(own), now);
+        }
+        let ended = timings.iter().filter_map(|it| Some((it, it.spent?))).filter(|_| work == Work::Long);
+        let cost = |(timing, spent): (&Timing, Spent)| spent.cpu_us.max(1) as f32 / timing.shards as f32;
+        let Some(usual_cost) = median(ended.clone().map(cost)) else { return };
+        for it in ended.clone() {
+            self.of(it.0.node, now).cost.add((cost(it) / usual_cost).clamp(0.25, 4.0).ln().into(), now);
+        }
+        let mean = |of: fn(Spent) -> u64| {
+            ended.clone().map(|(_, spent)| of(spent) as f64).sum::<f64>() / ended.clone().count() as f64
+        };
+        self.scan_seconds.add((mean(|it| it.elapsed_us) / 1e6).min(LONGEST_WAIT.as_secs_f64()), now);
+        let disk_us = mean(|it| it.disk_us);
+        self.disk_share.add(disk_us / (disk_us + mean(|it| it.elapsed_us)).max(1.0), now);
+        if mean(|it| it.queue_us) > CROWDED_QUEUE_US as f64 {
+            self.crowded_until = now + CROWDED_FOR;
+        }
+    }
+
+    /// For each node, the median's wait divided by its own.
+    fn promptness(&self, nodes: &[NodeId], work: Work, now: Instant) -> impl Iterator<Item = f32> + use<> {
+        let wait =
+            |node| self.nodes.get(node).map_or(0.0, |it| it.waits[work as usize].value(PRIOR_ROUNDS, now));
+        let waits = Vec::from_iter(nodes.iter().map(|node| (wait(node) + WAITS[work as usize].1) as f32));
+        let usual = median(waits.iter().copied()).unwrap_or_default();
+        waits.into_iter().map(move |wait| usual / wait)
+    }
+
+    /// For each node, the share of the searches that may give it work which others could do. From 1 on, all may.
+    pub fn shares(&self, nodes: &[NodeId], work: Work, now: Instant) -> Vec<f32> {
+        self.promptness(nodes, work, now).map(|promptness| TOLERATED_WAIT * promptness).collect()
+    }
+
+    /// How many shards each node should scan for each one of a usual node.
+    pub fn speeds(&self, nodes: &[NodeId], now: Instant) -> Vec<f32> {
+        let paces = Vec::from_iter(nodes.iter().map(|node| self.nodes.get(node)));
+        let usual_cores = median(paces.iter().filter_map(|&pace| Some(pace?.cores?.0))).unwrap_or(1.0);
+        let log_speed = |pace: &Pace| {
+            let faded = |(cores, _, at): (f32, f32, Instant)| {
+                (cores / usual_cores).ln() * (-(now - at).div_duration_f32(SPEED_MEMORY)).exp()
+            };
+            pace.cores.map_or(0.0, faded) - pace.cost.value(PRIOR_ROUNDS, now) as f32
+        };
+        let importance = (self.scan_seconds.value(PRIOR_ROUNDS, now) / LONG_SCAN_SECONDS).min(1.0) as f32;
+        let speed = |(pace, promptness): (Option<&Pace>, f32)| {
+            let speed = (importance * pace.map_or(0.0, log_speed)).exp();
+            (speed * promptness.min(MOST_PROMPTNESS).powf(WAIT_EXPONENT)).clamp(1.0 / 64.0, 64.0)
+        };
+        paces.into_iter().zip(self.promptness(nodes, Work::Long, now)).map(speed).collect()
+    }
+
+    pub(super) fn terms(&self, now: Instant) -> Terms {
+        let disk = (self.disk_share.value(PRIOR_ROUNDS, now) / MUCH_DISK).min(1.0) as f32;
+        let [in_memory, on_disk] = LEAST_GAINS;
+        let may_divide = now < self.crowded_until && disk < 1.0;
+        Terms { least_gain: in_memory + (on_disk - in_memory) * disk * disk, may_divide }
+    }
+}
