@@ -134,13 +134,12 @@ fn false_advice_and_the_loss_of_coordinators_change_no_answer_and_leave_no_trace
 
 /// While no search ends, no node learns that the cluster is full.
 #[test]
-#[should_panic = "a known issue"]
 fn a_flood_that_begins_in_a_stall_is_soon_served() {
     on_some_seeds(|cluster, capacity| {
         cluster.run(15, &[]);
         cluster.stall_for(800);
         let served = cluster.run(8, &[lawyers(5.0 * capacity)])[0].in_time() as f64 / 8.0 / capacity;
         println!("{served:.2} served");
-        assert!(served > 0.6, "a known issue: see docs/known-issues.md");
+        assert!(served > 0.6);
     });
 }

@@ -11,7 +11,7 @@ use crate::trace::Trace;
 
 /// A search that has been admitted. However it ends, admission learns how long it had to wait.
 pub(crate) struct Admitted<'a> {
-    permit: Permit,
+    pub permit: Permit,
     trace: &'a Trace,
     context: Arc<RequestContext>,
     began: Instant,

@@ -293,12 +293,20 @@ impl Searcher {
         };
         let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
-            self.admission.set_cluster_size(self.log.router().grid().nodes().len());
+            let is_large = !self.log.router().grid().nodes().is_empty();
+            self.admission.set_cluster_size(self.log.cluster_state().nodes().len(), is_large);
             let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             // The large steps are boxed, since thousands of requests may wait before they come to them.
-            let answer = match salvage {
-                None => Box::pin(self.answer_anywhere(&trace, collection, search, &asker)).await,
-                Some(_) => Box::pin(self.answer_here(&trace, collection, search, &asker, salvage)).await,
+            let answer = async {
+                match salvage {
+                    None => Box::pin(self.answer_anywhere(&trace, collection, search, &asker)).await,
+                    Some(_) => Box::pin(self.answer_here(&trace, collection, search, &asker, salvage)).await,
+                }
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = answer => answer,
+                refusal = admitted.permit.recalled() => Err(refusal),
             };
             answer.inspect(|_| admitted.is_served = true)
         };

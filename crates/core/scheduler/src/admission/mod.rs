@@ -20,7 +20,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use fading::FadingMean;
 pub use policy::Demand;
@@ -64,8 +64,9 @@ impl Admission {
         self.goal
     }
 
-    pub fn set_cluster_size(&self, nodes: usize) {
-        self.policy.lock().coordinators = nodes.max(1);
+    pub fn set_cluster_size(&self, nodes: usize, is_large: bool) {
+        let mut policy = self.policy.lock();
+        (policy.nodes, policy.coordinators) = (nodes, if is_large { nodes.max(1) } else { 1 });
     }
 
     /// Call for each write that finds others waiting while a split is under way.
@@ -185,6 +186,23 @@ impl Admission {
 }
 
 impl Permit {
+    /// Ends with a refusal if the running search is late, and has to make way for those that can still be in time.
+    /// One that has outlasted its lease is long by nature, or waits for something else than room.
+    pub fn recalled(&self) -> impl Future<Output = Error> + use<> {
+        let (admission, request) = (self.admission.clone(), self.request);
+        async move {
+            let lease_end = Instant::now() + admission.goal * policy::LEASE_GOALS;
+            sleep(admission.goal).await;
+            while Instant::now() < lease_end && !RequestContext::current().is_write.load(Relaxed) {
+                if admission.policy.lock().has_admitted_too_many(Instant::now()) {
+                    return admission.refuse(request);
+                }
+                sleep(REVIEW_INTERVAL).await;
+            }
+            std::future::pending().await
+        }
+    }
+
     /// Tells admission how a search fared. `took` is its time since it was admitted.
     ///
     /// All of that but its own work counts as waiting.

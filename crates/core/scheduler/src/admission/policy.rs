@@ -38,10 +38,13 @@ const LEAST_SEARCHES: usize = 16;
 const UNPROVEN_SEARCHES: f64 = 1600.0;
 /// A search that has run for this many goals is waiting for something else, such as a lost shard, or is
 /// long by nature. It no longer counts against the limit.
-const LEASE_GOALS: u32 = 2;
+pub(super) const LEASE_GOALS: u32 = 2;
 /// Leases last this much longer in an overload in which no search ends. Each coordinator then lets a few in for
 /// each lease, and hundreds of coordinators would pile up seconds of work.
 const LEASE_EXTENSION_GOALS: u32 = 6;
+
+/// While shedding, late searches are given up if more are running than are served in this many goals.
+const MOST_BACKLOG_GOALS: f64 = 1.5;
 
 /// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
 /// count in goals. So a large excess is shed at once, and a small one only if it stays.
@@ -122,6 +125,8 @@ pub(super) struct Policy<W> {
     pub small_writes: SmallWrites,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
+    /// How many nodes the cluster has. Those of a small one share only [`LEAST_SEARCHES`].
+    pub nodes: usize,
     goal: Duration,
     reads: Queue<W>,
     writes: Queue<W>,
@@ -213,6 +218,7 @@ impl<W> Policy<W> {
             threads: Threads::new(goal, now),
             small_writes: SmallWrites::new(goal, now),
             coordinators: 1,
+            nodes: 1,
             goal,
             reads: queue(),
             writes: queue(),
@@ -292,12 +298,18 @@ impl<W> Policy<W> {
             && self.is_busy(self.last_ended)
     }
 
+    /// Whether so many searches were let in before an overload showed, as in a stall, that they make all others late.
+    pub fn has_admitted_too_many(&self, now: Instant) -> bool {
+        let most = MOST_BACKLOG_GOALS * self.load.served_per_goal(now).max(LEAST_SEARCHES as f64);
+        now < self.of_ordinary.shedding_until && f64::from(self.reads.running.total()) > most
+    }
+
     pub fn is_busy(&self, now: Instant) -> bool {
         self.load.mean_wait(now) > self.load.target_wait(BUSY_QUEUEING)
     }
 
     fn least_searches(&self) -> usize {
-        (LEAST_SEARCHES / self.coordinators).max(1)
+        (LEAST_SEARCHES / self.coordinators.max(self.nodes)).max(1)
     }
 
     fn may_wait(&self, request: Request, now: Instant) -> bool {
