@@ -86,7 +86,7 @@ mod tests {
         let settled = |searches: usize| {
             for _ in 0..20 {
                 let coordinators = traffic.coordinators_wanted(100);
-                traffic.note(searches / coordinators, coordinators);
+                traffic.note(searches.div_ceil(coordinators), coordinators);
             }
             traffic.coordinators_wanted(100)
         };

@@ -5,34 +5,17 @@
 
 use bytes::Bytes;
 use tideline_consensus::Log;
-use tideline_model::{Error, NodeId, Snapshot, Version};
+use tideline_model::{Error, NodeId, Version};
 use tideline_protocol::{Frame, Multicast, RoundId};
-use tideline_transport::{Network, decode, decode_first, encode};
+use tideline_transport::{decode, decode_first, encode};
 
 use crate::Searcher;
 use crate::large_frames::Head;
-use crate::ticks::Origin;
-
-/// The node that an order came through.
-#[derive(Clone, Copy)]
-pub(crate) struct Relay(NodeId);
+use crate::ticks::{Origin, Relay, relayed};
 
 /// Whether every node understands bundles and delegated searches.
 pub(crate) fn is_upgraded(log: &Log) -> bool {
     log.cluster_state().version() >= Version::V7
-}
-
-impl Relay {
-    pub fn reply(self, network: &dyn Network, coordinator: NodeId, frame: &Frame) {
-        network.send(self.0, relayed(network.me(), coordinator, frame));
-    }
-
-    /// Fetches missing log entries. Otherwise a replica that is behind would open a connection to the coordinator.
-    pub async fn catch_up(self, log: &Log, coordinator: NodeId, needs: Snapshot) {
-        if log.cluster_state().position() < needs {
-            Box::pin(log.pull_through(self.0, coordinator, needs)).await;
-        }
-    }
 }
 
 impl Searcher {
@@ -74,10 +57,6 @@ impl Searcher {
 
 fn through(relay: NodeId, coordinator: NodeId) -> Origin {
     Origin { relay: Some(Relay(relay)), ..Origin::direct(coordinator) }
-}
-
-fn relayed(from: NodeId, to: NodeId, frame: &Frame) -> Bytes {
-    [encode(&Frame::Relayed { from, to, epoch_ms: 0, is_last: false }), encode(frame)].concat().into()
 }
 
 /// See [`Head::read`].

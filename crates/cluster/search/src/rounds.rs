@@ -187,7 +187,7 @@ impl Rounds {
         }
     }
 
-    /// The nodes that should coordinate a search, best first, which is this one if it is among them and not slow. There are none
+    /// The nodes that should coordinate a search, best first, which is this one if it is among them. There are none
     /// if every node coordinates its own, or if this one is cut off from the log and can't know. It also
     /// returns how many they were drawn from.
     pub fn coordinators(&self, random: u64) -> (Vec<NodeId>, usize) {
@@ -204,7 +204,7 @@ impl Rounds {
         let shares = self.rotas.paces.lock().shares(&picked, Work::Coordination, Instant::now());
         let is_slow = |(&node, share): (&NodeId, f32)| (draw_for(node, random) >= share).then_some(node);
         let slow = Vec::from_iter(picked.iter().zip(shares).filter_map(is_slow));
-        picked.sort_by_key(|node| (slow.contains(node), *node != self.me));
+        picked.sort_by_key(|node| (*node != self.me, slow.contains(node)));
         let count = picked.len();
         picked.truncate(COORDINATORS_TRIED);
         (picked, count)

@@ -129,6 +129,10 @@ impl Layout {
         chosen
     }
 
+    pub fn has_moves(&self, pieces: &[u8], speeds: &[f32], terms: Terms) -> bool {
+        Deal::levelled(self, pieces.to_vec(), speeds, terms).pieces != pieces
+    }
+
     /// Improves `pieces` for nodes of these `speeds`. Shards stay whole unless dividing them does better.
     pub fn redeal(&self, pieces: &[u8], speeds: &[f32], terms: Terms) -> Vec<u8> {
         let mut whole = vec![0; pieces.len()];

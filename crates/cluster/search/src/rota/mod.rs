@@ -19,7 +19,7 @@ use tideline_state::Collection;
 use tokio::time::Instant;
 
 use crate::health::Health;
-use deal::Layout;
+use deal::{Layout, Terms};
 use pace::Paces;
 pub(crate) use pace::Timing;
 
@@ -31,6 +31,11 @@ const TAKEOVER_AFTER: Duration = Duration::from_millis(900);
 /// A node sends a rota at most this often, however many collections it has.
 const LEAST_PAUSE: Duration = Duration::from_millis(25);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
+/// A shard that moves is scanned in two places for a while, which disturbs the measurements too. So right after a change,
+/// only a move that gains this much more brings the next. That reluctance fades in this time, and then ends.
+const RELUCTANCE: f32 = 0.3;
+const RELUCTANCE_FADES_IN: Duration = Duration::from_secs(2);
+const RELUCTANT_FOR: Duration = Duration::from_secs(5);
 /// The speed of a node that is out of use. It keeps only the shards that no other has.
 const SPEED_OF_THE_UNFIT: f32 = 1e-4;
 
@@ -60,6 +65,7 @@ struct Entry {
     /// When it was last sent or received, or else first used.
     shared_at: Instant,
     is_unsent: bool,
+    changed_at: Option<Instant>,
     reviewed_at: Option<Instant>,
     used_at: Instant,
 }
@@ -168,6 +174,7 @@ impl Rotas {
             edition: (0, self.me),
             shared_at: now,
             is_unsent: false,
+            changed_at: None,
             reviewed_at: None,
             used_at: now,
         };
@@ -210,13 +217,22 @@ impl Rotas {
     fn revise(&self, entry: &mut Entry, is_fit: impl Fn(NodeId) -> bool, now: Instant) {
         let Plan { layout, pieces, .. } = &mut entry.plan;
         let paces = self.paces.lock();
-        let (mut speeds, terms) = (paces.speeds(&layout.nodes, now), paces.terms(now));
+        let (mut speeds, mut terms) = (paces.speeds(&layout.nodes, now), paces.terms(now));
         drop(paces);
         let unfit = layout.nodes.iter().zip(&mut speeds).filter(|(node, _)| !is_fit(**node));
         unfit.for_each(|(_, speed)| *speed = SPEED_OF_THE_UNFIT);
+        if let Some(calm) = entry.changed_at.map(|at| now - at).filter(|&calm| calm < RELUCTANT_FOR) {
+            let least_gain =
+                terms.least_gain + RELUCTANCE * (-calm.div_duration_f32(RELUCTANCE_FADES_IN)).exp();
+            if !layout.has_moves(pieces, &speeds, Terms { least_gain, ..terms }) {
+                return;
+            }
+            terms.least_gain = terms.least_gain.max(least_gain / 3.0);
+        }
         let revised = layout.redeal(pieces, &speeds, terms);
-        entry.is_unsent |= revised != **pieces;
-        *pieces = revised.into();
+        if revised != **pieces {
+            (*pieces, entry.is_unsent, entry.changed_at) = (revised.into(), true, Some(now));
+        }
     }
 
     /// Returns whether the rota is to be sent now, and then makes it this node's newest edition.

@@ -1,8 +1,8 @@
 //! What a coordinator has measured of each node: how fast it scans, and how long work waits there. No IO.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use tideline_model::NodeId;
 use tideline_protocol::Spent;
 use tideline_scheduler::FadingMean;
@@ -22,7 +22,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const TOLERATED_WAIT: f32 = 1.5;
 /// A node's speed is divided by this power of its wait for scans, relative to the median. That corrects whatever the
 /// speed misses. Near the highest rate a wait grows four times as fast as the load, so much more would swing.
-const WAIT_EXPONENT: f32 = 0.3;
+const WAIT_EXPONENT: f32 = 0.2;
 const MOST_PROMPTNESS: f32 = 1.3;
 /// How long a node's cores and its cost of a scan are remembered.
 const SPEED_MEMORY: Duration = Duration::from_secs(3);
@@ -58,7 +58,7 @@ struct Pace {
 }
 
 pub(crate) struct Paces {
-    nodes: HashMap<NodeId, Pace>,
+    nodes: BTreeMap<NodeId, Pace>,
     scan_seconds: FadingMean,
     disk_share: FadingMean,
     crowded_until: Instant,
@@ -73,7 +73,7 @@ fn median(numbers: impl Iterator<Item = f32>) -> Option<f32> {
 impl Paces {
     pub fn new(now: Instant) -> Self {
         let [scan_seconds, disk_share] = [SPEED_MEMORY, DISK_MEMORY].map(|it| FadingMean::new(it, now));
-        Self { nodes: HashMap::default(), scan_seconds, disk_share, crowded_until: now }
+        Self { nodes: BTreeMap::default(), scan_seconds, disk_share, crowded_until: now }
     }
 
     fn of(&mut self, node: NodeId, now: Instant) -> &mut Pace {
@@ -92,10 +92,10 @@ impl Paces {
     }
 
     pub fn has_fallen(&self, node: NodeId) -> bool {
-        self.nodes
-            .get(&node)
-            .and_then(|pace| pace.cores)
-            .is_some_and(|(cores, usual, _)| cores < FALL * usual)
+        let kept = |pace: &Pace| pace.cores.map(|(cores, usual, _)| cores / usual);
+        // A burst costs all nodes some of their cores.
+        let kept_by_most = || median(self.nodes.values().filter_map(kept)).unwrap_or(1.0);
+        self.nodes.get(&node).and_then(kept).is_some_and(|kept| kept < FALL && kept < FALL * kept_by_most())
     }
 
     pub fn note_wait(&mut self, node: NodeId, work: Work, wait: Duration, now: Instant) {
@@ -161,5 +161,53 @@ impl Paces {
         let [in_memory, on_disk] = LEAST_GAINS;
         let may_divide = now < self.crowded_until && disk < 1.0;
         Terms { least_gain: in_memory + (on_disk - in_memory) * disk * disk, may_divide }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+    /// After a second of scans, of which each reported the `cores`, took the `cpu_ms` and waited `disk_ms` for the disk.
+    fn after(paces: &mut Paces, now: &mut Instant, cores: [f32; 3], cpu_ms: [u64; 3], disk_ms: u64) {
+        for _ in 0..100 {
+            *now += Duration::from_millis(10);
+            let timings = [0, 1, 2].map(|place| {
+                paces.note_cores(NODES[place], cores[place], *now);
+                let (cpu_us, disk_us) = (cpu_ms[place] * 1000, disk_ms * 1000);
+                let spent =
+                    Spent { elapsed_us: 200_000, queue_us: 100_000, cpu_us, disk_us, ..Spent::default() };
+                Timing { node: NODES[place], shards: 4, took: Duration::from_millis(200), spent: Some(spent) }
+            });
+            paces.note_round(Work::Long, &timings, *now);
+        }
+    }
+
+    #[test]
+    fn speed_follows_cores_and_cost_and_only_a_node_that_slows_down_alone_has_fallen() {
+        for (cores, fallen) in [
+            ([1.0, 4.0, 4.0], [true, false, false]),
+            ([0.25, 1.0, 1.0], [true, false, false]),
+            ([1.0; 3], [false; 3]),
+        ] {
+            let (mut paces, mut now) = (Paces::new(Instant::now()), Instant::now());
+            after(&mut paces, &mut now, [4.0; 3], [8, 8, 16], 0);
+            NODES.iter().zip(cores).for_each(|(&node, cores)| paces.note_cores(node, cores, now));
+            assert_eq!(NODES.map(|node| paces.has_fallen(node)), fallen);
+            let percents = Vec::from_iter(paces.speeds(&NODES, now).iter().map(|it| (it * 100.0).round()));
+            assert_eq!(percents, [100.0 * cores[0] / cores[1], 100.0, 50.0]);
+        }
+    }
+
+    #[test]
+    fn scans_that_wait_for_the_disk_make_moves_dear_and_keep_shards_whole() {
+        let terms = [0, 200].map(|disk_ms| {
+            let (mut paces, mut now) = (Paces::new(Instant::now()), Instant::now());
+            after(&mut paces, &mut now, [4.0; 3], [8; 3], disk_ms);
+            (paces.terms(now).least_gain > 0.25, paces.terms(now).may_divide)
+        });
+        assert_eq!(terms, [(false, true), (true, false)]);
     }
 }

@@ -11,7 +11,7 @@ use tideline_protocol::{Frame, Reply};
 use tideline_transport::{Network, encode};
 
 use super::Bundle;
-use crate::from_version_6::Relay;
+use super::from_version_6::Relay;
 
 /// Where a frame came from, and so how its replies go.
 #[derive(Clone, Copy)]
