@@ -40,6 +40,7 @@ from .results import (
     Hit,
     Passage,
     Patched,
+    Purged,
     Receipt,
     Uploaded,
 )
@@ -82,6 +83,7 @@ __all__ = [
     "Overloaded",
     "Passage",
     "Patched",
+    "Purged",
     "Query",
     "Ranking",
     "ReadOnly",

@@ -55,6 +55,8 @@ class Collection:
     promote = blocking(AsyncCollection.promote)
     write = blocking(AsyncCollection.write)
     patch = blocking(AsyncCollection.patch)
+    purge = blocking(AsyncCollection.purge)
+    preview_purge = blocking(AsyncCollection.preview_purge)
     upload = blocking(AsyncCollection.upload)
     embed = blocking(AsyncCollection.embed)
     search = blocking(AsyncCollection.search)

@@ -20,7 +20,7 @@ from .errors import Error, InvalidRequest, TooLarge
 from .history import Change
 from .ranking import AsyncRanking, Pager
 from .reports import Explanation, TermReport
-from .results import Answer, Document, Hit, Patched, Uploaded, fusion_window, unpacked
+from .results import Answer, Document, Hit, Patched, Purged, Uploaded, fusion_window, unpacked
 
 if TYPE_CHECKING:
     import pandas
@@ -161,6 +161,33 @@ class AsyncCollection:
         body = given(filter=filter, scope=scope, snapshot=snapshot, skip_hidden=skip_hidden, **edit)
         reply = await self._change("patch", body, idempotency_key)
         return Patched(reply["snapshot"], reply["count"])
+
+    async def purge(
+        self,
+        ids: Iterable[str] | None = None,
+        *,
+        scope: str | int | bool | None = None,
+        shared: Literal["purge", "keep"] | None = None,
+    ) -> Purged:
+        """Erases every version of these documents, or of all that a `scope` ever had. It can't be undone.
+
+        A document of the scope that also has a version outside it is a `Conflict`, unless `shared` says what
+        to do with it. `describe` lists the nodes that still have some of the content, under `erasing`.
+        """
+        body = _purge_body(ids, scope, shared)
+        reply = await self._transport.change("POST", self._path("purge"), body, repeatable=False)
+        return Purged(reply["snapshot"], reply.get("documents"), reply.get("kept"))
+
+    async def preview_purge(
+        self,
+        ids: Iterable[str] | None = None,
+        *,
+        scope: str | int | bool | None = None,
+        shared: Literal["purge", "keep"] | None = None,
+    ) -> dict[str, Any]:
+        """How many `documents` that purge would erase, and which snapshots it would make `unsearchable`."""
+        body = _purge_body(ids, scope, shared)
+        return dict(await self._transport.read("POST", self._path("purge", "preview"), body))
 
     async def upload(
         self,
@@ -380,6 +407,11 @@ def _require_list(rule: str, value: object) -> None:
     """Iterating would give a string's letters, a mapping's keys, or the names of a table's columns."""
     if isinstance(value, str | bytes | bytearray | memoryview | Mapping) or columns(value):
         raise TypeError(f"{rule}, not one alone, a mapping or a whole table")
+
+
+def _purge_body(ids: Iterable[str] | None, scope: object, shared: str | None) -> dict[str, Any]:
+    _require_list("`ids` takes a list", ids)
+    return given(ids=None if ids is None else list(ids), scope=scope, shared=shared)
 
 
 def _search_body(body: dict[str, Any]) -> dict[str, Any]:

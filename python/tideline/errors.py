@@ -36,7 +36,10 @@ class NotFound(Error):
 
 
 class Conflict(Error):
-    """After a write with `if_unchanged_since`, `ids` are the documents that had changed."""
+    """After a write with `if_unchanged_since`, `ids` are the documents that had changed.
+
+    After the purge of a scope, they are those that also have a version outside it.
+    """
 
     code = "conflict"
 

@@ -87,6 +87,15 @@ class Patched:
 
 
 @dataclass(frozen=True)
+class Purged:
+    """A purge's last write. For a scope, also how many documents it purged and kept."""
+
+    snapshot: int
+    documents: int | None
+    kept: int | None
+
+
+@dataclass(frozen=True)
 class Highlight:
     """`start` and `end` count bytes of the text's UTF-8, not characters."""
 

@@ -1,4 +1,4 @@
-//! The JSON of a collection's history, as backups read it and restores send it, and of purges.
+//! The JSON of a collection's history, as backups read it and restores send it.
 //! Archives store these same shapes, so they must stay readable for ever.
 
 use std::collections::BTreeMap;
@@ -18,28 +18,6 @@ use crate::{
     ArchivedPatches, Attribute, AuthorBody, CollectionSettings, DocumentBody, FilterBody, KeyEndBody,
     SealedKeyEnds, Vector,
 };
-
-/// The documents to erase from every snapshot, past ones included.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(remote = "Self", deny_unknown_fields)]
-pub struct PurgeRequest {
-    #[schema(value_type = Vec<String>)]
-    pub ids: Vec<DocId>,
-}
-object!(PurgeRequest);
-
-/// What a purge of some documents would do to the collection's past snapshots.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct PurgePreview {
-    /// The newest snapshot that the preview took into account.
-    #[schema(value_type = u64)]
-    pub snapshot: Snapshot,
-    /// How many of the ids ever had a document.
-    pub documents: u64,
-    /// The ranges of snapshots that show one of those documents, in order. They include any that
-    /// earlier purges of the same ids have already made unsearchable.
-    pub unsearchable: Vec<SnapshotRange>,
-}
 
 /// A range of snapshots, including both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -31,6 +31,7 @@ mod load;
 mod passage;
 mod patch;
 mod production;
+mod purge;
 mod receipt;
 mod renewal;
 mod report;
@@ -70,8 +71,8 @@ pub use findings::{
 };
 pub use hidden::HiddenBody;
 pub use history::{
-    ArchivedKey, ArchivedWrite, BeginRestore, Erased, HistoryBody, IdempotencyKeys, PurgePreview,
-    PurgeRequest, RestoreRequest, Seal, SealFiles, SnapshotRange, VersionsRequest, VersionsResponse,
+    ArchivedKey, ArchivedWrite, BeginRestore, Erased, HistoryBody, IdempotencyKeys, RestoreRequest, Seal,
+    SealFiles, SnapshotRange, VersionsRequest, VersionsResponse,
 };
 pub use hold::HoldSettings;
 pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
@@ -82,6 +83,7 @@ pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
 pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use production::{ProducedDocument, ProductionPage, ProductionRequest};
+pub use purge::{PurgePreview, PurgeRequest, PurgeResponse, PurgeTarget, SharedChoice};
 pub use receipt::{Receipt, RerunRequest, ScopeRootBody, StatisticsBody};
 pub use renewal::Renewal;
 pub use report::{ExplainRequest, ReceiptKind, ReportRequest, SplitBody, SyntaxBody, TermsRequest};

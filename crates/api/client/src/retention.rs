@@ -5,9 +5,9 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tideline_api::{
-    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, Receipt,
-    RerunRequest, RerunResponse, RestoreRequest, Seal, SealFiles, SearchResponse, SignerList,
-    VersionsRequest, VersionsResponse, WriteResponse,
+    BeginRestore, CollectionBody, HistoryBody, IdempotencyKeys, PurgePreview, PurgeRequest, PurgeResponse,
+    Receipt, RerunRequest, RerunResponse, RestoreRequest, Seal, SealFiles, SearchResponse, SignerList,
+    VersionsRequest, VersionsResponse,
 };
 use tideline_model::{DocId, Snapshot};
 
@@ -39,14 +39,21 @@ impl Client {
     }
 
     pub async fn purge(&self, collection: &str, ids: &[DocId]) -> Result<Snapshot> {
-        let request = self.request(Method::POST, &["v1", "collections", collection, "purge"]);
-        Ok(read::<WriteResponse>(request.json(&PurgeRequest { ids: ids.to_vec() })).await?.snapshot)
+        Ok(self.purge_with(collection, &PurgeRequest::of_ids(ids)).await?.snapshot)
+    }
+
+    pub async fn purge_with(&self, collection: &str, body: &PurgeRequest) -> Result<PurgeResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "purge"]).json(body)).await
     }
 
     /// Lists the snapshots that a purge of these documents would make unsearchable.
     pub async fn preview_purge(&self, collection: &str, ids: &[DocId]) -> Result<PurgePreview> {
-        let request = self.request(Method::POST, &["v1", "collections", collection, "purge", "preview"]);
-        read(request.json(&PurgeRequest { ids: ids.to_vec() })).await
+        self.preview_purge_with(collection, &PurgeRequest::of_ids(ids)).await
+    }
+
+    pub async fn preview_purge_with(&self, collection: &str, body: &PurgeRequest) -> Result<PurgePreview> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "purge", "preview"]).json(body))
+            .await
     }
 
     pub async fn versions(&self, collection: &str, request: &VersionsRequest) -> Result<VersionsResponse> {

@@ -14,6 +14,7 @@ mod preconditions;
 mod purged_ids;
 mod retention;
 mod scope_chains;
+mod scope_purge;
 mod signer;
 mod splits;
 mod writes;
@@ -29,6 +30,7 @@ use late::{
 };
 pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
+pub use scope_purge::PurgedScope;
 pub use signer::ReceiptSigner;
 pub use tideline_consensus::HAD_API_KEYS_MARK;
 pub use tideline_consensus::disks::ClusterRecord;

@@ -115,6 +115,10 @@ pub enum ScopeQuestion {
     Scopes { after: Option<Value>, count: usize },
     /// Answered with a `ScopePage`. With `erased_with`, it has only the traces of the content.
     Page { scope: Value, after: Option<DocId>, erased_with: Option<Arc<ScopeKeys>> },
+    /// Answered with a page of `ScopeMember`s, and the `after` of the next if there is one. It needs version 7.
+    Members { scope: Value, after: Option<DocId> },
+    /// Answered with those of the ids that have a version outside the scope. It needs version 7.
+    Outside { scope: Value, ids: Vec<DocId> },
 }
 
 /// All the parts of one write that belong on one node.

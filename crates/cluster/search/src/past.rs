@@ -35,6 +35,15 @@ pub struct Lifetimes {
     pub stretches: Vec<Stretch>,
 }
 
+impl Lifetimes {
+    /// Takes in those of other documents.
+    pub fn add(&mut self, other: Self) {
+        self.snapshot = self.snapshot.max(other.snapshot);
+        self.documents += other.documents;
+        self.stretches = united([&self.stretches[..], &other.stretches].concat());
+    }
+}
+
 pub(crate) type Stretch = (Snapshot, Option<Snapshot>);
 
 #[derive(Serialize, Deserialize)]

@@ -90,7 +90,7 @@ pub use report::{
 };
 pub use revisions::{Revision, RevisionCollector, RevisionKind, RevisionQuery, Revisions};
 pub use schema::{AttributeKind, Metric, Schema};
-pub use scope::{ErasedScope, Scope, Traces};
+pub use scope::{ErasedScope, Scope, ScopeMember, Shared, Traces};
 pub use self_admission::{SelfAdmission, SelfAdmissionQuery};
 pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};
 pub use sort::{Sort, SortKey};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{DocId, Snapshot, Value};
 
 /// The document versions that have one value of `cluster_by`. Unlike a filter, a scope also narrows
 /// the statistics that scores are computed from.
@@ -12,6 +12,25 @@ pub struct Scope {
     /// is empty until validation fills it in.
     pub attribute: String,
     pub value: Value,
+}
+
+/// An id that has a version in some scope, which no purge has erased. The version may have been deleted or replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScopeMember {
+    pub id: DocId,
+    /// The write that made its last version in the scope.
+    pub last_upsert: Snapshot,
+    /// Whether it also has such a version outside the scope.
+    pub is_shared: bool,
+}
+
+/// What the purge of a scope does with a document that also has a version outside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shared {
+    /// Erases all its versions.
+    Purge,
+    /// Erases none of them.
+    Keep,
 }
 
 /// The scope that an erased version was in. A purge keeps this, so that searches of other scopes

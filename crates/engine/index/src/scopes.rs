@@ -1,13 +1,16 @@
 //! Answers what scopes' hash chains need to know: which scope an id is in, and the histories of a scope's ids.
+//! It also lists the ids that the purge of a scope must name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use tideline_model::scope_chain::{Homes, ScopeId, ScopePage};
-use tideline_model::{Change, DocId, Result, Snapshot, Value, partition_point};
+use tideline_model::{Change, DocId, Result, ScopeMember, Snapshot, Value, partition_point};
 
 use crate::history::rough_bytes;
+use crate::purge::ChangeRef;
 use crate::segment::{HashedId, Kind, Segment, Tombstone};
 use crate::{View, purge};
 
@@ -131,8 +134,61 @@ impl View {
         Ok(page)
     }
 
+    /// A page of the scope's members above `after`, and the id after which the next page begins, if there is one.
+    pub fn members(&self, scope: &Value, after: Option<&DocId>) -> Result<(Vec<ScopeMember>, Option<DocId>)> {
+        let ids = Vec::from_iter(self.upserted_ids_in(scope, after)?.into_iter().take(IDS_PER_PAGE));
+        let (runs, last) = (self.runs_of(scope)?, ids.get(IDS_PER_PAGE - 1).cloned());
+        let mut members = Vec::new();
+        for id in ids {
+            let (last_upsert, is_shared) = self.membership(&id, &runs)?;
+            members.extend(last_upsert.map(|last_upsert| ScopeMember { id, last_upsert, is_shared }));
+        }
+        Ok((members, last))
+    }
+
+    /// Those of the ids that have a version outside the scope, which no purge has erased.
+    pub fn outside(&self, scope: &Value, ids: Vec<DocId>) -> Result<Vec<DocId>> {
+        let runs = self.runs_of(scope)?;
+        let judged = ids.into_iter().map(|id| Ok(self.membership(&id, &runs)?.1.then_some(id)));
+        judged.flatten_ok().collect()
+    }
+
+    /// Of the id's versions since its last purge: the number of the last that is in the `runs`, and whether any is not.
+    fn membership(&self, id: &DocId, runs: &[Range<u32>]) -> Result<(Option<Snapshot>, bool)> {
+        let segments = self.all_segments();
+        let mut changes =
+            purge::changes_to(segments, id.as_str(), &[Kind::Upsert, Kind::Purge], Snapshot(0))?;
+        changes.retain(|change| change.0 <= self.snapshot());
+        changes.sort_unstable();
+        let versions = changes.iter().rev().take_while(|it| segments[it.1 as usize].rows.is_upsert(it.2));
+        let (inside, outside): (Vec<&ChangeRef>, Vec<_>) =
+            versions.partition(|it| runs[it.1 as usize].contains(&it.2));
+        Ok((inside.first().map(|version| version.0), !outside.is_empty()))
+    }
+
+    /// The scope's ordinals in each segment.
+    fn runs_of(&self, scope: &Value) -> Result<Vec<Range<u32>>> {
+        self.all_segments().iter().map(|segment| segment.run_of(self.cluster_by(), &scope.key())).collect()
+    }
+
     /// The ids above `after` that ever had a version in the scope: all of them, or at least the first page's worth.
     fn ids_in(&self, scope: &Value, after: Option<&DocId>) -> Result<BTreeSet<DocId>> {
+        let (mut ids, after) = (self.upserted_ids_in(scope, after)?, after.map(DocId::as_str));
+        for segment in self.all_segments() {
+            let mut reader = segment.row_reader();
+            for ordinal in segment.rows.ordinals(Kind::Erased) {
+                if Some(reader.id(ordinal)?) > after
+                    && erased_scope(reader.tombstone(ordinal)?).as_ref() == Some(scope)
+                {
+                    ids.insert(reader.id(ordinal)?.into());
+                }
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Like [`Self::ids_in`], without the versions that have been erased.
+    fn upserted_ids_in(&self, scope: &Value, after: Option<&DocId>) -> Result<BTreeSet<DocId>> {
         let (mut ids, after) = (BTreeSet::new(), after.map(DocId::as_str));
         for segment in self.all_segments() {
             let run = segment.run_of(self.cluster_by(), &scope.key())?;
@@ -142,14 +198,6 @@ impl View {
                 // An id has a row for each of its versions.
                 let distinct = (first..run.end).map(|it| upserts.id(it as u32)).dedup();
                 ids.extend(distinct.take(IDS_PER_PAGE).map(DocId::from));
-            }
-            let mut reader = segment.row_reader();
-            for ordinal in segment.rows.ordinals(Kind::Erased) {
-                if Some(reader.id(ordinal)?) > after
-                    && erased_scope(reader.tombstone(ordinal)?).as_ref() == Some(scope)
-                {
-                    ids.insert(reader.id(ordinal)?.into());
-                }
             }
         }
         Ok(ids)

@@ -5,9 +5,11 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    Done, HoldSettings, PurgePreview, PurgeRequest, SnapshotRange, WriteResponse, check_label, parse,
+    Done, HoldSettings, PurgePreview, PurgeRequest, PurgeResponse, PurgeTarget, SnapshotRange, check_label,
+    parse,
 };
 use tideline_model::{Dated, Scope, Sent};
+use tideline_node::PurgedScope;
 use tideline_runtime::joined;
 use tideline_scheduler::{Demand, Phase, inherit, timed};
 use tideline_search::Lifetimes;
@@ -21,11 +23,11 @@ use crate::reply::{HandlerResult, json, with_audited_snapshot};
 
 /// Purge documents
 ///
-/// Deletes the documents and erases every version that they ever had. This can't be undone. Once it
+/// Deletes some documents, or all of one scope, and erases every version that they ever had. This can't be undone. Once it
 /// has answered, no request can read them. The collection's `erasing` field lists the nodes that
 /// may still have them on disk.
 #[utoipa::path(post, path = "/v1/collections/{name}/purge", params(("name" = String, Path)),
-    request_body = PurgeRequest, responses((status = 200, body = WriteResponse)))]
+    request_body = PurgeRequest, responses((status = 200, body = PurgeResponse)))]
 pub async fn purge(
     State(app): Shared,
     Extension(sent): Extension<Sent>,
@@ -38,15 +40,26 @@ pub async fn purge(
     let read = |body| app.write_bodies.read(body, parse::<PurgeRequest>);
     let ((request, share), permit) = app.admit_write(body, read).await?;
     caller.confirm(&app).await?;
-    let node = app.node.clone();
+    let (node, target) = (app.node.clone(), request.into_target()?);
     let (collection, author) = (name.clone(), caller.author(&user));
     // Like any write, it has a task of its own, so that it goes on if its client hangs up.
     let task = async move {
         let _held = (share, permit);
-        node.purge_by(Some(author), Dated(&*collection, sent), request.ids.into_iter().collect()).await
+        let (author, name) = (Some(author), Dated(&*collection, sent));
+        match target {
+            PurgeTarget::Ids(ids) => {
+                let purged = node.purge_by(author, name, ids.into_iter().collect()).await;
+                purged.map(|snapshot| PurgeResponse { snapshot, documents: None, kept: None })
+            }
+            PurgeTarget::Scope(scope, shared) => {
+                let PurgedScope { snapshot, documents, kept } =
+                    Box::pin(node.purge_scope(author, name, scope, shared)).await?;
+                Ok(PurgeResponse { snapshot, documents: Some(documents), kept: Some(kept) })
+            }
+        }
     };
-    let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
-    Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))
+    let purged = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
+    Ok(with_audited_snapshot(name, purged.snapshot, json(&purged)))
 }
 
 /// Preview a purge
@@ -60,14 +73,26 @@ pub async fn preview_purge(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (PurgeRequest { mut ids }, _share) = app.write_bodies.read(body, parse).await?;
+    let (request, _share) = app.write_bodies.read(body, parse::<PurgeRequest>).await?;
     caller.confirm(&app).await?;
     let _permit = app.node.searcher.admission.admit(Demand::Read).await?;
-    ids.sort_unstable();
-    ids.dedup();
-    let Lifetimes { snapshot, documents, stretches } = app.node.searcher.lifetimes(&name, &ids).await?;
+    let (Lifetimes { snapshot, documents, stretches }, shared) = match request.into_target()? {
+        PurgeTarget::Ids(mut ids) => {
+            ids.sort_unstable();
+            ids.dedup();
+            (app.node.searcher.lifetimes(&name, &ids).await?, None)
+        }
+        PurgeTarget::Scope(scope, shared) => {
+            let (lifetimes, shared) = Box::pin(app.node.preview_scope_purge(&name, scope, shared)).await?;
+            (lifetimes, Some(shared))
+        }
+    };
     let unsearchable = stretches.into_iter().map(SnapshotRange::from).collect();
-    Ok(with_audited_snapshot(name, snapshot, json(&PurgePreview { snapshot, documents, unsearchable })))
+    Ok(with_audited_snapshot(
+        name,
+        snapshot,
+        json(&PurgePreview { snapshot, documents, unsearchable, shared }),
+    ))
 }
 
 /// Place a legal hold

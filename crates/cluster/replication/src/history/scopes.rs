@@ -232,6 +232,10 @@ impl Replication {
             ScopeQuestion::Scopes { after, count } => {
                 view.scopes(after.as_ref(), count).map(|it| encode(&it))
             }
+            ScopeQuestion::Members { scope, after } => {
+                view.members(&scope, after.as_ref()).map(|it| encode(&it))
+            }
+            ScopeQuestion::Outside { scope, ids } => view.outside(&scope, ids).map(|it| encode(&it)),
             ScopeQuestion::Page { scope, after, erased_with } => {
                 // One id's history is never divided, so a page can be much larger than `bytes`.
                 let mut held = Vec::new();
