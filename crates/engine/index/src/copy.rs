@@ -8,7 +8,7 @@ use tideline_model::{Digest, Error, ErrorCode, Result};
 use tideline_runtime::{Disk, File, OpenFile};
 
 use crate::file_check::FileCheck;
-use crate::folder::{FileListing, Folder, PART, SEGMENT, SavedLogs, SegmentFile, unreadable, unwritable};
+use crate::folder::{FileListing, Folder, PART, SEGMENT, SegmentFile, unreadable, unwritable};
 
 /// An incoming file is synced and read back in steps of this size. Doing it all at the end would
 /// leave the network idle meanwhile.
@@ -172,6 +172,7 @@ impl CheckpointImport {
     /// Switches the folder to the copy, atomically. Panics if anything is still wanted.
     pub fn install(self) -> Result<()> {
         assert!(self.missing.is_empty(), "only a complete copy is installed");
-        self.folder.commit(&FileListing { saved_logs: SavedLogs::default(), ..self.listing }, &self.arrivals)
+        let (saved_logs, progress) = Default::default();
+        self.folder.commit(&FileListing { saved_logs, progress, ..self.listing }, &self.arrivals)
     }
 }

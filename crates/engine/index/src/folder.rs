@@ -44,6 +44,24 @@ pub struct FileListing {
     /// Only the replica's own manifest has these. They are not copied.
     #[serde(default, skip_serializing_if = "SavedLogs::say_nothing")]
     pub saved_logs: SavedLogs,
+    /// Nor is this.
+    #[serde(default, skip_serializing_if = "Progress::says_nothing")]
+    pub progress: Progress,
+}
+
+/// How far the replica has itself gone through the history that its files hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// A write, and the shard's hash chain after it, as it was computed from the rows.
+    pub(crate) hashed: Option<(Snapshot, Digest)>,
+    /// The listed files have nothing that a purge up to this write covers.
+    pub(crate) erased_through: Snapshot,
+}
+
+impl Progress {
+    fn says_nothing(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// What a start need not replay. Release 0.8.0 drops this when it writes the manifest, and all is replayed then.

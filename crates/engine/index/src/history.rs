@@ -79,8 +79,13 @@ impl View {
     /// segments' rows. It should be the same on every replica, and equal to the one in the cluster
     /// state.
     pub fn digest(&self) -> Result<Digest> {
-        let mut sweep = self.changes_after(Snapshot(0));
-        let (bytes, mut chain) = (sweep.batch_bytes(self.settings().sweep_bytes), Digest::default());
+        self.digest_after(Snapshot(0), Digest::default())
+    }
+
+    /// Goes on from the `chain` that the shard had after a write.
+    pub(crate) fn digest_after(&self, after: Snapshot, mut chain: Digest) -> Result<Digest> {
+        let mut sweep = self.changes_after(after);
+        let bytes = sweep.batch_bytes(self.settings().sweep_bytes);
         while let Some(Batch { changes, .. }) = sweep.next_batch(bytes)? {
             let mut digests = Vec::with_capacity(changes.len());
             for of_one in changes.chunk_by(|a, b| a.1 == b.1) {

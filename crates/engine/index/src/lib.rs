@@ -39,6 +39,7 @@ mod hidden;
 mod history;
 mod history_files;
 mod last_versions;
+mod missing;
 mod policy;
 mod purge;
 mod report;
@@ -58,7 +59,7 @@ mod view;
 
 pub use copy::{CheckpointExport, CheckpointImport};
 pub use cost::{RewriteCost, memory_to_prepare};
-pub use folder::{FileListing, MANIFEST, SavedLog, SavedLogs, SegmentFile};
+pub use folder::{FileListing, MANIFEST, Progress, SavedLog, SavedLogs, SegmentFile};
 pub use history_files::HistoryFile;
 pub use report::{TermCounter, TermHits};
 pub use segment::{Cluster, CommittedWrite, Dots, PreparedWrite, prepare};

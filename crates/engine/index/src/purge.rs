@@ -4,10 +4,9 @@
 //! leave the disk later, when their file is rewritten with only the id, number, digest and scope of
 //! each. The document's patches are erased in the same way.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use tideline_model::{DocId, ErasedScope, Error, ErrorCode, Result, Scope, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Result, Snapshot};
 
 use crate::segment::{HashedId, Kind, Segment};
 
@@ -19,76 +18,6 @@ pub(crate) type Purge = (DocId, Snapshot);
 
 /// In a segment with at least this many purges, it pays to find out once which of them erase nothing.
 const MANY_PURGES: u32 = 256;
-
-/// One segment's purges, without most of those that erase nothing.
-pub(crate) struct Purges {
-    all: Vec<Purge>,
-    /// Made by the first search in a scope at an earlier snapshot. The versions before a purge never change their scope.
-    by_scope: OnceLock<PurgesByScope>,
-}
-
-/// Indexes of purges, by the scopes of the versions that they erase.
-#[derive(Default)]
-struct PurgesByScope {
-    by_key: BTreeMap<Vec<u8>, Vec<u32>>,
-    /// Those of a version that was erased without a record of its scope.
-    unknown: Vec<u32>,
-}
-
-impl Purges {
-    pub fn new(all: Vec<Purge>) -> Self {
-        Self { all, by_scope: OnceLock::new() }
-    }
-
-    pub fn heap_bytes(&self) -> usize {
-        const SCOPE_BYTES: usize = 96;
-        let lists = self.by_scope.get().into_iter().flat_map(|it| it.by_key.values().chain([&it.unknown]));
-        size_of_val(&self.all[..]) + lists.map(|list| SCOPE_BYTES + size_of_val(&list[..])).sum::<usize>()
-    }
-
-    /// At least those that erase a version in the scope. Only the first call takes time by the others.
-    fn touching(&self, segments: &[Arc<Segment>], scope: &Scope) -> Result<impl Iterator<Item = &Purge>> {
-        let PurgesByScope { by_key, unknown } = match self.by_scope.get() {
-            Some(known) => known,
-            None => {
-                let sorted = self.sort_by_scope(segments, &scope.attribute)?;
-                self.by_scope.get_or_init(|| sorted)
-            }
-        };
-        let indexes = by_key.get(&scope.value.key()).into_iter().flatten().chain(unknown);
-        Ok(indexes.map(|&index| &self.all[index as usize]))
-    }
-
-    fn sort_by_scope(&self, segments: &[Arc<Segment>], cluster_by: &str) -> Result<PurgesByScope> {
-        let mut sorted = PurgesByScope::default();
-        let mut readers = Vec::from_iter(segments.iter().map(|segment| segment.row_reader()));
-        for (index, (id, purge)) in (0..).zip(&self.all) {
-            for (number, place, ordinal) in supersessions(segments, id.as_str())? {
-                let segment = &segments[place as usize];
-                if number >= *purge || !segment.rows.is_version(ordinal) {
-                    continue;
-                }
-                let key = match readers[place as usize].tombstone(ordinal)?.map(|it| it.scope().clone()) {
-                    Some(ErasedScope::Unknown) => {
-                        push_once(&mut sorted.unknown, index);
-                        continue;
-                    }
-                    Some(ErasedScope::Known(value)) => value.map(|value| value.key()),
-                    None => (segment.column(cluster_by)?)
-                        .and_then(|column| Some(column.key(column.place_in_sorted(ordinal)?).to_vec())),
-                };
-                key.into_iter().for_each(|key| push_once(sorted.by_key.entry(key).or_default(), index));
-            }
-        }
-        Ok(sorted)
-    }
-}
-
-fn push_once(indexes: &mut Vec<u32>, index: u32) {
-    if indexes.last() != Some(&index) {
-        indexes.push(index);
-    }
-}
 
 /// The changes of some kinds to `id` that are numbered above `after`, in no particular order.
 pub(crate) fn changes_to(
@@ -109,6 +38,11 @@ pub(crate) fn changes_to(
 /// The changes to `id` that begin or end a version, which is all of them except patches.
 pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> Result<Vec<ChangeRef>> {
     changes_to(segments, id, &Kind::SUPERSEDING, Snapshot(0))
+}
+
+/// The write that ended the version of `id` with this number.
+pub(crate) fn end_of(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> Result<Option<Snapshot>> {
+    Ok(changes_to(segments, id, &Kind::SUPERSEDING, number)?.into_iter().map(|change| change.0).min())
 }
 
 /// The version of `id` that `snapshot` shows, if no write has ended it yet. This reads no file.
@@ -148,19 +82,10 @@ pub(crate) fn any_after(segments: &[Arc<Segment>], number: Snapshot) -> bool {
 /// Each purge that is numbered above `after`. For the newest snapshot, this reads no rows at all. Purges that
 /// found nothing to erase may be left out, since nothing limits how many of those there are.
 pub(crate) fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> Result<Vec<Purge>> {
-    purges_in(segments, after, None)
-}
-
-/// Like [`purges_after`]. With a `scope`, it may also leave out the purges that erase nothing of that.
-fn purges_in(segments: &[Arc<Segment>], after: Snapshot, scope: Option<&Scope>) -> Result<Vec<Purge>> {
-    let is_later = |purge: &&Purge| purge.1 > after;
     let mut purges = Vec::new();
     for segment in segments.iter().filter(|&segment| any_after(std::slice::from_ref(segment), after)) {
         let own = segment.purges(|| purges_that_matter(segments, segment))?;
-        match scope {
-            Some(scope) => purges.extend(own.touching(segments, scope)?.filter(is_later).cloned()),
-            None => purges.extend(own.all.iter().filter(is_later).cloned()),
-        }
+        purges.extend(own.iter().filter(|purge| purge.1 > after).cloned());
     }
     Ok(purges)
 }
@@ -229,64 +154,6 @@ pub(crate) fn is_erased(
     let (first, place, ordinal) = version;
     Ok(!segments[place as usize].rows.is_upsert(ordinal)
         || changes_to(segments, id, &[Kind::ErasedPatch], first)?.iter().any(|patch| patch.0 <= snapshot))
-}
-
-/// The versions that `snapshot` used to show and that have been purged or erased since. With a
-/// `scope`, only those that may have been in it.
-pub(crate) fn missing_at(
-    segments: &[Arc<Segment>],
-    snapshot: Snapshot,
-    scope: Option<&Scope>,
-) -> Result<Vec<ChangeRef>> {
-    let mut missing = some_missing_at(segments, snapshot, scope, usize::MAX)?;
-    missing.sort_unstable();
-    missing.dedup();
-    Ok(missing)
-}
-
-/// Fails with `snapshot_purged` if [`missing_at`] would find a version. It stops at the first.
-pub(crate) fn require_whole(
-    segments: &[Arc<Segment>],
-    snapshot: Snapshot,
-    scope: Option<&Scope>,
-) -> Result<()> {
-    if some_missing_at(segments, snapshot, scope, 1)?.is_empty() { Ok(()) } else { Err(refusal(snapshot)) }
-}
-
-/// Like [`missing_at`], with repeats and in no order. It may stop once it has `enough`.
-fn some_missing_at(
-    segments: &[Arc<Segment>],
-    snapshot: Snapshot,
-    scope: Option<&Scope>,
-    enough: usize,
-) -> Result<Vec<ChangeRef>> {
-    let counts = |(_, place, ordinal): ChangeRef| {
-        scope.map_or(Ok(true), |scope| may_be_in(&segments[place as usize], ordinal, scope))
-    };
-    let mut missing = Vec::new();
-    for (id, _) in purges_in(segments, snapshot, scope)? {
-        let Some(version) = version_at(segments, id.as_str(), snapshot)? else { continue };
-        missing.extend(counts(version)?.then_some(version));
-        if missing.len() >= enough {
-            return Ok(missing);
-        }
-    }
-    for segment in segments {
-        for id in once_unexplained(segments, segment)?.iter().map(DocId::as_str) {
-            let Some(version) = version_at(segments, id, snapshot)? else { continue };
-            missing
-                .extend((is_erased(segments, id, version, snapshot)? && counts(version)?).then_some(version));
-        }
-    }
-    Ok(missing)
-}
-
-/// Whether the version at `ordinal` is in the scope, or may have been before it was erased.
-fn may_be_in(segment: &Segment, ordinal: u32, scope: &Scope) -> Result<bool> {
-    Ok(match segment.row_reader().tombstone(ordinal)? {
-        None => segment.run_of(&scope.attribute, &scope.value.key())?.contains(&ordinal),
-        Some(tombstone) => tombstone.scope().may_be(scope),
-    })
 }
 
 /// The error for a snapshot that has lost a document. It doesn't name the id, which the caller may

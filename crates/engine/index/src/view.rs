@@ -14,6 +14,7 @@ use tideline_runtime::{read_many_here, with_neighbours};
 use tideline_vectors::Codes;
 
 use crate::Settings;
+use crate::missing::Missing;
 use crate::purge::{self, ChangeRef};
 use crate::segment::patched::PatchLog;
 use crate::segment::removals::Visible;
@@ -34,6 +35,8 @@ struct ViewState {
     searchable: Arc<Searchable>,
     found_terms: OnceLock<FoundTerms>,
     key_source: Option<KeySource>,
+    /// The segments have no content that a purge up to this write covers.
+    erased_through: Snapshot,
 }
 
 /// Gives the collection's newest keys, if its scopes have hash chains.
@@ -81,6 +84,7 @@ impl View {
         segments: Arc<[Arc<Segment>]>,
         searchable: Arc<Searchable>,
         key_source: Option<KeySource>,
+        erased_through: Snapshot,
     ) -> Self {
         Self(Arc::new(ViewState {
             schema,
@@ -91,6 +95,7 @@ impl View {
             searchable,
             found_terms: OnceLock::new(),
             key_source,
+            erased_through,
         }))
     }
 
@@ -112,8 +117,16 @@ impl View {
     /// A view of the same files at an earlier snapshot.
     pub fn earlier(&self, snapshot: Snapshot) -> View {
         assert!(snapshot <= self.0.snapshot, "a view can't look ahead");
-        let ViewState { schema, settings, segments, key_source, .. } = &*self.0;
-        Self::new(schema.clone(), settings, snapshot, segments.clone(), Arc::default(), key_source.clone())
+        let ViewState { schema, settings, segments, key_source, erased_through, .. } = &*self.0;
+        Self::new(
+            schema.clone(),
+            settings,
+            snapshot,
+            segments.clone(),
+            Arc::default(),
+            key_source.clone(),
+            *erased_through,
+        )
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -135,20 +148,23 @@ impl View {
     /// since been purged.
     #[inline]
     pub fn segments(&self) -> Result<&[SegmentView]> {
-        let ViewState { segments, snapshot, scope, searchable, .. } = &*self.0;
-        let whole =
-            || purge::require_whole(segments, *snapshot, scope.as_ref()).and_then(|()| self.searchable(&[]));
-        searchable.get_or_init(whole).as_deref().map_err(Clone::clone)
+        let whole = || self.missing().require_none().and_then(|()| self.searchable(&[]));
+        self.0.searchable.get_or_init(whole).as_deref().map_err(Clone::clone)
+    }
+
+    fn missing(&self) -> Missing<'_> {
+        let ViewState { segments, snapshot, scope, erased_through, .. } = &*self.0;
+        Missing { segments, snapshot: *snapshot, scope: scope.as_ref(), erased_through: *erased_through }
     }
 
     /// A view of the documents that purges have left of this snapshot, and the number that they
     /// removed. A search of it may differ from the original answer, so only reruns use it, and they
     /// check the result against their receipt.
     pub fn remains(&self) -> (View, u64) {
-        let missing = purge::missing_at(&self.0.segments, self.0.snapshot, self.0.scope.as_ref());
-        let count = missing.as_ref().map_or(0, Vec::len) as u64;
+        let missing = self.missing().all();
+        let count = missing.as_ref().map_or(0, |missing| missing.0);
         // Any error is kept, and returned when the view is searched.
-        let searchable = Arc::new(missing.and_then(|missing| self.searchable(&missing)).into());
+        let searchable = Arc::new(missing.and_then(|missing| self.searchable(&missing.1)).into());
         (Self(Arc::new(ViewState { searchable, found_terms: OnceLock::new(), ..(*self.0).clone() })), count)
     }
 
@@ -163,7 +179,7 @@ impl View {
             }
             let upserts = segment.upserts()?;
             let Some(mut visible) = removals.visible(rows, &upserts, *snapshot)? else { continue };
-            let unerased = withheld.iter().filter(|it| it.1 == place && rows.is_upsert(it.2));
+            let unerased = withheld.iter().filter(|it| it.1 == place);
             unerased.for_each(|it| visible.withhold(&upserts, it.2));
             let visible = removals.narrowed(&upserts, visible, run, settings.common_term_documents)?;
             if visible.documents > 0 {

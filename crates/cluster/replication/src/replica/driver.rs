@@ -340,10 +340,8 @@ impl ReplicaDriver {
         }
         if !is_serving {
             let ChainLink { number, chain } = goal.shard.head();
-            let digest = self
-                .node
-                .run_limited(&self.node.work_limits.checking, 0, move || index.view(number).digest())
-                .await;
+            let digest =
+                self.node.run_limited(&self.node.work_limits.checking, 0, move || index.digest(number)).await;
             if let Some(damage) = digest.as_ref().err().filter(|error| error.code == ErrorCode::CorruptData) {
                 self.mark_damaged(damage).await;
                 return Err(Error { code: ErrorCode::ShardRejoining, ..damage.clone() });

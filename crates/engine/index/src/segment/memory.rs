@@ -40,7 +40,8 @@ impl Segment {
                 it.postings.copied_bytes()
                     + it.codes.as_ref().filter(|_| self.file.is_some()).map_or(0, Codes::heap_bytes)
             }),
-            self.purges.peek().map(|purges| purges.heap_bytes()),
+            self.purges.peek().map(|purges| size_of_val(&purges[..])),
+            self.erased_lives.peek().map(|lives| lives.heap_bytes()),
             Some(self.removals.heap_bytes()),
         ];
         let columns = resident.columns.values().filter_map(|cached| Some(cached.peek()?.heap_bytes()));

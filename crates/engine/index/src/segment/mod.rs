@@ -12,6 +12,7 @@ mod codes;
 mod column;
 mod content;
 mod dots;
+mod erased_lives;
 mod file;
 mod format_1;
 mod members;
@@ -43,7 +44,6 @@ use self::removals::Removals;
 use self::resident::Resident;
 use self::rows::{RECORDS, REMOVALS, RowList, RowReader};
 use self::vector_files::VectorFiles;
-use crate::purge::Purges;
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
@@ -53,6 +53,7 @@ pub(crate) use clusters::Clusters;
 pub(crate) use codes::intern;
 pub(crate) use column::{Column, keys_of, places_within};
 pub use dots::Dots;
+pub(crate) use erased_lives::{EndOf, ErasedLives};
 pub(crate) use members::MembershipBits;
 pub(crate) use memory::BYTES_PER_ROW;
 pub(crate) use merge::{Merge, check_open, moved_removals};
@@ -101,7 +102,8 @@ pub(crate) struct Segment {
     /// process did not write the file.
     is_untrusted: AtomicBool,
     resident: Resident,
-    purges: Cached<Purges>,
+    purges: Cached<Vec<(DocId, Snapshot)>>,
+    erased_lives: Cached<ErasedLives>,
 }
 
 impl Segment {
@@ -120,6 +122,7 @@ impl Segment {
             is_untrusted: AtomicBool::new(false),
             resident: Resident::new(&sections),
             purges: Cached::default(),
+            erased_lives: Cached::default(),
             rows,
             sections,
         }
@@ -182,8 +185,16 @@ impl Segment {
     }
 
     /// The segment's purges as `find` lists them. They stay in memory while they are being asked for.
-    pub fn purges(&self, find: impl FnOnce() -> Result<Vec<(DocId, Snapshot)>>) -> Result<Arc<Purges>> {
-        self.purges.get_or_load(|| find().map(Purges::new))
+    pub fn purges(
+        &self,
+        find: impl FnOnce() -> Result<Vec<(DocId, Snapshot)>>,
+    ) -> Result<Arc<Vec<(DocId, Snapshot)>>> {
+        self.purges.get_or_load(find)
+    }
+
+    pub fn erased_lives(&self, end_of: EndOf) -> Result<Arc<ErasedLives>> {
+        self.erased_lives
+            .get_or_load(|| ErasedLives::of(end_of, self).map_err(|error| self.with_location(error)))
     }
 
     /// Sets [`Self::clusters`], unless that has been done.

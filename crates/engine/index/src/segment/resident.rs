@@ -21,6 +21,7 @@ use tideline_vectors::{Basis, Codes, RowMap};
 
 use super::cached::Cached;
 use super::column::Column;
+use super::erased_lives::ERASED_LIVES;
 use super::rows::{COLUMN, RECORDS, ROW_MAP, Upserts, VECTOR_PLACES, VECTORS, malformed};
 use super::{POSTINGS, Segment, codes};
 
@@ -184,6 +185,10 @@ impl Segment {
     /// Like [`Self::release_if_history`], unless a view has searched the segment since the last call.
     pub fn release_if_idle(&self) {
         self.purges.release_if_idle();
+        // Without its section, it would take a look-up for each version to make again.
+        if self.sections.get(ERASED_LIVES).is_some() {
+            self.erased_lives.release_if_idle();
+        }
         self.patch_log().release_idle();
         if self.file.is_some() && self.removals.is_history() {
             self.resident.readers.release_if_idle();

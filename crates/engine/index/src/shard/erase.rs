@@ -9,7 +9,7 @@ use itertools::Itertools;
 use tideline_model::{DocId, ErrorCode, Result, Snapshot};
 
 use super::bases::PurgedVersions;
-use crate::purge::{Purge, purges_after};
+use crate::purge::{self, Purge, purges_after};
 use crate::segment::{HashedId, Kind, Segment};
 use crate::{RewriteCost, ShardStore};
 
@@ -50,6 +50,8 @@ impl ShardStore {
             self.erasing_through.store(state.durable.0, Ordering::Relaxed);
         }
         let goal = Snapshot(self.erasing_through.load(Ordering::Relaxed)).min(state.durable);
+        // After a start, the first pass need only look for files that are in no manifest.
+        let erased = erased.max(self.progress.lock().erased_through);
         let mut purges = purges_after(&state.segments, erased)?;
         purges.retain(|purge| purge.1 <= state.durable);
         for segment in &*state.segments {
@@ -65,6 +67,9 @@ impl ShardStore {
             return self.rewrite_without(&segment, &[], pieces, Self::known_basis);
         }
         self.remove_orphans()?;
+        if purge::any_after(&state.segments, erased) {
+            self.note(|progress| progress.erased_through = progress.erased_through.max(goal));
+        }
         self.erased_through.fetch_max(goal.0, Ordering::Release);
         self.fold_patches()
     }

@@ -8,6 +8,7 @@ mod memory;
 mod open;
 mod patch_logs;
 mod pins;
+mod progress;
 mod replay;
 mod rewrite;
 mod scrub;
@@ -27,7 +28,7 @@ pub use self::divide::{Division, HistoryEnd};
 pub use self::memory::RemovalBytes;
 use self::open::{Reserve, load};
 use self::scrub::ScrubProgress;
-use crate::folder::{FileListing, Folder, SEGMENT, SegmentFile};
+use crate::folder::{FileListing, Folder, Progress, SEGMENT, SegmentFile};
 use crate::policy::Searches;
 use crate::segment::{SavedFile, Segment, build_run, check_open, removals};
 use crate::view::{KeySource, Searchable};
@@ -69,6 +70,9 @@ pub struct ShardStore {
     pub(crate) claimed: Mutex<Vec<Arc<Segment>>>,
     /// Held only long enough to copy or replace the state.
     pub(crate) state: Mutex<State>,
+    /// Held only long enough to copy or change it.
+    progress: Mutex<Progress>,
+    has_unsaved_progress: AtomicBool,
 }
 
 /// The current list of segments. The files hold exactly the changes up to `durable`, and the
@@ -162,6 +166,8 @@ impl ShardStore {
             committing: Mutex::default(),
             changing: Mutex::default(),
             claimed: Mutex::default(),
+            progress: Mutex::new(listing.progress),
+            has_unsaved_progress: AtomicBool::new(false),
             state: Mutex::new(State::new(listing.durable, listing.durable, segments)),
         })
     }
@@ -186,7 +192,15 @@ impl ShardStore {
         let dimensions = listing.segments().last().map(open).transpose()?.and_then(|it| it.rows.dimensions);
         let (schema, settings) = (Schema { dimensions, ..Schema::default() }, Settings::default());
         let (segments, _) = load(&folder, &listing, &schema, &settings, reserve)?;
-        Ok(View::new(Arc::new(schema), &settings, listing.durable, segments, Arc::default(), None))
+        Ok(View::new(
+            Arc::new(schema),
+            &settings,
+            listing.durable,
+            segments,
+            Arc::default(),
+            None,
+            Snapshot::default(),
+        ))
     }
 
     /// The collection that the shard belongs to, if its manifest or [`Self::adopt_uid`] has said.
@@ -200,7 +214,7 @@ impl ShardStore {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
         let _committing = self.committing.lock();
-        let listing = self.state().listing(Some(uid));
+        let listing = self.manifest_of(&self.state(), Some(uid));
         if self.uid.set(uid).is_err() || listing.files.is_empty() {
             return Ok(());
         }
@@ -308,6 +322,13 @@ impl ShardStore {
     /// to that number.
     pub fn view(&self, snapshot: Snapshot) -> View {
         self.searches.count_one();
+        self.uncounted_view(snapshot)
+    }
+
+    /// A view that is no reason to merge.
+    fn uncounted_view(&self, snapshot: Snapshot) -> View {
+        // It is read first, so that it is true of the segments.
+        let erased_through = self.progress.lock().erased_through;
         let mut state = self.state.lock();
         let segments = state.segments.clone();
         let searchable = state.searchable_at(snapshot);
@@ -319,6 +340,7 @@ impl ShardStore {
             segments,
             searchable,
             self.key_source.get().cloned(),
+            erased_through,
         )
     }
 

@@ -89,7 +89,7 @@ impl ShardStore {
                 .fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_sub(to_replay)));
         }
         if has_saved {
-            self.list_saved_logs()?;
+            self.commit_listing()?;
         }
         Ok(has_saved)
     }
@@ -104,18 +104,13 @@ impl ShardStore {
                 let _writing = self.writing.read();
                 check_open(&self.closed)?;
                 if self.settle_file(segment)?
-                    && let Err(error) = self.list_saved_logs()
+                    && let Err(error) = self.commit_listing()
                 {
                     tracing::warn!(path, %error, "cannot replace a damaged log of patches");
                 }
             }
         }
         Ok(())
-    }
-
-    fn list_saved_logs(&self) -> Result<()> {
-        let _committing = self.committing.lock();
-        self.folder.commit(&self.state().listing(self.uid()), &[])
     }
 
     /// Returns whether the log was saved too.

@@ -15,10 +15,10 @@ use crate::folder::{PART, SavedLog, SegmentFile};
 use crate::policy::{self, Size};
 use crate::segment::patched::PatchLog;
 use crate::segment::{
-    BYTES_PER_ROW, FileSink, FittedBasis, Kind, MemorySink, Merge, Segment, Source, VectorFile, Vectors,
-    check_open, moved_removals,
+    BYTES_PER_ROW, ErasedLives, FileSink, FittedBasis, Kind, MemorySink, Merge, Segment, Source, VectorFile,
+    Vectors, check_open, moved_removals,
 };
-use crate::shard::{State, patch_logs};
+use crate::shard::{State, patch_logs, progress};
 use crate::{RewriteCost, Settings, ShardStore, purge};
 
 /// Files of history are merged only while their changes other than upserts take less memory than this, and less
@@ -68,6 +68,7 @@ impl ShardStore {
         }
         let (applied, files) = (state.applied, Vec::from_iter(outputs.iter().map(|it| it.segment.clone())));
         drop(state);
+        self.hash_through(applied)?;
         claim.commit(outputs, applied)?;
         files.iter().try_for_each(|file| file.make_resident())?;
         self.folder.remove_where(|name| name.ends_with(PART));
@@ -100,7 +101,10 @@ impl ShardStore {
         if claim.segments.is_empty() {
             let due =
                 self.outdated_file().map_or_else(|| self.file_to_rotate(&reserve), |file| Ok(Some(file)));
-            let Some(segment) = due? else { return self.settle_patch_logs() };
+            let Some(segment) = due? else {
+                self.save_progress();
+                return self.settle_patch_logs();
+            };
             // Another merge may have taken the file by now. In that case, that merge brings it up to date.
             claim = self.claim_file(&segment);
             if claim.segments.is_empty() {
@@ -379,6 +383,10 @@ impl RewriteGuard<'_> {
         let create = |path| FileSink::create(&*folder.disk, path, format);
         let (mut sink, mut vector_sink) = (create(&path)?, vector_path.as_deref().map(create).transpose()?);
         let rows = merge.write_with_vectors_in(vector_sink.as_mut(), &mut sink)?;
+        if format == Format::Two {
+            let segments = self.shard.state().segments;
+            ErasedLives::write(&rows, &|id, number| purge::end_of(&segments, id, number), &mut sink)?;
+        }
         let mut vector_files = merge.vector_plan.adopted.clone();
         if let Some(apart @ FileSink { path, .. }) = vector_sink {
             let listed = SegmentFile { has_only_vectors: true, ..apart.close()? };
@@ -392,13 +400,15 @@ impl RewriteGuard<'_> {
 
     fn commit(mut self, mut outputs: Vec<Output>, durable: Snapshot) -> Result<()> {
         let shard = self.shard;
+        progress::require_same_changes(&self.segments, outputs.iter().map(|it| &it.segment))?;
         let _committing = shard.committing.lock();
         for output in &mut outputs {
             // The manifest says how far the logs are saved, and a checkpoint may have moved it on.
             output.carry_logs(shard.applied())?;
             output.log_draft.iter().for_each(|draft| _ = shard.name_log(&output.segment.patch_log(), draft));
         }
-        let listing = shard.state().rewritten(&self.segments, &outputs, durable).listing(shard.uid());
+        let listing =
+            shard.manifest_of(&shard.state().rewritten(&self.segments, &outputs, durable), shard.uid());
         shard.folder.commit(&listing, &self.arrivals)?;
         shard.folder.release_drafts(&std::mem::take(&mut self.drafts));
         let _changing = shard.changing.lock();

@@ -1,12 +1,12 @@
-//! What a start, an old snapshot and a search in one matter cost must not grow with other matters' patches.
-//! Reading a patch's row allocates, so the allocations show whether that is done.
+//! What a start, an old snapshot and a search in one matter cost must not grow with other matters' patches and purges.
+//! Reading a row allocates, so the allocations show whether that is done.
 
 use std::sync::Arc;
 
 use stats_alloc::Region;
-use tideline_index::{Settings, ShardStore, View, prepare};
+use tideline_index::{CheckpointImport, Settings, ShardStore, View, prepare};
 use tideline_model::{AttributeKind, Change, Edit, Filter, Operation, Patch, Schema, Scope, Snapshot, Value};
-use tideline_runtime::{Disk, RealDisk};
+use tideline_runtime::{Disk, MemoryDisk, RealDisk};
 
 use crate::{HEAP, TURN, upsert};
 
@@ -133,4 +133,74 @@ fn a_matter_pays_only_for_its_own_patches() {
         let for_all = allocated_by(|| assert_eq!(count(&view, &tagged), DOCUMENTS));
         assert!(bytes < for_all / 3, "{bytes} bytes against {for_all} at {snapshot}");
     }
+}
+
+#[test]
+fn a_start_hashes_only_the_latest_writes_and_a_copy_all_of_them_once() {
+    let _turn = TURN.lock();
+    let firm = Firm::new();
+    firm.retag(0..3);
+    let last = firm.shard.applied();
+    let whole = firm.shard.view(last).digest().unwrap();
+    let hashes_little =
+        |shard: &ShardStore| allocated_by(|| assert_eq!(shard.digest(last), Ok(whole))) < DOCUMENTS;
+    assert!(hashes_little(&open(&firm.disk)));
+
+    let (export, disk) = (firm.shard.export(), Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
+    let mut import = CheckpointImport::begin(disk.clone(), "shard", export.listing().clone()).unwrap();
+    while let Some((file, offset)) = import.wanted() {
+        import.append(&export.read(file, offset, 1 << 20).unwrap()).unwrap();
+    }
+    import.install().unwrap();
+    let copy = open(&disk);
+    assert!(!hashes_little(&copy));
+    while copy.merge_once().unwrap() {}
+    assert!(hashes_little(&open(&disk)));
+}
+
+#[test]
+fn not_even_the_first_search_of_an_old_snapshot_looks_up_the_purges_of_another_matter() {
+    let _turn = TURN.lock();
+    let firm = Firm::new();
+    let (old, scope) = (firm.shard.applied(), Scope { attribute: "matter".into(), value: matter(0) });
+    let purge = firm.apply((OWN..DOCUMENTS).map(|id| Change::Purge(id.to_string().into())));
+    let allocations_of = |work: &dyn Fn()| {
+        let region = Region::new(HEAP);
+        work();
+        region.change().allocations
+    };
+    let all = Filter::And(Vec::new());
+    let in_scope = |shard: &ShardStore| assert_eq!(count(&shard.view(old).within(Some(&scope)), &all), OWN);
+    assert!(allocations_of(&|| in_scope(&firm.shard)) < 500, "before the erasure");
+    firm.shard.checkpoint().unwrap();
+    while firm.shard.erased_through() < purge {
+        firm.shard.erase_once().unwrap();
+    }
+    firm.save();
+    let shard = open(&firm.disk);
+    assert!(allocations_of(&|| in_scope(&shard)) < 500, "in a scope");
+    let rerun = || {
+        let (remains, missing) = shard.view(old).remains();
+        assert_eq!((count(&remains, &all), missing as usize), (OWN, DOCUMENTS - OWN));
+    };
+    assert!(allocations_of(&rerun) < 500, "without one");
+    assert!(allocations_of(&|| shard.erase_once().unwrap()) < 500, "the erasure is done again");
+    assert_eq!(shard.erased_through(), purge);
+}
+
+/// Merges mix the matters, so each file has some documents of a small one.
+#[test]
+#[should_panic(expected = "bytes were written")]
+fn the_purge_of_a_small_matter_leaves_most_of_the_shard_as_it_is() {
+    let _turn = TURN.lock();
+    let firm = Firm::new();
+    let purge = firm.apply((0..OWN).map(|id| Change::Purge(id.to_string().into())));
+    firm.shard.checkpoint().unwrap();
+    let before = firm.shard.export().listing().clone();
+    while firm.shard.erased_through() < purge {
+        firm.shard.erase_once().unwrap();
+    }
+    let after = firm.shard.export().listing().clone();
+    let written: u64 = after.files.iter().filter(|it| !before.files.contains(it)).map(|it| it.length).sum();
+    assert!(written < before.bytes() / 4, "{written} bytes were written, of {}", before.bytes());
 }

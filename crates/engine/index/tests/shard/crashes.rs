@@ -62,6 +62,7 @@ fn a_crash_at_any_step_of_a_checkpoint_or_merge_keeps_what_was_durable() {
             world.replay(&shard);
             shard.checkpoint().unwrap();
             checker.check(&shard.view(world.last())).unwrap();
+            assert_eq!(shard.digest(world.last()), shard.view(world.last()).digest());
             scrub(&shard).unwrap();
         });
         assert!(steps > 100, "only {steps} steps, so there were no merges");

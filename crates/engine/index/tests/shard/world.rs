@@ -125,6 +125,7 @@ impl World {
         for at in (0..=end.0).step_by(5).map(Snapshot).chain([end]) {
             self.check(&shard.view(at))?;
         }
+        assert_eq!(shard.digest(end)?, shard.view(end).digest()?);
         self.check_history(&shard.view(end), Snapshot(0))
     }
 
