@@ -145,6 +145,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Patches](patches.md): tags as changes of their own, columns folded in memory, and salted digests.
 - [Saved logs of patches](saved-patch-logs.md): a start replays only the latest patches, and an old snapshot only what it reads.
 - [Purges](purges.md): erasing a document while hash chains and reruns still hold.
+- [Purges in one matter](purges-in-a-matter.md): what they spoil is recorded by scope, a whole scope is one request, and why files are still rewritten whole.
 - [Archives](archives.md): backups of writes, restored under their old numbers.
 - [Keys, walls and the audit log](access.md): revoking at once, filters on writes, and what leaks.
 - [The exit code of `verify`](verdict-exit-codes.md): 0 only against signers that the caller gave.

@@ -35,3 +35,17 @@ The result is an overlay on the newest fold, for the documents that the search h
 The same overlay serves a narrow search at the present, when the fold is far behind.
 
 The sweep for old snapshots, its cache of two snapshots, and the queue for it in `search` are gone.
+
+## A wrong guess: the replay was not all of a start
+
+With the logs saved, a start after 3 million patches still took 7.4 times as long as one after 300,000. The profile showed no replay. It showed the check that
+a replica makes before it serves: it hashed every change that it had ever had, sorted by write, to compare the chain with the log's.
+
+| option | |
+|---|---|
+| Take the chain that the log gave with the last write | That compares the log with itself, and checks nothing. |
+| Hash in the background, after the start | The replica would serve content that it has not checked, and still spend the time. |
+| **Keep the chain that the replica computed from its rows in the manifest** | Chosen. Each checkpoint extends it. A copy comes without one. |
+
+The old check would also have noticed a merge that lost a row, at the next start. Now each checkpoint, merge and erasure compares a sum over its inputs' digests
+and numbers with one over what it reads back, before the inputs are deleted.

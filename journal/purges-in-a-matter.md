@@ -1,0 +1,40 @@
+# Purges in one matter
+
+A file records which snapshots showed its erased versions, by scope, so a purge costs other matters' searches nothing. One request purges a whole scope, as ordinary purges of its ids.
+A purge still rewrites every file that has one of its documents: each design that avoids it costs other searches or loads more than a tenth, by our estimates.
+
+## Old snapshots
+
+A search at an old snapshot must know whether a purge has taken a version from it. It looked up every later purge: 2.5 s after one of 264,000.
+[Sorting each file's purges by scope](columns-by-ordinal.md) spared the repeats. But the first search after each purge, merge or idle minute still paid, and so did every rerun without a scope.
+
+The question is really about the erased versions, which keep their scope. So the section `erased/lives` lists, for each scope, the first and last write of their lives, with a count.
+A search reads one entry of it, and a rerun without a scope sums them all. Versions that were loaded and purged together share an entry. Release 0.8.0 ignores the section,
+and a file without it is worked out once and kept in memory.
+
+Until a purge has been erased there is no such record. A search in a scope then looks up that scope's removed documents, and one without a scope the pending purges.
+The manifest says how far erasure has got, so a start doesn't look all purges up again either.
+
+## A whole scope
+
+| option | |
+|---|---|
+| A new kind of change, which names the scope | It would be atomic and small. But shards, archives, restores, hash chains, packages and `verify` all find purges by id. |
+| **The coordinator lists the ids, and purges those** | Chosen. Beyond 65,536 it takes several writes, and a repeat purges the rest. |
+
+A purge erases every version of an id, and a document can move between scopes. Purging such a one destroys part of another matter, and sparing it leaves part of this one.
+Neither can be a default, so the request is refused until it says which. The commit's check asks again, so a document that moves meanwhile is not lost.
+
+## Rewriting less: not done
+
+A matter of 20 documents rewrote 3,225 MB of a shard's 3,316, since every large file has a slice of every matter. None of these was built, and the figures are estimates.
+
+| option | what it would gain | what it would cost |
+|---|---|---|
+| Merges cut their output into eight ranges of scopes | An eighth is rewritten | Eight times the segments for each search without a scope, as the default mix has. Joining pieces of one range takes another merge of all data. |
+| Only an erasure cuts its file so | The same, from the second purge on | The first purge takes several times as long, and copies every vector. |
+| Records in files of their own, as vectors are | About half | A new segment format, and the postings are still rewritten. |
+| Overwriting in place | Nearly all | Files are named by their hashes, copied and scrubbed by them, and read without locks. A posting's block can grow when it loses a document. |
+| Letting purges gather | Nothing for one | Purges end later. Those that come during a pass already share the next. |
+
+A collection for each matter has none of this, and is dropped at once.
