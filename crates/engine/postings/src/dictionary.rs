@@ -100,7 +100,7 @@ pub struct Dictionary {
     heads: Bytes,
     offsets: Bytes,
     records: Bytes,
-    /// Maps a term's hash to the sample that it follows. A binary search of the heads would miss
+    /// Maps a term's hash to its place. A binary search of the heads would miss
     /// the cache a dozen times, for every term of a query in every segment. The table is built on
     /// first use, because most new segments are merged before anyone searches them.
     table: OnceLock<TermHashTable>,
@@ -129,7 +129,7 @@ impl Dictionary {
     }
 
     pub fn get(&self, term: &str) -> Option<TermEntry> {
-        self.begin(term).finish()
+        self.begin(term).probed().finish()
     }
 
     /// Starts a look-up, and prefetches the first thing that it will read.
@@ -137,17 +137,13 @@ impl Dictionary {
         let table = self.table();
         let hash = self.hasher.hash_one(term.as_bytes());
         table.prefetch(hash);
-        LookUp { dictionary: self, table, term: term.as_bytes(), hash }
+        LookUp { dictionary: self, table, term: term.as_bytes(), hash, likeliest: None }
     }
 
     /// The hash table of the terms. The first call builds it, which reads every term.
     pub fn table(&self) -> &TermHashTable {
         self.table.get_or_init(|| {
-            let samples = self.heads.len() / HEAD_BYTES;
-            let terms = self.all().take(samples * TERMS_PER_SAMPLE).enumerate();
-            let hashed = terms
-                .map(|(place, (term, _))| (self.hasher.hash_one(term), (place / TERMS_PER_SAMPLE) as u32));
-            TermHashTable::new(samples as u32, samples * TERMS_PER_SAMPLE, hashed)
+            TermHashTable::new(self.places().end, self.all().map(|(term, _)| self.hasher.hash_one(term)))
         })
     }
 
@@ -242,37 +238,52 @@ impl Dictionary {
     }
 }
 
-/// A look-up of one term, in steps. Only [`Self::finish`] is required. The other steps prefetch
-/// what it will read, so that many look-ups can overlap their cache misses.
+/// A look-up of one term, in steps. Each prefetches what the next will read, so that many look-ups can overlap their
+/// cache misses. Only [`Self::prefetch_records`] may be left out.
+#[derive(Clone, Copy)]
 pub struct LookUp<'a> {
     dictionary: &'a Dictionary,
     table: &'a TermHashTable,
     term: &'a [u8],
     hash: u64,
+    /// The first of the table's places.
+    likeliest: Option<usize>,
 }
 
 impl LookUp<'_> {
-    pub fn prefetch_sample(&self) {
-        self.samples().take(1).for_each(prefetch);
+    #[inline]
+    pub fn probed(self) -> Self {
+        let likeliest = self.table.places(self.hash).next().inspect(|&place| prefetch(self.sample_of(place)));
+        Self { likeliest, ..self }
     }
 
+    #[inline]
     pub fn prefetch_records(&self) {
-        let records =
-            self.samples().next().map_or(&[][..], |sample| self.dictionary.records_at(sample).bytes);
-        records.iter().step_by(LINE_BYTES).take(PREFETCHED_LINES).for_each(prefetch);
+        let Some(place) = self.likeliest else { return };
+        let lines = 1 + (place % TERMS_PER_SAMPLE * PREFETCHED_LINES).div_ceil(TERMS_PER_SAMPLE);
+        self.dictionary
+            .records_at(self.sample_of(place))
+            .bytes
+            .iter()
+            .step_by(LINE_BYTES)
+            .take(lines)
+            .for_each(prefetch);
     }
 
+    #[inline]
     pub fn finish(&self) -> Option<TermEntry> {
-        let term = self.term;
-        self.samples().find_map(|sample| {
-            let mut near = self.dictionary.records_at(sample).take(TERMS_PER_SAMPLE);
-            near.find(|(found, _)| found.len() == term.len() && found.last() == term.last() && *found == term)
-                .map(|(_, entry)| entry)
-        })
+        let others = || self.table.places(self.hash).skip(1).find_map(|place| self.entry_at(place));
+        self.entry_at(self.likeliest?).or_else(others)
     }
 
-    fn samples(&self) -> impl Iterator<Item = &[u8; OFFSETS_BYTES]> {
-        self.table.samples(self.hash).map(|sample| &self.dictionary.offsets.as_chunks().0[sample])
+    fn entry_at(&self, place: usize) -> Option<TermEntry> {
+        let mut records = self.dictionary.records_at(self.sample_of(place));
+        records.skip_records(place % TERMS_PER_SAMPLE);
+        records.next().filter(|(found, _)| *found == self.term).map(|(_, entry)| entry)
+    }
+
+    fn sample_of(&self, place: usize) -> &[u8; OFFSETS_BYTES] {
+        &self.dictionary.offsets.as_chunks().0[place / TERMS_PER_SAMPLE]
     }
 }
 

@@ -4,7 +4,7 @@
 use tideline_model::{Result, TextQuery};
 
 use crate::dictionary::TermEntry;
-use crate::doc_set::DocSetBuilder;
+use crate::doc_set::{DocSetBuilder, part_within};
 use crate::pages::PageBuffer;
 use crate::{DocSet, Postings};
 
@@ -51,9 +51,13 @@ impl Postings {
         if let Some(holders) = self.common_holders(entry)? {
             return Ok(holders.and(set).len());
         }
-        let mut count = 0;
+        let (mut count, is_member) = (0, set.test_within_bounds());
         let list = self.list_in(entry, buffer)?;
-        list.for_each_block(set, |ordinals| count += set.members_among(ordinals).count_ones());
+        list.for_each_block(set, |ordinals| {
+            count +=
+                ordinals[part_within(ordinals, &set.bounds())].iter().filter(|&&it| is_member(it)).count()
+                    as u32;
+        });
         Ok(count)
     }
 

@@ -253,9 +253,12 @@ impl<'a> List<'a> {
 
     /// Visits the ordinals of each block that may hold a member of `set`.
     pub fn for_each_block(self, set: &DocSet, mut visit: impl FnMut(&[u32])) {
-        let mut block = DecodedBlock::new(self);
-        while block.load_next_of(set) {
-            visit(block.ordinals());
+        let (mut ordinals, mut next) = ([0; BLOCK], 0);
+        while let Some(block) = self.next_block_of(set, next) {
+            let ordinals = &mut ordinals[..self.block_size(block)];
+            self.unpack_ordinals(block, ordinals);
+            visit(ordinals);
+            next = block + 1;
         }
     }
 }

@@ -54,7 +54,7 @@ pub fn look_up_some_for_lists<'a, 'w>(
             (postings.dictionary.begin(term), postings, reads_list)
         };
         batch.extend(wanted.by_ref().take(BATCH).map(begin));
-        batch.iter().for_each(|(look_up, ..)| look_up.prefetch_sample());
+        batch.iter_mut().for_each(|(look_up, ..)| *look_up = look_up.probed());
         batch.iter().for_each(|(look_up, ..)| look_up.prefetch_records());
         let terms = batch.iter().map(|&(ref look_up, postings, reads_list)| {
             let entry = look_up.finish();
