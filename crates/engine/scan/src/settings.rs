@@ -18,6 +18,8 @@ pub struct Settings {
     pub max_searches: usize,
     /// A `similar` that no more of a node's documents pass is found by a vector search.
     pub few_similar: u32,
+    /// A slice of at most so many rows may be scored from its full vectors, without a sweep.
+    pub most_unswept_rows: u32,
     /// The longest that a vector search on a busy node waits for others to share its pass.
     pub longest_hold: Duration,
 }
@@ -25,7 +27,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { threads, slice_rows: BLOCK_ROWS, few_similar: 512, ..Self::small() }
+        Self { threads, slice_rows: BLOCK_ROWS, few_similar: 512, most_unswept_rows: 2048, ..Self::small() }
     }
 }
 
@@ -38,6 +40,7 @@ impl Settings {
             slice_rows: 16,
             max_searches: 16_384,
             few_similar: 4,
+            most_unswept_rows: 0,
             longest_hold: LONGEST_HOLD,
         }
     }

@@ -15,6 +15,7 @@ mod sorted;
 mod sweep;
 mod text;
 mod tiny;
+mod unswept;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -118,14 +119,15 @@ impl Job {
     ) -> Self {
         let shards = Arc::new(shards);
         let required = Required::of(&query);
-        let is_tiny = tiny::is_tiny(&shards, &query, required.as_ref());
+        // The lists of required terms are fetched with the ranking's, so a thread never waits for those.
+        let is_plain = tiny::is_plain(required.as_ref().map_or(&query.filter, |it| &it.rest).as_ref());
         let (query, required) = match required {
             Some(Required { terms, .. }) if query.count => (Arc::new(query), terms),
             Some(Required { terms, rest }) => (Arc::new(ShardQuery { filter: rest, ..query }), terms),
             None => (Arc::new(query), Vec::new()),
         };
         Self {
-            is_tiny,
+            is_tiny: is_plain && tiny::is_short(&shards, &query, &required),
             text_side: TextSide::new(&query, required, &room),
             best_text_search: OnceLock::new(),
             best_texts: OnceLock::new(),
@@ -303,16 +305,16 @@ impl Job {
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
             plan.slices.rotate_left(first);
-            if self.has_vector()
-                && let Some(scouted) = self.scout(&plan)
-            {
+            let sweeps =
+                self.has_vector() && !plan.slices.iter().all(|it| self.skips_sweep(it, plan.documents));
+            if sweeps && let Some(scouted) = self.scout(&plan) {
                 self.speculate(scouted);
             }
             // A small scan would wait longer for others than it takes alone, and one with many terms, or one that
             // streams planes from the disk, would hold the others up.
             let is_long = plan.documents >= self.turn_documents().into();
             let is_shared = self.settings.threads > 0
-                && self.has_vector()
+                && sweeps
                 && is_long
                 && !self.has_many_terms()
                 && !self.may_stream();
@@ -402,8 +404,10 @@ impl Job {
     fn scan(&self, slices: &[Slice]) -> Result<()> {
         match &self.query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } => slices.iter().try_for_each(|slice| {
-                let mut queries = sweep(self, slice).into_iter();
-                queries.try_for_each(|(query, output)| query.deliver(output).map(drop))?;
+                if !(self.skips_sweep(slice, self.plan().documents) && self.score_unswept(slice)?) {
+                    let mut queries = sweep(self, slice).into_iter();
+                    queries.try_for_each(|(query, output)| query.deliver(output).map(drop))?;
+                }
                 self.check_wanted()
             }),
             Ranking::Sorted(sort) => slices.iter().try_for_each(|slice| {

@@ -3,9 +3,9 @@
 
 use tideline_index::View;
 use tideline_model::{Filter, Ranking, ShardQuery};
+use tideline_postings::DocSet;
 
 use super::MAX_SHARED_TERMS;
-use super::required::Required;
 use crate::shards::Shards;
 
 const MAX_LIMIT: u32 = 100;
@@ -18,35 +18,31 @@ const MAX_HOLDERS_OF_A_RARE_REQUIRED_TERM: u64 = 1 << 13;
 /// A search of one matter opens its lists in each segment, however few of the rows it scans.
 const MAX_ROWS_BESIDE_A_MATTER: u64 = 1 << 21;
 
-pub fn is_tiny(shards: &Shards, query: &ShardQuery, required: Option<&Required>) -> bool {
-    let is_short = match &query.ranking {
+/// For a search whose filter [is plain](is_plain), but for the ranking's terms at the `required` places.
+pub fn is_short(shards: &Shards, query: &ShardQuery, required: &[usize]) -> bool {
+    let has_short_ranking = match &query.ranking {
         Ranking::Listing => true,
         Ranking::Text(text) => text.terms.len() <= MAX_SHARED_TERMS,
         Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(_) => false,
     };
-    // The lists of required terms are fetched with the ranking's, so the thread never waits for them.
-    let rest = required.map_or(&query.filter, |required| &required.rest).as_ref();
-    if !(is_short
-        && query.limit <= MAX_LIMIT
-        && is_plain(rest)
-        && shards.views.iter().all(View::is_in_memory))
-    {
+    if !(has_short_ranking && query.limit <= MAX_LIMIT && shards.views.iter().all(View::is_in_memory)) {
         return false;
     }
-    let (rows, most_rows) = (shards.views.iter().map(View::rows).sum::<u64>(), most_rows(query, required));
-    let is_small_matter = || {
-        let sets = shards.in_one_cluster(if query.count { query.filter.as_ref() } else { rest });
-        sets.is_some_and(|sets| sets.iter().map(|it| it.bounds().len() as u64).sum::<u64>() <= MAX_ROWS)
-    };
-    rows <= most_rows || rows <= MAX_ROWS_BESIDE_A_MATTER && is_small_matter()
+    let rows = shards.views.iter().map(View::rows).sum::<u64>();
+    let is_small = |sets: &[DocSet]| sets.iter().map(|it| it.bounds().len() as u64).sum::<u64>() <= MAX_ROWS;
+    rows <= most_rows(query, required)
+        || rows <= MAX_ROWS_BESIDE_A_MATTER
+            && shards.in_one_cluster(query.filter.as_ref()).is_some_and(is_small)
 }
 
-fn most_rows(query: &ShardQuery, required: Option<&Required>) -> u64 {
+fn most_rows(query: &ShardQuery, required: &[usize]) -> u64 {
     let holding = &query.statistics.holding;
-    let is_rare =
-        |&place: &usize| holding.get(place).is_some_and(|&it| it <= MAX_HOLDERS_OF_A_RARE_REQUIRED_TERM);
     let postings = holding.iter().fold(0, |sum: u64, &it| sum.saturating_add(it));
-    if required.is_some_and(|required| required.terms.iter().any(is_rare)) {
+    if required
+        .iter()
+        .filter_map(|&place| holding.get(place))
+        .any(|&it| it <= MAX_HOLDERS_OF_A_RARE_REQUIRED_TERM)
+    {
         MAX_ROWS_FOR_A_RARE_REQUIRED_TERM
     } else if query.ranking.text().is_some() && postings <= MAX_ROWS {
         MAX_ROWS_FOR_RARE_TERMS
@@ -55,7 +51,7 @@ fn most_rows(query: &ShardQuery, required: Option<&Required>) -> u64 {
     }
 }
 
-fn is_plain(filter: Option<&Filter>) -> bool {
+pub fn is_plain(filter: Option<&Filter>) -> bool {
     match filter {
         None | Some(Filter::Range { .. }) => true,
         Some(Filter::In { values, .. }) => values.len() <= MAX_VALUES,

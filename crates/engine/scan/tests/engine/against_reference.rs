@@ -111,7 +111,16 @@ pub async fn live_against(
     writes: u64,
     searches_per_write: u32,
 ) {
-    let engines = engines();
+    live_on(engines(), adversary_of, seeds, writes, searches_per_write).await;
+}
+
+async fn live_on(
+    engines: Vec<Engine>,
+    adversary_of: impl Fn(u64) -> Adversary,
+    seeds: Range<u64>,
+    writes: u64,
+    searches_per_write: u32,
+) {
     for seed in seeds {
         let adversary = &mut adversary_of(seed);
         let mut twin = Twin::new(adversary.schema());
@@ -136,6 +145,20 @@ pub async fn live_against(
 #[tokio::test(start_paused = true)]
 async fn many_small_histories() {
     live_through(0..300, Limits::SMALL, 30, 3).await;
+}
+
+/// Some slices of a search are then swept and others not, or none is.
+#[tokio::test(start_paused = true)]
+async fn slices_that_are_scored_without_a_sweep_lose_no_hit() {
+    let engines = || {
+        let settings =
+            [(0, 4, 2), (0, 16, 6), (2, 16, 16), (0, 1 << 14, 2048)].map(|(threads, slice_rows, rows)| {
+                Settings { threads, slice_rows, most_unswept_rows: rows, ..Settings::small() }
+            });
+        settings.map(Engine::with_settings).into()
+    };
+    live_on(engines(), Adversary::new, 2000..2100, 30, 4).await;
+    live_on(engines(), |seed| Adversary::new(seed).with_passages(), 2100..2160, 30, 4).await;
 }
 
 #[tokio::test(start_paused = true)]

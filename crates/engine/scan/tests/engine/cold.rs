@@ -70,6 +70,16 @@ async fn more_duplicates_than_may_wait_for_a_slow_disk_give_the_right_answer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_few_vectors_that_are_not_cached_are_swept_after_all() {
+    let twin = cold_shard(100, HOUR);
+    let case = twin.case(&Search::top(60, by_vector()), twin.shard.applied()).unwrap();
+    let context = RequestContext::new(Account::default());
+    let engine = Engine::with_settings(Settings { most_unswept_rows: 2048, ..Settings::small() });
+    assert_eq!(context.clone().scope(search(&engine, &case)).await, Ok(case.unadvised()));
+    assert!((1..10).contains(&context.disk_reads()), "copies share a read: {}", context.disk_reads());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_vector_that_is_damaged_or_unreadable_fails_the_search_by_its_place() {
     for is_unreadable in [false, true] {
         let twin = cold_shard(100, HOUR);

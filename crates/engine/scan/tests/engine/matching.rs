@@ -105,6 +105,26 @@ async fn words_that_the_filter_requires_are_required_of_every_hit() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_count_has_only_those_that_pass_the_whole_filter_and_hold_a_word_of_the_ranking() {
+    let (twin, engines) = (twin(), engines());
+    let adversary = &mut Adversary::new(0);
+    let in_matter = Filter::In { attribute: "matter".into(), values: [Value::Integer(2)].into() };
+    let filters = [
+        matching("rare AND the"),
+        matching("of AND w1*"),
+        matching("\"of the\" AND NOT a"),
+        matching("rare OR of"),
+        Filter::And(vec![matching("the AND a"), in_matter.clone()]),
+        in_matter,
+    ];
+    for (filter, words) in filters.iter().flat_map(|it| ["of the", "rare a", "w7"].map(|words| (it, words))) {
+        let ranking = Ranking::Text(TextQuery::new(words));
+        let search = Search { filter: Some(filter.clone()), count: true, ..Search::top(10, ranking) };
+        check_search(&engines, &twin, search, Snapshot(3), adversary, words).await;
+    }
+}
+
 /// A job asks at the start of each turn. This cancels it once it has asked so often.
 struct CancelsAfter(AtomicU32);
 

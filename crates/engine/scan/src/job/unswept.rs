@@ -1,0 +1,54 @@
+//! Scores a slice of a vector search from its full vectors, if the codes could spare too few of those reads.
+//!
+//! That is so for a deep search of a small matter, which needs nearly every score, and for the few documents that a
+//! small segment has of a matter, which cost less to read than the query costs to code. No bound is involved.
+
+use tideline_model::{Ranking, Result, Score};
+use tideline_vectors::BLOCK_ROWS;
+
+use super::Job;
+use crate::plan::Slice;
+use crate::shortlist::{Shortlist, Survivor};
+use crate::top::reaches;
+
+/// A sweep, and the reads that follow it, cost as much as reading so many rows for each hit and so many more.
+const ROWS_PER_HIT: f64 = 1.75;
+const ROWS_PER_SWEEP: f64 = 8.0;
+
+impl Job {
+    /// Whether the slice is better scored without a sweep, in a plan of so many `documents`.
+    pub(super) fn skips_sweep(&self, slice: &Slice, documents: u64) -> bool {
+        let codes = self.segments()[slice.segment as usize].codes();
+        let Some(codes) = codes.filter(|_| matches!(self.query.ranking, Ranking::Vector(_))) else {
+            return false;
+        };
+        let rows = codes.entries_of(slice.passing.bounds()).len() as f64 * slice.share_passing();
+        let hits = f64::from(slice.documents) * (f64::from(self.query.limit) / documents as f64).min(1.0);
+        // Reading more rows than that would make too long a turn.
+        rows <= (ROWS_PER_HIT * hits + ROWS_PER_SWEEP).min(self.settings.most_unswept_rows.into())
+    }
+
+    /// Returns false, and has scanned nothing, if some of the vectors are not cached.
+    pub(super) fn score_unswept(&self, slice: &Slice) -> Result<bool> {
+        let segment = &self.segments()[slice.segment as usize];
+        let codes = segment.codes().expect("the plan checked the dimensions");
+        let block = codes.block(slice.passing.bounds().start / BLOCK_ROWS);
+        let has_vector = |&it: &u32| block.presence()[(it % BLOCK_ROWS / 64) as usize] >> (it % 64) & 1 == 1;
+        let ordinals = Vec::from_iter(slice.passing.iter().filter(has_vector));
+        let dots = segment.begin_dots(self.settings.isa, self.vector(), &ordinals)?;
+        if !dots.are_complete() {
+            return Ok(false);
+        }
+        let mut list = Shortlist::new(self.query.limit, f32::NEG_INFINITY);
+        for (&ordinal, dot) in ordinals.iter().zip(dots.values()) {
+            let score = Score::new(dot as f32);
+            let is_paged_past =
+                self.query.after.as_ref().is_some_and(|it| reaches(it, score, || segment.id(ordinal)));
+            if !is_paged_past && score.value() >= list.threshold() {
+                let (lower, upper) = (score.value(), score.value());
+                list.push(Survivor { lower, upper, text: Score::ZERO, segment: slice.segment, ordinal });
+            }
+        }
+        self.shortlist(slice, if self.query.count { ordinals.len() as u64 } else { 0 }, list).map(|_| true)
+    }
+}
