@@ -52,7 +52,7 @@ pub fn runtime() -> Runtime {
 }
 
 async fn start() -> LiveNode {
-    let config = Config {
+    let mut config = Config {
         me: NodeSpec { id: ME, ..NodeSpec::default() },
         seeds: [(ME, String::new())].into(),
         voters: 1,
@@ -63,6 +63,7 @@ async fn start() -> LiveNode {
         engine: Engine::inline(),
         settings: Settings::default(),
     };
+    config.settings.search.hands_over_own_frames = false;
     let interceptor = Arc::new(Interceptor::default());
     let network_interceptor = interceptor.clone();
     let hub = LocalHub::default();

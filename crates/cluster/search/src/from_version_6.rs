@@ -47,7 +47,7 @@ impl Searcher {
         let (Frame::Relayed { from, to, .. }, rest) = decode_first(start)? else { return None };
         match Head::read(rest)? {
             Head::Order(attempt) => {
-                self.replies.send(through(peer, from), &Frame::RequestRefused(attempt, error))
+                self.replies.send(through(peer, from), Frame::RequestRefused(attempt, error))
             }
             Head::Replies(round) => self.network.send(to, encode(&Frame::RoundRefused(round, error))),
         }

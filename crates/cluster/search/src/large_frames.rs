@@ -51,7 +51,7 @@ impl Searcher {
         match Head::read(start) {
             Some(Head::Order(attempt)) => self
                 .replies
-                .send(Origin::direct(peer), &Frame::RequestRefused(attempt, error.for_coordinator())),
+                .send(Origin::direct(peer), Frame::RequestRefused(attempt, error.for_coordinator())),
             Some(Head::Replies(round)) => self.rounds.no_room(round, error),
             None => _ = self.refuse_relayed(peer, start, error.for_coordinator()),
         }

@@ -23,6 +23,7 @@ mod last_versions;
 mod left_out;
 mod lookups;
 mod one_round;
+mod own_frames;
 mod past;
 mod reply_channel;
 mod report;
@@ -68,6 +69,7 @@ use counters::Totals;
 pub use last_versions::LastVersions;
 pub use left_out::OldSnapshot;
 pub use lookups::Arrival;
+use own_frames::OwnFrames;
 pub use past::Lifetimes;
 use requests::{Call, Registration, Requests};
 use rounds::Rounds;
@@ -105,6 +107,8 @@ pub struct Settings {
     pub rows_worth_a_request: u64,
     /// In a large cluster whose searches overlap, an order waits at most this long for others to share its packet.
     pub longest_tick: Duration,
+    /// Whether a node's frames to itself skip the network. Tests that lose or change frames there turn this off.
+    pub hands_over_own_frames: bool,
     // Gains: a check that no answer depends on a cutoff. Off because cutoffs save CPU and most reads of
     // vectors. Turn it on only to test or measure that. See journal/early-cutoffs.md.
     /// For tests and measurements: every cutoff is dropped on arrival, as if the network had lost it.
@@ -129,6 +133,7 @@ impl Default for Settings {
             guessed_hits_a_node: 128,
             rows_worth_a_request: 8192,
             longest_tick: Duration::from_millis(40),
+            hands_over_own_frames: true,
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
             report_bytes: 128 << 20,
@@ -156,6 +161,7 @@ impl Settings {
             reporting_work: Duration::ZERO,
             guessed_hits_a_node: 16,
             rows_worth_a_request: 0,
+            hands_over_own_frames: false,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
             report_bytes: 2 << 10,
             ..Self::default()
@@ -230,30 +236,39 @@ impl Searcher {
         engine: Engine,
         settings: Settings,
     ) -> Arc<Self> {
-        let replies = Replies::new(network.clone());
-        Arc::new_cyclic(|searcher| Self {
-            content_memory: fetch::ContentMemory::new(settings.content_bytes),
-            requests: Requests::new(settings.max_searches),
-            admission: Admission::new(settings.latency_goal),
-            rounds: Arc::new(Rounds::new(env.random(), network.clone(), log.clone(), settings.longest_tick)),
-            worker: Worker::start(
-                env.clone(),
-                searcher.clone(),
-                replies.clone(),
-                log.clone(),
-                replication,
-                engine,
-                &settings,
-            ),
-            env,
-            replies,
-            network,
-            log,
-            totals: Totals::default(),
-            guessed_hits_a_node: settings.guessed_hits_a_node,
-            rows_worth_a_request: settings.rows_worth_a_request,
-            tally_sizes: settings.tally_sizes,
-            report_bytes: settings.report_bytes,
+        Arc::new_cyclic(|searcher| {
+            let own = OwnFrames(settings.hands_over_own_frames.then(|| (network.me(), searcher.clone())));
+            let replies = Replies::new(network.clone(), own.clone());
+            Self {
+                content_memory: fetch::ContentMemory::new(settings.content_bytes),
+                requests: Requests::new(settings.max_searches),
+                admission: Admission::new(settings.latency_goal),
+                rounds: Arc::new(Rounds::new(
+                    env.random(),
+                    network.clone(),
+                    log.clone(),
+                    own,
+                    settings.longest_tick,
+                )),
+                worker: Worker::start(
+                    env.clone(),
+                    searcher.clone(),
+                    replies.clone(),
+                    log.clone(),
+                    replication,
+                    engine,
+                    &settings,
+                ),
+                env,
+                replies,
+                network,
+                log,
+                totals: Totals::default(),
+                guessed_hits_a_node: settings.guessed_hits_a_node,
+                rows_worth_a_request: settings.rows_worth_a_request,
+                tally_sizes: settings.tally_sizes,
+                report_bytes: settings.report_bytes,
+            }
         })
     }
 
@@ -462,6 +477,10 @@ impl Searcher {
             Some(Frame::Bundle(frames)) if peer != self.network.me() => self.take_bundle(peer, &frames),
             frame => self.take_frame(Origin::direct(peer), frame, length),
         }
+    }
+
+    fn take_own_frame(&self, frame: Frame, length: usize) {
+        self.take_frame(Origin::direct(self.network.me()), Some(frame), length);
     }
 
     fn take_bundle(&self, peer: NodeId, frames: &[Bytes]) {

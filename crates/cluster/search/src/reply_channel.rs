@@ -71,17 +71,16 @@ impl ReplyChannel {
     }
 
     pub fn send(&self, reply: Reply) {
-        self.send_frame(&Frame::Reply(self.attempt, reply));
+        self.send_frame(Frame::Reply(self.attempt, reply));
     }
 
     /// Sends the replies in as few frames as `page` allows. See [`ReplyBatch::pack`].
     pub fn send_all(&self, replies: Vec<Reply>, page: usize) {
         let pack = if self.coordinator.is_bundled { ReplyBatch::pack_all } else { ReplyBatch::pack };
-        // Each is dropped once it is sent, since a coordinator on this node makes its own copy.
-        pack(self.attempt, replies, page).into_iter().for_each(|frame| self.send_frame(&frame));
+        pack(self.attempt, replies, page).into_iter().for_each(|frame| self.send_frame(frame));
     }
 
-    fn send_frame(&self, frame: &Frame) {
+    fn send_frame(&self, frame: Frame) {
         // A cancelled scan may have stopped short, so nothing that it found may leave the node.
         if !self.is_cancelled() {
             self.replies.send(self.coordinator, frame);

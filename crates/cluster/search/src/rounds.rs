@@ -23,6 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::accounting::{client_of, explain_round};
 use crate::health::Peers;
+use crate::own_frames::OwnFrames;
 use crate::retry_budget::RetryBudget;
 use crate::rota::{Rotas, Work, draw_for};
 use crate::stragglers::{Hedge, Stragglers};
@@ -80,6 +81,7 @@ pub(crate) struct Rounds {
     begun: AtomicU64,
     me: NodeId,
     network: Arc<dyn Network>,
+    own: OwnFrames,
     ticks: Arc<Ticks>,
     log: Arc<Log>,
     peers: Peers,
@@ -116,7 +118,13 @@ struct Running<'a, R: Round> {
 
 impl Rounds {
     /// `boot_id` tells this start of the node from all others.
-    pub fn new(boot_id: u64, network: Arc<dyn Network>, log: Arc<Log>, longest_tick: Duration) -> Self {
+    pub fn new(
+        boot_id: u64,
+        network: Arc<dyn Network>,
+        log: Arc<Log>,
+        own: OwnFrames,
+        longest_tick: Duration,
+    ) -> Self {
         Self {
             boot_id,
             begun: AtomicU64::new(0),
@@ -124,6 +132,7 @@ impl Rounds {
             rotas: Rotas::new(network.me()),
             ticks: Ticks::start(network.clone(), longest_tick),
             network,
+            own,
             log,
             peers: Peers::default(),
             traffic: Default::default(),
@@ -507,11 +516,14 @@ impl<R: Round> Running<'_, R> {
                 Order::Cutoff(_) | Order::LastCutoff(_) => self.trace.profile().cutoffs_sent += 1,
                 Order::Probe | Order::Cancel => {}
             }
-            (node, encode(&Frame::Order(attempt, order)))
+            (node, Frame::Order(attempt, order))
         });
+        let Rounds { own, ticks, .. } = self.rounds;
         match self.seat.as_mut().filter(|_| may_wait) {
-            Some(seat) => _ = seat.send(frames.collect()),
-            None => frames.for_each(|(node, frame)| self.rounds.ticks.send_now(node, frame)),
+            Some(seat) => _ = seat.send(frames.map(|(node, frame)| (node, encode(&frame))).collect()),
+            None => frames.for_each(|(node, frame)| {
+                own.take(node, frame).inspect(|frame| ticks.send_now(node, encode(frame)));
+            }),
         }
     }
 }

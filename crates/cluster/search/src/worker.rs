@@ -153,7 +153,7 @@ impl Worker {
         task_table.set_max_attempts(self.settings.max_attempts + delegated);
         let replies = task_table.handle_order(from.node, attempt, order, start);
         drop(task_table);
-        replies.into_iter().for_each(|reply| self.replies.send(from, &Frame::Reply(attempt, reply)));
+        replies.into_iter().for_each(|reply| self.replies.send(from, Frame::Reply(attempt, reply)));
     }
 
     async fn expire_leases(self: Arc<Self>) {

@@ -98,6 +98,7 @@ async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Re
 fn config(id: NodeId, engine: Engine) -> Config {
     let name = format!("n{id}");
     let mut settings = Settings::default();
+    settings.search.hands_over_own_frames = false;
     // Relays are turned off, because the channel recognises only orders that are sent directly. They would
     // not change what the orders say.
     settings.log.direct_nodes = usize::MAX;

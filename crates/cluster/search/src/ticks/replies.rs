@@ -12,6 +12,7 @@ use tideline_transport::{Network, encode};
 
 use super::Bundle;
 use super::from_version_6::Relay;
+use crate::own_frames::OwnFrames;
 
 /// Where a frame came from, and so how its replies go.
 #[derive(Clone, Copy)]
@@ -23,6 +24,7 @@ pub(crate) struct Origin {
 
 pub(crate) struct Replies {
     network: Arc<dyn Network>,
+    own: OwnFrames,
     /// Has the coordinators for which some [`Hold`] exists.
     held: Mutex<BTreeMap<NodeId, Held>>,
 }
@@ -46,8 +48,8 @@ impl Origin {
 }
 
 impl Replies {
-    pub fn new(network: Arc<dyn Network>) -> Arc<Self> {
-        Arc::new(Self { network, held: Mutex::default() })
+    pub fn new(network: Arc<dyn Network>, own: OwnFrames) -> Arc<Self> {
+        Arc::new(Self { network, own, held: Mutex::default() })
     }
 
     pub fn hold(self: &Arc<Self>, coordinator: NodeId) -> Hold {
@@ -55,13 +57,14 @@ impl Replies {
         Hold { replies: self.clone(), coordinator }
     }
 
-    pub fn send(&self, to: Origin, frame: &Frame) {
+    pub fn send(&self, to: Origin, frame: Frame) {
         if let Some(relay) = to.relay {
-            return relay.reply(&*self.network, to.node, frame);
+            return relay.reply(&*self.network, to.node, &frame);
         }
+        let Some(frame) = self.own.take(to.node, frame) else { return };
         // A refusal starts an exchange of its own, which the round would then wait for.
         let may_wait = to.is_bundled && !matches!(frame, Frame::Reply(_, Reply::Refused(..)));
-        self.send_encoded(to.node, encode(frame), may_wait);
+        self.send_encoded(to.node, encode(&frame), may_wait);
     }
 
     fn send_encoded(&self, to: NodeId, frame: Bytes, may_wait: bool) {
@@ -107,7 +110,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn replies_wait_only_for_work_under_way_and_none_overtakes_another() {
         let (network, sent) = network();
-        let replies = Replies::new(network);
+        let replies = Replies::new(network, OwnFrames::default());
         let send = |reply, may_wait| replies.send_encoded(PEER, vec![reply].into(), may_wait);
         send(1, true);
         let [first, second] = [(); 2].map(|()| replies.hold(PEER));
