@@ -95,9 +95,13 @@ class AsyncCollection:
         """Gives each shard this many, which are copied in the background. Fewer than now is a `Conflict`."""
         await self._transport.change("PUT", self._path("replicas"), {"replicas": replicas}, repeatable=True)
 
-    async def split(self, shards: int) -> None:
-        """Begins to split it into this multiple of its shards. Meanwhile `describe` has `splitting`."""
-        await self._transport.change("PUT", self._path("shards"), {"shards": shards}, repeatable=False)
+    async def split(self, shards: int, *, automatic: bool = False, scatter: bool = False) -> None:
+        """Begins to split it into this multiple of its shards. Meanwhile `describe` has `splitting`.
+
+        It keeps that number unless it is `automatic`. `scatter` spreads replicas that 0.8.0 has placed."""
+        choices = {name: True for name, chosen in [("automatic", automatic), ("scatter", scatter)] if chosen}
+        body = {"shards": shards, **choices}
+        await self._transport.change("PUT", self._path("shards"), body, repeatable=False)
 
     async def cancel_split(self) -> None:
         """Gives up the split that is under way, if there is one."""

@@ -20,7 +20,7 @@ pub struct CollectionSettings {
     /// How vectors are compared: `cosine`, which is the default, or `dot`.
     #[schema(value_type = String, pattern = "^(dot|cosine)$")]
     pub metric: Metric,
-    /// The number of shards. Defaults to one for each node, but at least 4 and at most 32.
+    /// The number of shards. Left out, the collection starts small and splits by itself as it grows.
     #[schema(minimum = 1)]
     pub shards: Option<u32>,
     /// The number of replicas of each shard. Defaults to 3, or to the number of nodes if that is
@@ -110,6 +110,9 @@ pub struct CollectionBody {
     #[schema(value_type = String)]
     pub metric: Metric,
     pub shards: u32,
+    /// Whether it splits by itself as it grows.
+    #[serde(default)]
+    pub automatic: bool,
     pub replicas: u32,
     #[schema(value_type = BTreeMap<String, String>)]
     pub attributes: BTreeMap<String, AttributeKind>,

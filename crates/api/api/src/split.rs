@@ -12,6 +12,13 @@ pub struct SplitShards {
     /// How many shards the collection should have. It must be a multiple of the present number.
     #[schema(minimum = 1, maximum = 4096)]
     pub shards: u32,
+    /// Whether it goes on to split by itself as it grows. Otherwise it keeps this number.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub automatic: bool,
+    /// Whether to scatter the replicas of a collection from before release 0.9.0, so that each node shares shards with
+    /// more others. A split does that in any case.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub scatter: bool,
 }
 object!(SplitShards);
 

@@ -202,8 +202,12 @@ impl Client {
 
     /// Begins to split the collection into so many shards, and returns before that has ended. It is safe to retry.
     pub async fn split(&self, name: &str, shards: u32) -> Result<CollectionBody> {
-        let request = self.request(Method::PUT, &["v1", "collections", name, "shards"]);
-        read(request.json(&tideline_api::SplitShards { shards })).await
+        self.lay_out(name, &tideline_api::SplitShards { shards, ..Default::default() }).await
+    }
+
+    /// Like [`Self::split`], with all the fields of the request.
+    pub async fn lay_out(&self, name: &str, layout: &tideline_api::SplitShards) -> Result<CollectionBody> {
+        read(self.request(Method::PUT, &["v1", "collections", name, "shards"]).json(layout)).await
     }
 
     /// Gives up the split that is under way, if there is one.

@@ -32,6 +32,7 @@ pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use scope_purge::PurgedScope;
 pub use signer::ReceiptSigner;
+pub use splits::Layout;
 pub use tideline_consensus::HAD_API_KEYS_MARK;
 pub use tideline_consensus::disks::ClusterRecord;
 use tideline_consensus::{Log, LogStatus};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Dated, Result, Snapshot};
+use tideline_model::{CollectionId, Dated, Result, Snapshot, Version};
 use tideline_state::{Collection, Command, Refusal, SplitStep};
 
 use crate::Node;
@@ -10,14 +10,36 @@ use crate::late::addressee;
 
 const SPLIT_CHANGE: &str = "the last request for a split, or its cancellation";
 
+/// What an operator asks of a collection's shards.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub shards: u32,
+    /// Whether it goes on to split by itself.
+    pub is_automatic: bool,
+    /// Whether replicas that were placed on the ring are to be scattered.
+    pub scatters: bool,
+}
+
 impl Node {
     /// Begins to split the collection into so many shards, unless it has them or is getting them. The rest happens in
     /// the background.
     pub async fn split(&self, name: impl Into<Dated<&str>>, shards: u32) -> Result<Arc<Collection>> {
+        self.lay_out(name, Layout { shards, is_automatic: false, scatters: false }).await
+    }
+
+    /// Like [`Self::split`], with the further choices of a [`Layout`].
+    pub async fn lay_out(&self, name: impl Into<Dated<&str>>, layout: Layout) -> Result<Arc<Collection>> {
+        let Layout { shards, is_automatic, scatters } = layout;
         let (name @ Dated(_, sent), cluster_state) = (name.into(), self.log.read_index().await?);
         let collection = addressee(&cluster_state, name)?;
         let is_new = collection.would_split_into(shards)?;
-        if is_new || collection.splitting_into().is_some() {
+        // A split scatters the new shards by itself.
+        let scatters = scatters && shards == collection.shard_count();
+        let is_arranged = scatters || is_automatic != collection.is_automatic;
+        if is_automatic || layout.scatters {
+            self.log.require_version(Version::V7, "automatic or scattered shards").await?;
+        }
+        if is_new || is_arranged || collection.splitting_into().is_some() {
             sent.require_current(Some(collection.splits.changed_at), false, SPLIT_CHANGE)?;
         }
         if is_new {
@@ -28,6 +50,11 @@ impl Node {
             let (seen, placements) = (cluster_state.position(), vec![Vec::new(); shards as usize]);
             self.commit(Command::Split(SplitStep::Begin { collection: collection.id, seen, placements }))
                 .await?;
+        }
+        if is_arranged {
+            let arrange =
+                |seen| SplitStep::Arrange { collection: collection.id, seen, is_automatic, scatters };
+            self.commit_planned(|now| Ok(Command::Split(arrange(now.position())))).await?;
         }
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }

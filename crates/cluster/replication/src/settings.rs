@@ -61,6 +61,11 @@ pub struct Settings {
     pub keep_purged_for_copies: Duration,
     /// After a split, the old shards are deleted once no request has read them for this long.
     pub keep_unread_parents: Duration,
+    /// A collection that splits by itself does so once its shards are larger than this. A quarter of the default still
+    /// holds enough vectors of 768 dimensions for a basis.
+    pub split_above_bytes: u64,
+    /// How often the leader looks for such collections.
+    pub growth_interval: Duration,
     // Gains: a short run meets a full queue; no figure was recorded. Off because it refuses writes that a
     // node could take. Set it only in the simulation. No journal entry is about it; journal/exhaustion.md has
     // the runs with shortages, which use it.
@@ -108,6 +113,8 @@ impl Default for Settings {
             keep_for_copies: Backlog { writes: ShardState::MAX_PENDING as u64 * 3 / 4, bytes: 16_384 * MIB },
             keep_purged_for_copies: Duration::from_secs(4 * 3600),
             keep_unread_parents: Duration::from_secs(30),
+            split_above_bytes: 2048 * MIB,
+            growth_interval: Duration::from_secs(5),
             max_pending: None,
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
@@ -142,6 +149,8 @@ impl Settings {
             keep_for_copies: Backlog { writes: 1024, bytes: 64 * MIB },
             keep_purged_for_copies: Duration::from_secs(60),
             keep_unread_parents: Duration::from_secs(2),
+            split_above_bytes: 8192,
+            growth_interval: Duration::from_secs(1),
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
             maintenance_interval: Duration::from_millis(200),
@@ -160,6 +169,7 @@ impl Settings {
         self.whole_part_bytes = self.whole_part_bytes.min(limit_bytes / 512).max(self.piece_bytes);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
         self.index.sweep_bytes = self.index.sweep_bytes.min((limit_bytes / 64) as usize);
+        self.split_above_bytes = self.split_above_bytes.min(limit_bytes / 2);
         // A start lists every part in the files, needed or not, and the list can be as large as they are.
         self.part_file_bytes = self.part_file_bytes.min(limit_bytes / 32);
         self.checkpoint_after.bytes = self.checkpoint_after.bytes.min(limit_bytes / 64);

@@ -15,7 +15,7 @@ use crate::{ChainLink, Life, ShardRef, ShardState, Splits};
 pub struct CollectionSpec {
     pub name: String,
     pub schema: Schema,
-    /// The number of shards. The default is one for each node, but at least 4 and at most 32.
+    /// The number of shards. Without one, the collection starts small and splits by itself: see the module `growth`.
     pub shards: Option<u32>,
     /// The number of replicas of each shard. The default is 3, or the number of nodes if that is less.
     pub replicas: Option<u32>,
@@ -51,6 +51,12 @@ pub struct Collection {
     pub shards_at_creation: Option<u32>,
     #[serde(default, skip_serializing_if = "Splits::are_none")]
     pub splits: Splits,
+    /// Whether it splits by itself as it grows. None does below version 7.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_automatic: bool,
+    /// The position of the last request to scatter its replicas.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scatter_asked_at: Option<Snapshot>,
     /// The legal holds, each with the position that last placed it.
     pub holds: Arc<BTreeMap<String, Snapshot>>,
     /// The scope of each hold that covers only one.

@@ -191,9 +191,9 @@ impl ClusterState {
             let message = format!("collection {} exists, and {cause}", spec.name);
             let is_same = existing.origin.as_deref() == Some(origin);
             is_same.then_some(()).ok_or(Error::new(ErrorCode::Conflict, message))?;
-            return self.create_collection(at, spec, seen, order);
+            return self.create_collection(at, spec, seen, order, true);
         }
-        self.create_collection(at, spec, seen, order)?;
+        self.create_collection(at, spec, seen, order, true)?;
         self.skip_past(at, origin.through);
         self.trace_lineage(CollectionId(at.0), at, origin, sealed_by);
         let collection = self.collection_mut(CollectionId(at.0));

@@ -16,10 +16,6 @@ use crate::{
     ShardState,
 };
 
-/// A few shards let a single node index in parallel, and let the cluster grow later. Many shards would make
-/// small collections expensive.
-const DEFAULT_SHARDS: std::ops::RangeInclusive<u32> = 4..=32;
-
 impl ClusterState {
     /// Applies the command at position `at`. If the command changes nothing, the state's position stays as it was.
     ///
@@ -41,10 +37,10 @@ impl ClusterState {
             }
             Command::RaiseVersion(version) => self.raise_version(at, *version),
             Command::CreateCollection { spec, seen } => {
-                self.create_collection(at, spec, *seen, PlacementOrder::Ring)
+                self.create_collection(at, spec, *seen, self.order_for(at, spec), false)
             }
             Command::CreateInGroups { spec, seen } => {
-                self.create_collection(at, spec, *seen, PlacementOrder::Groups)
+                self.create_collection(at, spec, *seen, PlacementOrder::Groups, false)
             }
             Command::DropCollection(id) => self.drop_collection(at, *id),
             Command::DropUnlessKept { collection, seen } => self.drop_unless_kept(at, *collection, *seen),
@@ -83,7 +79,7 @@ impl ClusterState {
             Command::BeginRestore { spec, seen, origin, sealed_by, key_ends } => {
                 self.require_rotation_for(&spec.name, key_ends)?;
                 let outcome =
-                    self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), PlacementOrder::Ring);
+                    self.begin_restore(at, spec, *seen, origin, sealed_by.as_ref(), self.order_for(at, spec));
                 if outcome == Ok(at) {
                     self.collection_mut(self.collection(&spec.name)?.id).key_ends = key_ends.clone();
                 }
@@ -236,12 +232,17 @@ impl ClusterState {
         Ok(at)
     }
 
+    fn order_for(&self, at: Snapshot, spec: &CollectionSpec) -> PlacementOrder {
+        self.placement_order(self.uid_for(CollectionId(at.0), &spec.name))
+    }
+
     pub(crate) fn create_collection(
         &mut self,
         at: Snapshot,
         spec: &CollectionSpec,
         seen: Snapshot,
         order: PlacementOrder,
+        is_restored: bool,
     ) -> Outcome {
         if let Ok(existing) = self.any_collection(&spec.name) {
             let message = format!("collection {} exists with other settings", spec.name);
@@ -251,8 +252,8 @@ impl ClusterState {
         if self.dropped.get(&spec.name).is_some_and(|&dropped| dropped > seen) {
             return Err(Refusal::Outdated);
         }
-        let (shards, replicas) = self.layout_for(spec)?;
-        let mut placer = Placer::new(self);
+        let (shards, replicas) = self.layout_for(spec, is_restored)?;
+        let placements = Placer::new(self, order).place_shards(shards, replicas);
         let collection = Collection {
             id: CollectionId(at.0),
             uid: self.uid_for(CollectionId(at.0), &spec.name),
@@ -263,11 +264,11 @@ impl ClusterState {
             replicas_at_creation: None,
             shards_at_creation: None,
             splits: Default::default(),
+            is_automatic: spec.shards.is_none() && self.version >= Version::V7,
+            scatter_asked_at: None,
             last_write: at,
             chain: Digest::default(),
-            shards: (0..shards)
-                .map(|_| Arc::new(ShardState::new(placer.place_shard(replicas, order), at)))
-                .collect(),
+            shards: placements.into_iter().map(|nodes| Arc::new(ShardState::new(nodes, at))).collect(),
             holds: Arc::default(),
             hold_scopes: Arc::default(),
             earlier_holds: Arc::default(),
@@ -313,9 +314,9 @@ impl ClusterState {
     }
 
     /// Returns the numbers of shards and of replicas for a new collection.
-    fn layout_for(&self, spec: &CollectionSpec) -> Result<(u32, u32), Error> {
+    fn layout_for(&self, spec: &CollectionSpec, is_restored: bool) -> Result<(u32, u32), Error> {
         let nodes = self.count_nodes(NodeState::takes_replicas);
-        let shards = spec.shards.unwrap_or(nodes.clamp(*DEFAULT_SHARDS.start(), *DEFAULT_SHARDS.end()));
+        let shards = spec.shards.unwrap_or_else(|| self.default_shards(is_restored));
         let replicas = spec.replicas.unwrap_or(nodes.min(DEFAULT_REPLICAS));
         if !(1..=Collection::MAX_SHARDS).contains(&shards) {
             return Err(Error::invalid(format!("shards: must be from 1 to {}", Collection::MAX_SHARDS)));

@@ -24,10 +24,13 @@ pub enum SplitStep {
         cut: ChainLink,
         children: Vec<ChildHistory>,
     },
-    /// Removes the children, unless the collection has been switched to them.
+    /// Removes the children, unless the collection has been switched to them. It then no longer splits by itself.
     Cancel { collection: CollectionId, seen: Snapshot },
     /// Removes the parents, unless a later split has been switched since the position `seen`.
     Retire { collection: CollectionId, seen: Snapshot },
+    /// Says whether the collection splits by itself, and may ask the planner to scatter its replicas. Like `Cancel`, it
+    /// voids the beginnings that are on their way. This needs version 7.
+    Arrange { collection: CollectionId, seen: Snapshot, is_automatic: bool, scatters: bool },
 }
 
 /// What a child's state would have said when the split began, if the collection had always had that shard.
@@ -43,7 +46,7 @@ pub struct ChildHistory {
 pub struct Splits {
     /// The shards that don't serve: children before their switch, and parents after it.
     pub(crate) others: BTreeMap<ShardId, Arc<ShardState>>,
-    /// The position at which a split last began, was cancelled or was switched.
+    /// The position at which a split last began, was cancelled or was switched, or the collection was arranged.
     pub changed_at: Snapshot,
     pub(crate) switched_at: Snapshot,
     /// Every number of shards that a split has set out for.

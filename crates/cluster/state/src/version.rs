@@ -13,6 +13,7 @@ const MAX_NAMED_NODES: usize = 8;
 impl Command {
     /// The cluster version that this command needs. A field that changes what an older command does counts too.
     /// No cluster runs below version 4, so that stands for all earlier ones.
+    #[expect(clippy::too_many_lines, reason = "it has one arm for each command, and nothing else")]
     pub fn since(&self) -> Version {
         match self {
             Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
@@ -38,6 +39,7 @@ impl Command {
             Command::NoteForgotten(_) => Version::V6,
             Command::PauseRepairs { .. } => Version::V5,
             Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
+            Command::Split(crate::SplitStep::Arrange { .. }) => Version::V7,
             Command::Split(_) => Version::V5,
             Command::SkipPast(_) | Command::Intend(_) => Version::V6,
             Command::Restore(batch) if batch.last_purge.is_some() => Version::V6,

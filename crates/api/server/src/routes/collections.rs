@@ -207,6 +207,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
         dimensions: schema.dimensions,
         metric: schema.metric,
         shards: collection.shard_count(),
+        automatic: collection.is_automatic,
         replicas: collection.replicas,
         attributes: schema.attributes.clone(),
         cluster_by: schema.cluster_by.clone(),

@@ -5,6 +5,7 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{CollectionBody, SplitShards, parse};
 use tideline_model::{Dated, Sent};
+use tideline_node::Layout;
 
 use super::Shared;
 use super::collections::described;
@@ -26,14 +27,15 @@ pub async fn split(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (SplitShards { shards }, _share) = app.other_bodies.read(body, parse).await?;
+    let (SplitShards { shards, automatic, scatter }, _share) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    Ok(json(&described(&app, &*app.node.split(Dated(&*name, sent), shards).await?)))
+    let layout = Layout { shards, is_automatic: automatic, scatters: scatter };
+    Ok(json(&described(&app, &*app.node.lay_out(Dated(&*name, sent), layout).await?)))
 }
 
 /// Cancel a split
 ///
-/// The collection keeps its old shards. If no split is under way, this changes nothing.
+/// The collection keeps its old shards, and no longer splits by itself. If no split is under way, this changes nothing.
 #[utoipa::path(delete, path = "/v1/collections/{name}/split", params(("name" = String, Path)),
     responses((status = 200, body = CollectionBody)))]
 pub async fn cancel_split(

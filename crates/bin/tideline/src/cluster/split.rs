@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tideline_api::SplitProgress;
+use tideline_api::{SplitProgress, SplitShards};
 use tideline_client::Client;
 
 use crate::connection::ConnectionArguments;
@@ -18,21 +18,29 @@ pub struct Arguments {
     /// How many shards it should have: a multiple of the present number, which can't be lowered again
     #[arg(required_unless_present = "cancel")]
     shards: Option<u32>,
+    /// Let it go on splitting by itself as it grows. Otherwise it keeps this number
+    #[arg(long)]
+    automatic: bool,
+    /// Scatter the replicas of a collection from before release 0.9.0, even if it keeps its number of shards
+    #[arg(long)]
+    scatter: bool,
     /// Return once the split has begun. It goes on in any case if this command is interrupted
     #[arg(long)]
     no_wait: bool,
     /// Give up the split that is under way, and keep the old shards
-    #[arg(long, conflicts_with_all = ["shards", "no_wait"])]
+    #[arg(long, conflicts_with_all = ["shards", "no_wait", "automatic", "scatter"])]
     cancel: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
-pub async fn run(Arguments { name, shards, no_wait, cancel: _, connection }: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { name, shards, automatic, scatter, no_wait, cancel: _, connection } = arguments;
     let (name, nodes) = (&name, connection.failover()?);
     let mut collection = match shards {
         Some(shards) => {
-            nodes.once_accepted(|node: Client| async move { node.split(name, shards).await }).await?
+            let layout = &SplitShards { shards, automatic, scatter };
+            nodes.once_accepted(|node: Client| async move { node.lay_out(name, layout).await }).await?
         }
         None => nodes.once_accepted(|node: Client| async move { node.cancel_split(name).await }).await?,
     };
@@ -53,7 +61,11 @@ pub async fn run(Arguments { name, shards, no_wait, cancel: _, connection }: Arg
         "the split was cancelled, and {name} keeps its {} shards",
         collection.shards
     );
-    println!("{name} has {} shards", collection.shards);
+    let growth = if collection.automatic { ", and splits by itself as it grows" } else { "" };
+    println!("{name} has {} shards{growth}", collection.shards);
+    if scatter && shown.is_none() {
+        println!("Its replicas are scattered in the background: `tideline status` shows the moves");
+    }
     Ok(())
 }
 

@@ -82,7 +82,7 @@ pub struct Create {
     /// Rule 2 folds only accents, and rule 1 keeps them [default: 3]
     #[arg(long, value_name = "NUMBER", value_parser = token_rule)]
     token_rule: Option<TokenRule>,
-    /// The number of shards [default: one for each node, but at least 4 and at most 32]
+    /// The number of shards [default: it starts small, and splits by itself as it grows]
     #[arg(long)]
     shards: Option<u32>,
     /// The number of replicas of each shard [default: 3, or the number of nodes if that is less]

@@ -4,6 +4,7 @@
 //! makes it (`division`). The two steps that need a proposer are taken here.
 
 mod division;
+mod growth;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

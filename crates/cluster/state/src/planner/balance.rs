@@ -39,6 +39,9 @@ impl<'a> Round<'a> {
             self.state.collections().partition(|collection| collection.splitting_into().is_none());
         collections.sort_by_key(|collection| Reverse(self.loads.replica_bytes(collection.id)));
         collections.iter().for_each(|it| self.even_out(it, Measure::ReplicasOfCollection));
+        if self.commands.is_empty() {
+            collections.iter().for_each(|it| self.scatter(it));
+        }
         // The bytes are worth comparing only once the other moves, which change them, have all begun.
         if self.commands.is_empty() && splitting.is_empty() {
             collections.iter().for_each(|it| self.even_out(it, Measure::Bytes));
@@ -79,20 +82,22 @@ impl<'a> Round<'a> {
         shard: &ShardState,
         from: NodeId,
     ) -> Option<NodeId> {
-        let crowding = |node| crowding(self.state, node, &replicas_besides(shard, Some(from)));
-        let lightest = takers.values().filter_map(|zone| {
+        let beside = replicas_besides(shard, Some(from));
+        let crowding = |node| crowding(self.state, node, &beside);
+        let lighter = takers.values().flat_map(|zone| {
             let lighter = zone.iter().take_while(|&&(load, to)| {
                 self.narrows_gap(measure, shard_ref.collection, from, load)
                     && crowding(to).1 <= crowding(from).1
             });
-            lighter.copied().find(|&(_, to)| {
+            lighter.map(|&(_, to)| to).filter(|&to| {
                 shard.holder(to).is_none()
                     && (measure != Measure::Bytes || self.is_worth_its_move(shard_ref.collection, from, to))
                     && self.has_room(to, shard)
                     && crowding(to) <= crowding(from)
             })
         });
-        lightest.min().map(|(_, to)| to).filter(|&to| self.receiving.is_free(to, Rank::Ordinary))
+        let lightest = lighter.min_by_key(|&to| (self.preference(shard_ref.collection, to, &beside), to));
+        lightest.filter(|&to| self.receiving.is_free(to, Rank::Ordinary))
     }
 
     /// Whether moving one of the collection's replicas to a node with this load brings the two closer together.

@@ -8,6 +8,7 @@ mod balance;
 mod loads;
 mod needs;
 mod round;
+mod scatter;
 mod slots;
 mod spread;
 #[cfg(test)]
@@ -26,7 +27,7 @@ use crate::{ClusterState, Command};
 
 /// Returns the commands that cancel or redirect hopeless moves, and that start as many new ones as `limit` allows.
 ///
-/// Moves that a shard needs come first. Then each collection is spread evenly, and last the bytes.
+/// Moves that a shard needs come first. Then each collection is spread evenly and scattered, and last the bytes.
 pub fn plan_moves(state: &ClusterState, conditions: &Conditions, limit: MoveLimit) -> Vec<Command> {
     let mut round = round::Round::new(state, conditions, limit);
     round.review_moves();

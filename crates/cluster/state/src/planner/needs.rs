@@ -117,7 +117,12 @@ impl Round<'_> {
         let is_usable = |&to: &NodeId| shard.holder(to).is_none() && (is_urgent || self.has_room(to, shard));
         let is_busy = |to| !self.receiving.is_free(to, rank);
         let order = |&to: &NodeId| {
-            (!self.has_room(to, shard), crowding(to), is_busy(to), self.loads.of(shard_ref.collection, to))
+            (
+                !self.has_room(to, shard),
+                crowding(to),
+                is_busy(to),
+                self.preference(shard_ref.collection, to, &others),
+            )
         };
         let candidates = self.takers.iter().map(|node| node.id).filter(is_usable).filter(is_worthwhile);
         candidates.min_by_key(order)

@@ -1,12 +1,14 @@
 //! One round of planning moves: what it knows of the nodes, and how it begins a move.
 
+use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{NodeId, Snapshot};
+use tideline_model::{CollectionId, NodeId, Snapshot};
 
 use super::absences::Absence;
 use super::loads::Loads;
 use super::slots::{MoveLimit, Rank, Slots};
+use crate::peers::Peers;
 use crate::{ClusterState, Command, NodeSpec, ShardRef, ShardRole, ShardState, Size};
 
 /// A round begins no more moves than this, so that its commands hold up no client's for long.
@@ -29,6 +31,8 @@ pub(super) struct Round<'a> {
     /// The live nodes that may be given replicas.
     pub takers: Vec<&'a NodeSpec>,
     pub loads: Loads,
+    /// Those of each collection that a move has been considered for.
+    peers: RefCell<BTreeMap<CollectionId, Peers>>,
     pub receiving: Slots,
     sending: Slots,
     /// The spare room that will be left when all moves have ended.
@@ -48,12 +52,24 @@ impl<'a> Round<'a> {
             conditions,
             takers: takers.filter(|node| !conditions.absent.contains_key(&node.id)).collect(),
             loads: Loads::new(state),
+            peers: RefCell::default(),
             receiving: Slots::new(limit),
             sending: Slots::new(limit),
             room,
             planned: BTreeSet::new(),
             commands: Vec::new(),
         }
+    }
+
+    pub fn peers(&self, id: CollectionId) -> RefMut<'_, Peers> {
+        let count = || Peers::of(&self.state.collections[&id]);
+        RefMut::map(self.peers.borrow_mut(), |peers| peers.entry(id).or_insert_with(count))
+    }
+
+    /// How well the node would suit a replica whose others are `beside`, if all else is equal. Less is better.
+    pub fn preference(&self, collection: CollectionId, to: NodeId, beside: &[NodeId]) -> (usize, u32, u64) {
+        let (replicas, bytes) = self.loads.of(collection, to);
+        (replicas, self.peers(collection).misfit(to, beside), bytes)
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {
@@ -122,6 +138,9 @@ impl<'a> Round<'a> {
         assert!(self.planned.insert(shard_ref), "a shard has one move at a time");
         assert!(shard.holder(to).is_none(), "a node has one replica of a shard");
         self.loads.shift(shard_ref.collection, from, to);
+        let beside = replicas_besides(shard, from);
+        from.into_iter().for_each(|from| self.peers(shard_ref.collection).leave(from, &beside));
+        self.peers(shard_ref.collection).join(to, &beside);
         self.count_copy(shard, to);
         let placed_at = shard.placed_at;
         self.commands.push(match from {

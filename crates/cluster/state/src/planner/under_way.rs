@@ -67,7 +67,8 @@ impl Round<'_> {
                 && (is_refused || crowding(to) < crowding(moving.to.node))
         };
         let better = self.takers.iter().map(|node| node.id).filter(is_better);
-        let best = better.min_by_key(|&to| (crowding(to), self.loads.of(shard_ref.collection, to)));
+        let best =
+            better.min_by_key(|&to| (crowding(to), self.preference(shard_ref.collection, to, &others)));
         let to = best.filter(|_| self.can_spare_target(shard)).unwrap_or(moving.to.node);
         let is_change = moving.from != Some(from) || moving.to.node != to;
         is_change.then_some(Command::MoveReplica { shard: shard_ref, placed_at: shard.placed_at, from, to })

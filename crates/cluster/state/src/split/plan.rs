@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 
-use crate::placement::{PlacementOrder, Placer};
+use crate::placement::Placer;
 use crate::{ClusterState, Collection, Size, SplitStep};
 
 /// What a replica takes besides its documents.
@@ -45,16 +45,15 @@ impl ClusterState {
         }
         let fitting =
             |room: &Size| (room.disk_bytes / size.disk_bytes).min(room.memory_bytes / size.memory_bytes);
-        let mut placer = Placer::new(self).within(|node| room.get(&node).map(|it| fitting(it) as usize));
+        let placer = Placer::new(self, self.placement_order(collection.uid))
+            .within(|node| room.get(&node).map(|it| fitting(it) as usize));
         let takers = self.count_nodes(crate::NodeState::takes_replicas);
         if takers < collection.replicas {
             let message =
                 format!("{} replicas need as many nodes that are not draining", collection.replicas);
             return Err(Error::new(ErrorCode::Conflict, format!("{message}, and there are {takers}")));
         }
-        let placements = Vec::from_iter(
-            (0..shards).map(|_| placer.place_shard(collection.replicas, PlacementOrder::Ring)),
-        );
+        let placements = placer.place_shards(shards, collection.replicas);
         let mut given = BTreeMap::<NodeId, u64>::new();
         placements.iter().flatten().for_each(|&node| *given.entry(node).or_default() += 1);
         match given.iter().find(|&(node, &count)| room.get(node).is_some_and(|it| fitting(it) < count)) {

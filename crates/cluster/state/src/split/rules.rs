@@ -120,11 +120,15 @@ impl ClusterState {
             }
             SplitStep::Chain { parent, cut, ref children } => self.chain_children(at, parent, cut, children),
             SplitStep::Cancel { collection, seen } => {
-                if self.collection_by_id(collection)?.splits.changed_at > seen {
-                    return Err(Refusal::Outdated);
-                }
-                self.collection_mut(collection).splits.changed_at = at;
+                let changed = self.note_change(at, collection, seen)?;
+                changed.is_automatic &= changed.splitting_into().is_none();
                 Ok(self.remove_shards(at, collection, ShardRole::is_child))
+            }
+            SplitStep::Arrange { collection, seen, is_automatic, scatters } => {
+                let changed = self.note_change(at, collection, seen)?;
+                changed.is_automatic = is_automatic;
+                changed.scatter_asked_at = scatters.then_some(at).or(changed.scatter_asked_at);
+                Ok(at)
             }
             SplitStep::Retire { collection, seen } => {
                 if self.collection_by_id(collection)?.splits.switched_at > seen {
@@ -133,6 +137,21 @@ impl ClusterState {
                 Ok(self.remove_shards(at, collection, |role| role == ShardRole::Outgoing))
             }
         }
+    }
+
+    /// Returns the collection to change, unless another step has come since the position `seen`.
+    fn note_change(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        seen: Snapshot,
+    ) -> Result<&mut Collection, Refusal> {
+        if self.collection_by_id(id)?.splits.changed_at > seen {
+            return Err(Refusal::Outdated);
+        }
+        let collection = self.collection_mut(id);
+        collection.splits.changed_at = at;
+        Ok(collection)
     }
 
     fn begin_split(

@@ -1,4 +1,5 @@
 mod properties;
+mod scattering;
 mod waits;
 
 use std::collections::BTreeSet;

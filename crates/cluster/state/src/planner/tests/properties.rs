@@ -37,7 +37,7 @@ pub fn zoned(zones: &[u8], collections: &[(u32, u64)]) -> ClusterState {
 }
 
 /// Returns how many moves it took.
-fn come_to_rest(state: &mut ClusterState, conditions: impl Fn(&ClusterState) -> Conditions) -> usize {
+pub fn come_to_rest(state: &mut ClusterState, conditions: impl Fn(&ClusterState) -> Conditions) -> usize {
     let mut moves = 0;
     loop {
         let conditions = conditions(state);
