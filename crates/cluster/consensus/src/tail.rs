@@ -388,6 +388,9 @@ impl LogTail {
         // This comes first, so that no older peer is sent a command that it can't decode.
         if cluster_state.version() > before.version() {
             self.router.network().refuse_peers_older_than(cluster_state.version());
+            if cluster_state.version() >= tideline_model::Version::V7 {
+                self.router.detours().allow();
+            }
         }
         recent.lineage = Some(lineage);
         recent.grown_at = Some(Instant::now());

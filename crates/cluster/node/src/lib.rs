@@ -130,7 +130,9 @@ impl Node {
             bootstrap_disk: bootstrap_disk.clone(),
             settings: settings.log,
         };
-        let log = Log::start(env.clone(), network.clone(), log_config);
+        let log = Log::start(env.clone(), network, log_config);
+        // The log finds its own ways round broken links.
+        let network = log.router().detours().network();
         let signer = ReceiptSigner::start(env.clone(), bootstrap_disk.clone(), log.clone(), network.me());
         let replication = Replication::start(env.clone(), network.clone(), log.clone(), settings.replication);
         let me = network.me();
@@ -410,6 +412,7 @@ impl Handler for Node {
             _ if self.log.is_removed_peer(from) => None,
             Service::Replication | Service::Copy => self.replication.handle(from, request).await,
             Service::Search => self.searcher.handle(&request),
+            Service::Detour => self.log.router().detours().handle(self.clone(), request).await,
         }
     }
 
@@ -424,6 +427,8 @@ impl Handler for Node {
     }
 
     fn link_lost(&self, peer: NodeId) {
-        self.searcher.link_lost(peer);
+        if self.log.router().detours().note_lost_stream(peer) {
+            self.searcher.link_lost(peer);
+        }
     }
 }

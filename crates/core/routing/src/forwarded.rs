@@ -33,7 +33,8 @@ struct ForwardedReply {
     checksum: Digest,
 }
 
-/// Forwarded calls are addressed to [`Service::Log`], which decodes this as one variant of its own requests.
+/// Forwarded calls are addressed to [`Service::Log`] or [`Service::Detour`], which decode this as one variant of their
+/// own requests.
 #[derive(Serialize)]
 enum Envelope<'a> {
     Forward(&'a ForwardedCall),

@@ -1,8 +1,8 @@
-//! A node's three roles in a relayed call: the caller, the relay and the destination.
+//! Sends a node's small calls along the grid.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,16 +12,12 @@ use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tideline_runtime::Env;
 use tideline_transport::{Network, Service};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::replies::RecentReplies;
-use crate::{ForwardedCall, Grid};
+use crate::relay::Relay;
+use crate::{Detours, ForwardedCall, Grid};
 
-/// How many bytes of unanswered calls a relay may hold. It refuses further calls, which then take another route.
-const MAX_RELAYED_BYTES: usize = 64 << 20;
-/// What a call counts towards that limit besides its request, so that the number of small calls is bounded too.
-const CALL_OVERHEAD_BYTES: usize = 8 << 10;
 /// When a call stops waiting for its first, second and third route alone, as fractions of its timeout. The last
 /// route is a direct connection, and is tried late on purpose. Otherwise a cluster that is merely slow would open
 /// all the connections that the grid exists to avoid.
@@ -36,40 +32,35 @@ const PAUSE_BETWEEN_CONNECTIONS: Duration = Duration::from_millis(100);
 
 /// One node's view of the grid, and its share of the relaying.
 pub struct Router {
-    env: Env,
-    network: Arc<dyn Network>,
+    relay: Arc<Relay>,
+    detours: Arc<Detours>,
     /// A cluster of up to this many nodes uses no relays.
     direct_nodes: usize,
     /// It is replaced only when it changes, so users can compare two grids by their address.
     grid: watch::Sender<Arc<Grid>>,
-    /// The nodes that are not chosen as relays, because nothing has been heard of them lately.
-    silent: Mutex<BTreeSet<NodeId>>,
     /// When each relay was last overtaken.
     overtaken: Mutex<BTreeMap<NodeId, Instant>>,
-    /// Has one permit for each byte of [`MAX_RELAYED_BYTES`].
-    relay_capacity: Semaphore,
-    calls_relayed: AtomicU64,
-    replies: RecentReplies,
 }
 
 impl Router {
     /// Every call goes direct until [`Self::set_nodes`] names more than `direct_nodes` nodes.
     pub fn new(env: Env, network: Arc<dyn Network>, direct_nodes: usize) -> Self {
+        let relay = Arc::new(Relay::new(env, network));
         Self {
-            env,
-            network,
+            detours: Arc::new(Detours::new(relay.clone())),
+            relay,
             direct_nodes,
             grid: watch::Sender::default(),
-            silent: Mutex::default(),
             overtaken: Mutex::default(),
-            relay_capacity: Semaphore::new(MAX_RELAYED_BYTES),
-            calls_relayed: AtomicU64::new(0),
-            replies: RecentReplies::default(),
         }
     }
 
     pub fn network(&self) -> &Arc<dyn Network> {
-        &self.network
+        &self.relay.network
+    }
+
+    pub fn detours(&self) -> &Arc<Detours> {
+        &self.detours
     }
 
     pub fn grid(&self) -> Arc<Grid> {
@@ -78,19 +69,20 @@ impl Router {
 
     /// How many calls this node has passed on for others since it started.
     pub fn calls_relayed(&self) -> u64 {
-        self.calls_relayed.load(Relaxed)
+        self.relay.calls_relayed.load(Relaxed)
     }
 
     /// Lays the grid out anew. `nodes` must be in ascending order, and come with their zones.
     pub fn set_nodes(&self, nodes: &[(NodeId, &str)]) {
-        let grid = Grid::new(self.network.me(), nodes, self.direct_nodes);
+        *self.detours.nodes.lock() = nodes.iter().map(|&(node, _)| node).collect();
+        let grid = Grid::new(self.network().me(), nodes, self.direct_nodes);
         if *self.grid() != grid {
             self.grid.send_replace(Arc::new(grid));
         }
     }
 
     pub fn set_silent_nodes(&self, nodes: BTreeSet<NodeId>) {
-        *self.silent.lock() = nodes;
+        *self.detours.silent.lock() = nodes;
     }
 
     /// Calls `to` along the grid, or directly if there is no grid. Returns `None` if no reply comes within `limit`.
@@ -100,10 +92,10 @@ impl Router {
     pub async fn call(&self, to: NodeId, service: Service, request: Bytes, limit: Duration) -> Option<Bytes> {
         let grid = self.grid();
         let began = Instant::now();
-        if grid.nodes().is_empty() || to == self.network.me() {
-            return self.network.call(to, service, request, limit).await.ok();
+        if grid.nodes().is_empty() || to == self.network().me() {
+            return self.detours.call(to, service, request, limit).await.ok();
         }
-        let call = ForwardedCall::new(to, service, request, limit, self.env.random());
+        let call = ForwardedCall::new(to, service, request, limit, self.relay.env.random());
         let mut routes = Vec::from_iter(grid.relays_to(to).filter(|&relay| !self.is_silent(relay)));
         routes.sort_by_key(|relay| {
             self.overtaken.lock().get(relay).is_some_and(|at| at.elapsed() < SECOND_CHOICE_FOR)
@@ -137,19 +129,12 @@ impl Router {
         request: Bytes,
         limit: Duration,
     ) -> Option<Bytes> {
-        self.send(via, &ForwardedCall::new(to, service, request, limit, self.env.random())).await
+        self.relay.call_via(via, to, service, request, limit).await
     }
 
     /// Handles a forwarded call that has arrived here, whether this node is its relay or its destination.
     pub async fn handle(&self, call: ForwardedCall) -> Option<Bytes> {
-        if call.to != self.network.me() {
-            return self.relay(&call).await;
-        }
-        if !call.is_intact() {
-            tracing::warn!("a call was damaged on its way here");
-            return None;
-        }
-        self.replies.get_or_handle(call.checksum, self.deliver(&call)).await
+        self.relay.handle(call).await
     }
 
     /// Opens a connection to each neighbour whenever the grid has changed, by making the cheap call `ping`.
@@ -168,30 +153,14 @@ impl Router {
     }
 
     fn is_silent(&self, node: NodeId) -> bool {
-        self.silent.lock().contains(&node)
+        self.detours.silent.lock().contains(&node)
     }
 
-    /// The caller's role. `via` may be the destination itself.
+    /// Where the grid has no relay left, a detour may still get round a broken link.
     async fn send(&self, via: NodeId, call: &ForwardedCall) -> Option<Bytes> {
-        call.decode_reply(&self.send_one_hop(via, call).await?)
-    }
-
-    /// The relay's role. It passes the reply back without looking at it.
-    async fn relay(&self, call: &ForwardedCall) -> Option<Bytes> {
-        let bytes = u32::try_from(call.request.len() + CALL_OVERHEAD_BYTES).ok()?;
-        let _permits = self.relay_capacity.try_acquire_many(bytes).ok()?;
-        self.calls_relayed.fetch_add(1, Relaxed);
-        self.send_one_hop(call.to, call).await
-    }
-
-    /// The destination's role: it calls its own service with the request.
-    async fn deliver(&self, call: &ForwardedCall) -> Option<Bytes> {
-        let reply =
-            self.network.call(call.to, call.service, call.request.clone(), call.timeout).await.ok()?;
-        Some(call.encode_reply(reply))
-    }
-
-    async fn send_one_hop(&self, to: NodeId, call: &ForwardedCall) -> Option<Bytes> {
-        self.network.call(to, Service::Log, call.encode(), call.timeout).await.ok()
+        if via != call.to {
+            return self.relay.send(via, call).await;
+        }
+        call.decode_reply(&self.detours.call(via, Service::Log, call.encode(), call.timeout).await.ok()?)
     }
 }

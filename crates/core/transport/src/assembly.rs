@@ -18,7 +18,7 @@ pub(crate) enum Assembly {
 }
 
 /// A frame that keeps its memory reserved.
-pub(crate) struct ReservedFrame<B> {
+pub struct ReservedFrame<B> {
     pub bytes: B,
     pub _held: Held,
 }

@@ -33,6 +33,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Held, NodeId, Version};
 
+pub use assembly::ReservedFrame;
 pub use lobby::{Lobby, Seat};
 pub use local::{LocalHub, LocalNetwork};
 pub use outbound::TlsNetwork;
@@ -60,10 +61,13 @@ pub enum Service {
     Copy,
     /// Calls about running searches, such as a cancellation. The searches themselves use frames.
     Search,
+    /// What goes round a broken link, and the empty calls that test a link. This needs cluster version 7.
+    Detour,
 }
 
 impl Service {
-    const ALL: [Service; 4] = [Service::Log, Service::Replication, Service::Copy, Service::Search];
+    const ALL: [Service; 5] =
+        [Service::Log, Service::Replication, Service::Copy, Service::Search, Service::Detour];
 }
 
 /// Why a call has no reply.

@@ -105,14 +105,18 @@ pub(crate) fn is_large_part(service: Service, request_bytes: usize) -> bool {
 pub(crate) fn connection_index(service: Service) -> usize {
     match service {
         Service::Log | Service::Search => URGENT_CONNECTION,
-        Service::Replication => 1,
+        Service::Replication | Service::Detour => 1,
         Service::Copy => 2,
     }
 }
 
 /// The service on whose connection a call travels. A large entry of the log would hold up the heartbeats behind it, and
-/// on a slow link for so long that its leader is deposed.
+/// on a slow link for so long that its leader is deposed. The test of a link takes the connection that is open anyway.
 pub(crate) fn carrier_of(service: Service, request_bytes: usize) -> Service {
     const MOST_URGENT_BYTES: usize = 512 << 10;
-    if service == Service::Log && request_bytes > MOST_URGENT_BYTES { Service::Copy } else { service }
+    match service {
+        Service::Log if request_bytes > MOST_URGENT_BYTES => Service::Copy,
+        Service::Detour if request_bytes == 0 => Service::Search,
+        _ => service,
+    }
 }
