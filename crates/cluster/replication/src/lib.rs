@@ -63,6 +63,7 @@ mod table;
 mod tests;
 mod usage;
 mod views;
+mod warmth;
 mod work_limits;
 mod write;
 
@@ -128,6 +129,7 @@ pub struct Replication {
     work_limits: WorkLimits,
     space: SpaceReservations,
     merges: AtomicU64,
+    warmth: warmth::Warmth,
 }
 
 impl Replication {
@@ -155,6 +157,7 @@ impl Replication {
             noting: Turns::new(settings.memory_bytes / 4),
             work_limits: WorkLimits::new(&settings),
             merges: AtomicU64::new(0),
+            warmth: Default::default(),
             settings,
         });
         node.log.attach(Arc::<Self>::downgrade(&node));
@@ -182,6 +185,11 @@ impl Replication {
         };
         let is_fine = |replica: &Arc<Replica>| is_back(replica) || !is_owed(replica.shard_ref);
         replica_table.placed_at.is_some() && replica_table.replicas.values().all(is_fine)
+    }
+
+    /// The part of its usual share of scans that this node should be given. It is below 1 only soon after a start.
+    pub fn warmth(&self) -> f32 {
+        self.warmth.level()
     }
 
     pub fn status(&self) -> ReplicationStatus {

@@ -41,6 +41,11 @@ pub trait Disk: Send + Sync {
         self.read_at(path, offset, length)
     }
 
+    /// Like `read_uncached`, but leaves the bytes in the page cache if all open files fit there.
+    fn read_into_cache(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.read_uncached(path, offset, length)
+    }
+
     fn length(&self, path: &str) -> io::Result<u64>;
 
     /// Renames a file or a subfolder within its folder, and replaces any file at `to`.

@@ -114,8 +114,18 @@ fn read_evicted(disk: &RealDisk, path: &str, offset: u64, length: usize) -> io::
     let span = (offset - start).saturating_add(length as u64).checked_next_multiple_of(page_bytes);
     let file = fs::File::open(disk.root.join(path))?;
     let span = span.filter(|&it| i64::try_from(it).is_ok()).and_then(std::num::NonZero::new);
-    rustix::fs::fadvise(file, start, span, rustix::fs::Advice::DontNeed)?;
-    disk.read_at(path, offset, length)
+    rustix::fs::fadvise(&file, start, span, rustix::fs::Advice::DontNeed)?;
+    // What the kernel read ahead would be dropped by the next call, and read again.
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+    read_range(file, offset, length)
+}
+
+fn read_range(mut file: fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let length = file.metadata()?.len().saturating_sub(offset).min(length as u64);
+    let mut content = Vec::with_capacity(length as usize);
+    file.seek(SeekFrom::Start(offset))?;
+    file.take(length).read_to_end(&mut content)?;
+    Ok(content.into())
 }
 
 impl Disk for RealDisk {
@@ -153,12 +163,7 @@ impl Disk for RealDisk {
     }
 
     fn read_at(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
-        let mut file = fs::File::open(self.root.join(path))?;
-        let length = file.metadata()?.len().saturating_sub(offset).min(length as u64);
-        let mut content = Vec::with_capacity(length as usize);
-        file.seek(SeekFrom::Start(offset))?;
-        file.take(length).read_to_end(&mut content)?;
-        Ok(content.into())
+        read_range(fs::File::open(self.root.join(path))?, offset, length)
     }
 
     #[cfg(target_os = "linux")]
@@ -167,6 +172,14 @@ impl Disk for RealDisk {
             // Some file systems have no direct IO.
             Err(error) if error.kind() == ErrorKind::InvalidInput => read_evicted(self, path, offset, length),
             read => read,
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_into_cache(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        match crate::reading::do_files_fit_in_memory() {
+            true => read_evicted(self, path, offset, length),
+            false => self.read_uncached(path, offset, length),
         }
     }
 
@@ -247,6 +260,8 @@ mod tests {
         };
         let has_device = reaches_device(&|| disk.read_uncached("parts", 56, 100));
         assert!(reaches_device(&|| read_evicted(&disk, "parts", 56, 100)) || !has_device);
+        assert!(reaches_device(&|| disk.read_into_cache("parts", 56, 100)) || !has_device);
+        assert!(!reaches_device(&|| disk.read_at("parts", 56, 100)), "the cache has stayed cold");
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Checks a segment's file against its digest, reading past the page cache. The scrub and imports
+//! Checks a segment's file against its digest, reading from the device. The scrub and imports
 //! both use this.
 
 use tideline_model::{Digest, Error, Result};
@@ -11,12 +11,14 @@ pub(crate) const READ_BYTES: u64 = 1 << 20;
 /// A check of one file against its digest, which can be done in several steps.
 pub(crate) struct FileCheck {
     pub file: SegmentFile,
+    /// Whether what it reads from the device stays in the cache, if there is room.
+    pub warms_cache: bool,
     hasher: Box<blake3::Hasher>,
 }
 
 impl FileCheck {
     pub fn new(file: SegmentFile) -> Self {
-        Self { file, hasher: Box::default() }
+        Self { file, warms_cache: false, hasher: Box::default() }
     }
 
     pub fn finish(mut self, disk: &dyn Disk, path: &str) -> Result<()> {
@@ -37,7 +39,8 @@ impl FileCheck {
     pub fn advance(&mut self, disk: &dyn Disk, path: &str, budget: &mut u64) -> Result<bool> {
         while *budget > 0 {
             let wanted = READ_BYTES.min(*budget) as usize;
-            let bytes = disk.read_uncached(path, self.hasher.count(), wanted).map_err(unreadable(path))?;
+            let read = if self.warms_cache { Disk::read_into_cache } else { Disk::read_uncached };
+            let bytes = read(disk, path, self.hasher.count(), wanted).map_err(unreadable(path))?;
             self.hasher.update(&bytes);
             *budget -= bytes.len() as u64;
             if bytes.len() < wanted {

@@ -26,7 +26,11 @@ static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 /// Notes a read at an offset of a file, and returns whether it should leave the cache alone.
 pub fn should_bypass(file: usize, offset: u64) -> bool {
-    OPEN_BYTES.load(Relaxed) > memory_bytes() && is_first_read(file, offset)
+    !do_files_fit_in_memory() && is_first_read(file, offset)
+}
+
+pub fn do_files_fit_in_memory() -> bool {
+    OPEN_BYTES.load(Relaxed) <= memory_bytes()
 }
 
 fn memory_bytes() -> u64 {

@@ -25,6 +25,8 @@ use bytes::Bytes;
 use tideline_scheduler::{Phase, RequestContext, hand_over_core, timed};
 
 use crate::pages::aligned_bytes;
+#[cfg(target_os = "linux")]
+pub(crate) use bypass::do_files_fit_in_memory;
 use readers::Request;
 pub(crate) use real_file::RealFile;
 pub use simulated::SimulatedCache;

@@ -1,4 +1,4 @@
-//! Hashes a large replica's files after it has begun to serve.
+//! Hashes a large replica's files after it has begun to serve, which also brings them into the page cache if they fit.
 //!
 //! Every read is checked, so serving needn't wait for this. But a report of a checkpoint lets peers trim their
 //! writes and ends moves, and must not rest on files that nobody has read since the start. So the replica
@@ -29,11 +29,15 @@ impl Replication {
             while unverified().is_none() {
                 let _ = states.changed().await;
             }
+            let mut unread = self.warmth.expect(replica.stored_bytes());
             while let Some(index) = unverified() {
                 let (began, bytes) = (Instant::now(), self.verified_bytes_per_step());
                 match self.scrub_step(index, bytes).await {
-                    // Searches get at least half of the disk's time.
-                    Ok(_) => sleep(began.elapsed()).await,
+                    Ok(_) => {
+                        unread.reduce(bytes);
+                        // Searches get at least half of the disk's time.
+                        sleep(began.elapsed()).await;
+                    }
                     Err(error) => self.recover_from(&replica, "scrub", error).await,
                 }
             }
