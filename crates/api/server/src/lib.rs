@@ -10,6 +10,7 @@ mod audit;
 mod auth;
 mod body;
 mod budget;
+mod busiest;
 mod extract;
 mod filter_copies;
 mod listener;

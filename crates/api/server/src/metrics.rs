@@ -1,14 +1,15 @@
 //! The metrics behind `/metrics`. Requests are counted as they end. Everything else is read from the
 //! node at the moment that it is scraped, so the other crates need not know about Prometheus.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use num_traits::AsPrimitive;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{
-    Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, IntGaugeVec, Opts,
-    Registry, TextEncoder,
+    Counter, Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, IntGauge, IntGaugeVec,
+    Opts, Registry, TextEncoder,
 };
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -19,6 +20,7 @@ use tideline_runtime::{DiskReads, Maps, Purpose};
 use tideline_scheduler::{Demand, RequestContext};
 
 use crate::audit::AuditLog;
+use crate::busiest::{Busiest, Consumer};
 
 const LATENCY_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
@@ -31,6 +33,8 @@ pub struct Metrics {
     phases: Vec<Histogram>,
     errors: IntCounterVec,
     in_flight: IntGauge,
+    /// Of collections, and of keys.
+    busiest: Mutex<[Busiest; 2]>,
 }
 
 /// Counts one request as running until this is dropped, which also happens if the client hangs up.
@@ -66,7 +70,7 @@ impl Metrics {
         registry.register(Box::new(latency.clone()))?;
         registry.register(Box::new(errors.clone()))?;
         registry.register(Box::new(in_flight.clone()))?;
-        Ok(Self { registry, latency, phases, errors, in_flight })
+        Ok(Self { registry, latency, phases, errors, in_flight, busiest: Mutex::default() })
     }
 
     pub fn begin_request(&self) -> InFlight<'_> {
@@ -81,16 +85,28 @@ impl Metrics {
         }
     }
 
-    pub fn count_phases(&self, context: &RequestContext) {
+    pub fn count_phases(&self, context: &RequestContext, Consumer { collection, key }: &Consumer) {
+        let cpu = context.time_in(tideline_scheduler::Phase::Cpu);
+        if !cpu.is_zero() {
+            let mut busiest = self.busiest.lock().expect("a panic ends the process");
+            let named = busiest.iter_mut().zip([collection, key]).filter(|(_, name)| !name.is_empty());
+            named.for_each(|(busiest, name)| busiest.add(name, cpu));
+        }
         for (phase, time) in context.phases() {
             self.phases[phase as usize].observe(time.as_secs_f64());
         }
+    }
+
+    /// The busiest collections and the busiest keys, each with the cores that it has lately used.
+    pub fn busiest(&self) -> [Vec<(String, f64)>; 2] {
+        self.busiest.lock().expect("a panic ends the process").each_mut().map(Busiest::top)
     }
 
     pub fn render(&self, node: &Node, audit: Option<&AuditLog>) -> String {
         let mut scrape = Scrape(self.registry.gather());
         scrape.process();
         scrape.searches(node);
+        scrape.busiest(self.busiest());
         scrape.cluster(node);
         scrape.replicas(node);
         scrape.splits(node);
@@ -179,6 +195,17 @@ impl Scrape {
         }
         if let Ok(threads) = count("/proc/self/task") {
             self.put("process_threads", threads, "Threads of the process");
+        }
+    }
+
+    fn busiest(&mut self, tops: [Vec<(String, f64)>; 2]) {
+        let families =
+            [("tideline_busiest_collection_cores", "collection"), ("tideline_busiest_key_cores", "key")];
+        for ((family, label), top) in families.into_iter().zip(tops).filter(|(_, top)| !top.is_empty()) {
+            let help = "The cores, on all nodes together, that its recent requests to this node have used";
+            let cores = GaugeVec::new(Opts::new(family, help), &[label]).expect("the names are valid");
+            top.iter().for_each(|(name, used)| cores.with_label_values(&[name]).set(*used));
+            self.0.extend(cores.collect());
         }
     }
 
@@ -286,6 +313,17 @@ impl Scrape {
             "tideline_relayed_calls_total",
             node.log.router().calls_relayed(),
             "Calls passed on for other nodes",
+        );
+        let broken_links = node.log.router().detours().broken_links().len();
+        self.put(
+            "tideline_broken_links",
+            broken_links,
+            "Peers that were last reached only through another node",
+        );
+        self.put(
+            "tideline_warmth",
+            node.replication.warmth(),
+            "Below 1 while the page cache warms after a start",
         );
         self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");
     }

@@ -17,7 +17,8 @@ use tracing::Instrument;
 
 use crate::App;
 use crate::body::discard_unexpected;
-use crate::metrics::code_name;
+use crate::busiest::Consumer;
+use crate::metrics::{Metrics, code_name};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const SEARCH_ROUTE: &str = "/v1/collections/{name}/search";
@@ -37,7 +38,7 @@ impl SlowLog {
         Self { limit, silent_until: Mutex::new(Instant::now()) }
     }
 
-    fn note(&self, took: Duration, context: &RequestContext) {
+    fn note(&self, took: Duration, context: &RequestContext, consumer: &Consumer, metrics: &Metrics) {
         if took < self.limit {
             return;
         }
@@ -46,8 +47,14 @@ impl SlowLog {
             *silent_until = Instant::now() + SLOW_LOG_GAP;
             let phases =
                 context.phases().map(|(phase, time)| format!("{}={}", phase.name(), time.as_millis()));
+            let [busiest_collection, busiest_key] =
+                metrics.busiest().map(|top| top.into_iter().next().map(|it| it.0));
             tracing::warn!(
                 ms = took.as_millis() as u64,
+                collection = consumer.collection,
+                key = consumer.key,
+                busiest_collection,
+                busiest_key,
                 phases = Vec::from_iter(phases).join(" "),
                 "slow request"
             );
@@ -93,9 +100,9 @@ pub async fn observe(State(app): State<Arc<App>>, mut request: Request, next: Ne
             Some(_) => {}
         }
     }
-    if let Some(context) = context {
-        app.metrics.count_phases(context);
-        span.in_scope(|| app.slow_log.note(began.elapsed(), context));
+    if let Some((context, consumer)) = context.zip(response.extensions().get::<Consumer>()) {
+        app.metrics.count_phases(context, consumer);
+        span.in_scope(|| app.slow_log.note(began.elapsed(), context, consumer, &app.metrics));
     }
     span.in_scope(|| log(route, began, error, context.is_none()));
     response.headers_mut().insert(REQUEST_ID, id.try_into().expect("it came from a header, or is hex"));

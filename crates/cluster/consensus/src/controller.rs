@@ -158,8 +158,13 @@ impl Controller<'_> {
             .inquire(self.context, [self.moving.1.clone(), self.erasures.stalled(cluster_state)].concat())
             .await;
         self.room.forget_old_measures();
-        let mut conditions =
-            Conditions { absent, without_room: self.room.refusals(), spare_room: self.room.spare() };
+        let workloads = self.context.replicas().map(|it| it.workloads()).unwrap_or_default();
+        let mut conditions = Conditions {
+            absent,
+            without_room: self.room.refusals(),
+            spare_room: self.room.spare(),
+            workloads,
+        };
         if self.is_settled(cluster_state, &conditions) {
             return Vec::new();
         }

@@ -1,7 +1,7 @@
 //! What the log asks of the replicas on its own node, for a leader or a recovering voter that wants to know.
 
 use futures::future::BoxFuture;
-use tideline_state::{LogPlace, ShardRef, Size};
+use tideline_state::{LogPlace, ShardRef, Size, Workloads};
 
 pub trait LocalReplicas: Send + Sync {
     /// The newest commit that the node's disk has evidence of, or `None` until the disk has been read.
@@ -15,4 +15,7 @@ pub trait LocalReplicas: Send + Sync {
 
     /// How much more the replicas may take while writes keep their room.
     fn spare_room(&self) -> BoxFuture<'_, Size>;
+
+    /// How busy all nodes have lately been, if this one leads.
+    fn workloads(&self) -> Workloads;
 }

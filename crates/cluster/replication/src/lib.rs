@@ -65,6 +65,7 @@ mod usage;
 mod views;
 mod warmth;
 mod work_limits;
+mod workload;
 mod write;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -130,6 +131,7 @@ pub struct Replication {
     space: SpaceReservations,
     merges: AtomicU64,
     warmth: warmth::Warmth,
+    work: workload::WorkMeter,
 }
 
 impl Replication {
@@ -158,6 +160,7 @@ impl Replication {
             work_limits: WorkLimits::new(&settings),
             merges: AtomicU64::new(0),
             warmth: Default::default(),
+            work: Default::default(),
             settings,
         });
         node.log.attach(Arc::<Self>::downgrade(&node));

@@ -42,6 +42,8 @@ pub(crate) enum Request {
     ReadParents,
     /// The reply is a `Size`.
     SpareRoom,
+    /// Asks how busy the node has been since the last time. The reply is an `Option<Workload>`. This needs version 7.
+    Workload,
     /// Asks for a piece of a file of such a checkpoint. The reply is a `Result<Bytes>`.
     Chunk { shard: ShardRef, file: Digest, offset: u64 },
     /// The reply is a `Vec<ReplicaStatus>`.
@@ -177,6 +179,7 @@ impl Request {
             | Request::Usage
             | Request::ReadParents
             | Request::SpareRoom
+            | Request::Workload
             | Request::Note(..)
             | Request::Homes(..)
             | Request::Serving(_)

@@ -59,6 +59,7 @@ impl Replication {
             Request::Export { shard, through } => encode(&self.export(from, shard, through).await),
             Request::Divide { child, through } => encode(&self.export_child(from, child, through).await),
             Request::ReadParents => encode(&self.read_parents()),
+            Request::Workload => encode(&self.take_workload()),
             Request::SpareRoom => encode(&self.spare_room().await),
             Request::Chunk { shard, file, offset } => {
                 let chunk = self.chunk(from, shard, file, offset).await;
@@ -276,6 +277,10 @@ impl LocalReplicas for Replication {
     fn has_room_for(&self, shard: ShardRef) -> BoxFuture<'_, bool> {
         let is_stuck = move || self.replica(shard).is_some_and(|replica| replica.lacks_room());
         Box::pin(async move { self.bytes_for_writes().await > 0 && !is_stuck() })
+    }
+
+    fn workloads(&self) -> tideline_state::Workloads {
+        self.work.of_all.lock().clone()
     }
 
     /// Writes keep a tenth of the disk that replicas and writes share, and a twentieth of the memory limit.

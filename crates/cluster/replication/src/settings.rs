@@ -66,6 +66,8 @@ pub struct Settings {
     pub split_above_bytes: u64,
     /// How often the leader looks for such collections.
     pub growth_interval: Duration,
+    /// A node must be overloaded for about this long before a replica is moved away from it.
+    pub workload_interval: Duration,
     // Gains: a short run meets a full queue; no figure was recorded. Off because it refuses writes that a
     // node could take. Set it only in the simulation. No journal entry is about it; journal/exhaustion.md has
     // the runs with shortages, which use it.
@@ -115,6 +117,7 @@ impl Default for Settings {
             keep_unread_parents: Duration::from_secs(30),
             split_above_bytes: 2048 * MIB,
             growth_interval: Duration::from_secs(5),
+            workload_interval: Duration::from_secs(30),
             max_pending: None,
             checkpoint_after: Backlog { writes: 2048, bytes: 64 * MIB },
             checkpoint_age: Duration::from_secs(20),
@@ -151,6 +154,7 @@ impl Settings {
             keep_unread_parents: Duration::from_secs(2),
             split_above_bytes: 8192,
             growth_interval: Duration::from_secs(1),
+            workload_interval: Duration::from_secs(3),
             checkpoint_after: Backlog { writes: 3, bytes: MIB },
             checkpoint_age: Duration::from_secs(2),
             maintenance_interval: Duration::from_millis(200),

@@ -63,6 +63,7 @@ impl Replication {
         tokio::spawn(self.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_trimming_purges());
         tokio::spawn(self.clone().keep_chaining_children());
+        tokio::spawn(self.clone().keep_collecting_workloads());
         tokio::spawn(self.clone().keep_growing_collections());
         tokio::spawn(self.clone().keep_retiring_parents());
         tokio::spawn(self.clone().keep_scrubbing());

@@ -71,8 +71,8 @@ pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
 pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange};
 pub use planner::{
-    Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, ZoneLoss, can_move_to_erase,
-    plan_moves, plan_voters, spread_votes, zone_losses,
+    Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, Workload, Workloads,
+    ZoneLoss, can_move_to_erase, plan_moves, plan_voters, spread_votes, zone_losses,
 };
 pub use recent_ids::Concern;
 pub use roll::{Roll, RollAnswers};

@@ -47,6 +47,7 @@ use place::run_at_place;
 use crate::App;
 use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};
 use crate::body::discard;
+use crate::busiest::Consumer;
 use crate::listener::{Streams, ThreadWait, keep_until_read, reserve_read_ahead};
 use crate::observe::RequestId;
 use crate::reply::{ErrorResponse, status_of};
@@ -138,6 +139,11 @@ pub async fn authorize(
         }
         None => None,
     };
+    // People are counted together, since whoever reads the metrics need not know who works on what.
+    let key = if let Caller::Person(_) = caller { "(people)" } else { caller.name().unwrap_or("(anyone)") };
+    let is_known = app.node.log.cluster_state().collection(&collection).is_ok();
+    let consumer =
+        Consumer { collection: if is_known { collection.clone() } else { String::new() }, key: key.into() };
     let authenticated = AuthenticatedRequest {
         app: &app,
         caller,
@@ -151,6 +157,7 @@ pub async fn authorize(
     };
     let mut response = context.clone().scope(authenticated.serve(request, next)).await;
     response.extensions_mut().insert(context);
+    response.extensions_mut().insert(consumer);
     response
 }
 

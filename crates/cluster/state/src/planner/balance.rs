@@ -41,9 +41,13 @@ impl<'a> Round<'a> {
         collections.iter().for_each(|it| self.even_out(it, Measure::ReplicasOfCollection));
         if self.commands.is_empty() {
             collections.iter().for_each(|it| self.scatter(it));
+            self.relieve();
         }
         // The bytes are worth comparing only once the other moves, which change them, have all begun.
         if self.commands.is_empty() && splitting.is_empty() {
+            // A busy collection stays where it is, or it could go back to the node that it has relieved.
+            let busy = self.conditions.workloads.busy_collections();
+            collections.retain(|collection| !busy.contains(&collection.id));
             collections.iter().for_each(|it| self.even_out(it, Measure::Bytes));
         }
     }

@@ -22,6 +22,7 @@ pub struct Conditions {
     pub without_room: BTreeSet<(NodeId, ShardRef)>,
     /// How much more each node can take while writes keep their room. One that has not said is taken to have enough.
     pub spare_room: BTreeMap<NodeId, Size>,
+    pub workloads: crate::Workloads,
 }
 
 /// It counts each planned move at once, so that the next is planned on top of it.
@@ -126,6 +127,10 @@ impl<'a> Round<'a> {
             && self.commands.len() < MOVES_IN_A_ROUND
             && !self.planned.contains(&shard_ref)
             && self.source(shard).is_some_and(|source| self.sending.is_free(source, self.rank(shard)))
+    }
+
+    pub fn has_planned_for(&self, collection: CollectionId) -> bool {
+        self.planned.iter().any(|shard_ref| shard_ref.collection == collection)
     }
 
     /// Keeps lesser moves from taking a shard whose target is busy.
