@@ -183,11 +183,11 @@ impl Controller<'_> {
 
     fn is_settled(&self, cluster_state: &ClusterState, conditions: &Conditions) -> bool {
         let Some((before, known, at)) = &self.settled else { return false };
-        let shards: usize = cluster_state.collections().map(|collection| collection.shards.len()).sum();
+        let shards = || cluster_state.collections().map(|collection| collection.shards.len()).sum::<usize>();
         let is_alike =
             before.placed_at() == cluster_state.placed_at() && before.shares_nodes_with(cluster_state);
-        let is_recent = at.elapsed() < ROUND * (shards / SHARDS_IN_A_ROUND) as u32;
-        known == conditions && (before.position() == cluster_state.position() || is_alike && is_recent)
+        let is_recent = || at.elapsed() < ROUND * (shards() / SHARDS_IN_A_ROUND) as u32;
+        known == conditions && (before.position() == cluster_state.position() || is_alike && is_recent())
     }
 
     fn count_down(&mut self, cluster_state: &ClusterState) -> Option<Command> {

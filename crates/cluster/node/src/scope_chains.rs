@@ -41,6 +41,10 @@ impl ScopeChainer {
         futures::join!(self.keep_completing(me), self.keep_mending(me));
     }
 
+    fn pause(&self) -> Duration {
+        LOOK_EVERY * self.log.cluster_state().rounds_for_each_sweep()
+    }
+
     async fn keep_mending(&self, me: NodeId) {
         loop {
             let (began, cluster_state) = (Instant::now(), self.log.cluster_state());
@@ -52,13 +56,13 @@ impl ScopeChainer {
                 }
             }
             drop(cluster_state);
-            sleep(LOOK_EVERY + PAUSE_PER_MENDING * began.elapsed()).await;
+            sleep(self.pause() + PAUSE_PER_MENDING * began.elapsed()).await;
         }
     }
 
     async fn keep_completing(&self, me: NodeId) {
         loop {
-            sleep(LOOK_EVERY).await;
+            sleep(self.pause()).await;
             if self.log.leader() != Some(me) {
                 continue;
             }

@@ -175,9 +175,17 @@ impl Replication {
 
     /// How much disk writes can still take before they are refused.
     async fn bytes_for_writes(&self) -> u64 {
+        self.free_disk_bytes().await.saturating_sub(self.space.room_to_keep(self.bytes_to_rewrite(..)))
+    }
+
+    async fn has_disk_for_writes(&self) -> bool {
+        self.free_disk_bytes().await > self.space.room_to_keep(AMPLE_BYTES)
+            || self.bytes_for_writes().await > 0
+    }
+
+    async fn free_disk_bytes(&self) -> u64 {
         let disk = self.env.disk.clone();
-        let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await.unwrap_or(u64::MAX);
-        free_bytes.saturating_sub(self.space.room_to_keep(self.bytes_to_rewrite(..)))
+        self.env.blocking(move || free_bytes(&*disk)).await.unwrap_or(u64::MAX)
     }
 
     /// Of these shards, those whose replicas here would gain nothing if the parts up to their last purge were kept.
@@ -276,7 +284,7 @@ impl LocalReplicas for Replication {
 
     fn has_room_for(&self, shard: ShardRef) -> BoxFuture<'_, bool> {
         let is_stuck = move || self.replica(shard).is_some_and(|replica| replica.lacks_room());
-        Box::pin(async move { self.bytes_for_writes().await > 0 && !is_stuck() })
+        Box::pin(async move { self.has_disk_for_writes().await && !is_stuck() })
     }
 
     fn workloads(&self) -> tideline_state::Workloads {

@@ -184,6 +184,12 @@ impl ClusterState {
         self.names.values().filter_map(|id| self.collections.get(id))
     }
 
+    /// A periodic task that looks at every collection does so only once in so many of its rounds. Idle collections then
+    /// take no more of a core, however many there are.
+    pub fn rounds_for_each_sweep(&self) -> u32 {
+        1 + self.collections.len() as u32 / 1000
+    }
+
     /// Looks a collection up by name, and fails with `not_found` if there is none, or else with `closed`.
     pub fn collection(&self, name: &str) -> Result<&Arc<Collection>> {
         let found = self.any_collection(name)?;

@@ -49,15 +49,22 @@ fn make_folder_with(folder: &Path, sync: &dyn Fn(&Path) -> io::Result<()>) -> io
     sync(parent).inspect_err(|_| _ = fs::remove_dir(folder))
 }
 
+/// Each file's sync waits for the device, however clean the file is. So a folder with more entries than this has its whole file
+/// system synced instead, although that waits for what other programs have written too.
+const MOST_SINGLE_SYNCS: usize = 1000;
+
 fn sync_tree(path: &Path) -> io::Result<()> {
     // If a file system is mounted at the root, it has this folder, which only the superuser may open.
     if path.ends_with("lost+found") {
         return Ok(());
     }
     if path.is_dir() {
-        for entry in fs::read_dir(path)? {
-            sync_tree(&entry?.path())?;
+        let entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+        #[cfg(target_os = "linux")]
+        if entries.len() > MOST_SINGLE_SYNCS {
+            return Ok(rustix::fs::syncfs(fs::File::open(path)?)?);
         }
+        entries.iter().try_for_each(|entry| sync_tree(&entry.path()))?;
     }
     fs::File::open(path)?.sync_all()
 }

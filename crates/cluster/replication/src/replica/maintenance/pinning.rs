@@ -39,12 +39,18 @@ impl Replication {
             has_waited | reclaimed.take_back() | node.upgrade().is_some_and(release)
         });
         let mut released_at = Instant::now();
-        loop {
+        let mut large = Vec::new();
+        for round in 0.. {
             sleep(INTERVAL).await;
+            if round % self.log.cluster_state().rounds_for_each_sweep() == 0 {
+                let replicas =
+                    self.replicas().into_iter().filter(|it| it.stored_bytes() >= LEAST_STORED_BYTES);
+                large = replicas.map(|replica| replica.shard_ref).collect();
+            }
             if memory.used_bytes() > memory.limit_bytes() / 20 * UNPINNED_TWENTIETHS {
                 borrowers.take_back();
             } else {
-                for replica in self.replicas() {
+                for replica in large.iter().filter_map(|&shard_ref| self.replica(shard_ref)) {
                     self.pin_wanted(replica, &borrowers).await;
                 }
             }
@@ -106,9 +112,7 @@ impl Replication {
     }
 
     async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) {
-        let Some(index) = replica.serving_index().filter(|it| it.stored_bytes() >= LEAST_STORED_BYTES) else {
-            return;
-        };
+        let Some(index) = replica.serving_index() else { return };
         // Searches may have read columns since the last time.
         replica.update_memory();
         let memory = self.env.memory.clone();
