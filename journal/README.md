@@ -133,6 +133,8 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Purges of kept data](purges-of-kept-data.md): erasing from a lost history, by the collection's uid.
 - [Going on after a power cut](going-on-after-a-power-cut.md): when voters may do without some nodes, and what the model found.
 - [Planning by zones and bytes](planning-by-zones-and-bytes.md): the rule of the spread, sizes in the log, and room for writes.
+- [Scattered shards](scattered-shards.md): how many peers a node needs, and collections that size themselves.
+- [Detours, and a cold node](detours.md): one way round a broken link for all requests, and a hash that warms the cache.
 - [Splitting shards](splits.md): new shards are built beside the old ones, like the target of a move.
 - [A split in spare time](a-split-in-spare-time.md): why a split was slow, and why writes waited near the highest rate.
 - [Hedges to a lost zone](hedges-to-a-lost-zone.md): the misses that lack of CPU did not explain.

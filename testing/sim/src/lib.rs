@@ -123,6 +123,8 @@ pub enum Scenario {
     SplitsAndLostLog,
     /// A split is under way at each power cut, or at each loss of a zone.
     SplitsAndOutages,
+    /// Like `splits`, but collections split by themselves as they grow, and their replicas move away from busy nodes.
+    Growth,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -155,6 +157,9 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::SplitsAndOutages => incidents::lost_zones(seed, incidents::begin_split),
         Scenario::Splits => {
             simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::new(rng)))
+        }
+        Scenario::Growth => {
+            simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::automatic(rng)))
         }
         _ => simulate_random_faults(seed, scenario, None),
     }

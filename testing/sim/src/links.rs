@@ -61,7 +61,6 @@ mod tests {
 
     /// The collection has two replicas of each shard, so a write needs both.
     #[test]
-    #[should_panic = "a known issue"]
     fn a_write_goes_round_a_broken_link_in_a_small_cluster() {
         let network = SimulatedNetwork::new(SeededRng::new(&[0]));
         let mut cluster =
@@ -89,6 +88,6 @@ mod tests {
         while written.is_empty() {
             cluster.step();
         }
-        written.try_recv().unwrap().expect("a known issue: see docs/known-issues.md");
+        written.try_recv().unwrap().unwrap();
     }
 }

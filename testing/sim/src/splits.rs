@@ -1,6 +1,10 @@
-//! An operator who splits every collection again and again, and now and then cancels a split.
+//! An operator who splits every collection again and again, and now and then cancels a split. Or one who leaves it
+//! all to the cluster, whose nodes then also claim workloads at random, so that replicas move away from them.
+
+use std::time::Duration;
 
 use tideline_corpus::SeededRng;
+use tideline_node::Layout;
 use tideline_state::ClusterState;
 
 use crate::cluster::Cluster;
@@ -12,12 +16,17 @@ pub struct Splitter {
     rng: SeededRng,
     mean_gap_ms: u64,
     next_ms: u64,
+    leaves_it_to_the_cluster: bool,
 }
 
 impl Splitter {
     pub fn new(mut rng: SeededRng) -> Self {
         let mean_gap_ms = *rng.pick(&[700, 2_000, 4_000]);
-        Self { next_ms: rng.below(10_000), mean_gap_ms, rng }
+        Self { next_ms: rng.below(10_000), mean_gap_ms, rng, leaves_it_to_the_cluster: false }
+    }
+
+    pub fn automatic(rng: SeededRng) -> Self {
+        Self { leaves_it_to_the_cluster: true, mean_gap_ms: 400, next_ms: 0, rng }
     }
 
     /// Now and then sends a request through some node, and doesn't wait to hear whether it worked.
@@ -33,7 +42,17 @@ impl Splitter {
         }
         let (node, collection) = (process.node.clone(), self.rng.pick(&collections).clone());
         let shards = collection.shard_count() * *self.rng.pick(&[2, 2, 3, 4]);
-        if self.rng.percent(CANCEL_PERCENT) {
+        if self.leaves_it_to_the_cluster {
+            let cpu = Duration::from_millis(self.rng.below(4_000));
+            process.runtime.spawn(async move {
+                node.replication.note_work(collection.id, cpu);
+                if !collection.is_automatic {
+                    let layout =
+                        Layout { shards: collection.shard_count(), is_automatic: true, scatters: true };
+                    _ = node.lay_out(&*collection.name, layout).await;
+                }
+            });
+        } else if self.rng.percent(CANCEL_PERCENT) {
             tracing::warn!(ms = cluster.now_ms, name = &*collection.name, "cancelling a split");
             process.runtime.spawn(async move { node.cancel_split(&*collection.name).await });
         } else if shards <= MOST_SHARDS {

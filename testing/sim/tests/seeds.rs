@@ -77,6 +77,12 @@ fn collections_that_are_split_amid_faults_keep_every_promise() {
 }
 
 #[test]
+fn collections_that_split_and_move_by_themselves_keep_every_promise() {
+    let runs: Vec<_> = (0..20).into_par_iter().map(|seed| run(seed, Scenario::Growth).unwrap()).collect();
+    assert!(runs.iter().filter(|summary| summary.split > 0).count() > 10);
+}
+
+#[test]
 fn a_split_outlasts_power_cuts_and_lost_zones() {
     (0..6)
         .into_par_iter()

@@ -16,7 +16,8 @@ pub(crate) struct Placer<'a> {
 /// The order in which a new collection's replicas are handed to the nodes. A *lap* gives every node one replica.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PlacementOrder {
-    /// Each lap is shuffled anew, so that the work of a slow or failed node goes to many others, in small parts. Shards
+    /// Each lap after the first is shuffled anew, so that the work of a slow or failed node goes to many others, in small
+    /// parts. Small collections thus keep to a few groups of nodes, and few pairs of failures stop any of them. Shards
     /// beyond [`SHARDS_PER_NODE`] for each node lie where the first ones do.
     Scattered { seed: u64 },
     /// Each lap begins one node later than the last, so a node shares shards with four neighbours. This is the order
@@ -50,14 +51,6 @@ struct Candidate<'a> {
     lot: u64,
 }
 
-impl Candidate<'_> {
-    fn draw_lot(&mut self, order: PlacementOrder) {
-        if let PlacementOrder::Scattered { seed } = order {
-            self.lot = lot([seed, self.node.id.0.into(), self.given as u64]);
-        }
-    }
-}
-
 impl<'a> Placer<'a> {
     pub fn new(state: &'a ClusterState, order: PlacementOrder) -> Self {
         let held = state.replicas_by_node();
@@ -65,9 +58,7 @@ impl<'a> Placer<'a> {
             let held = held.get(&node.id).copied().unwrap_or(0);
             Candidate { node, given: 0, held, room: Some(usize::MAX), lot: 0 }
         };
-        let mut candidates =
-            Vec::from_iter(state.nodes().filter(|node| node.takes_replicas()).map(candidate));
-        candidates.iter_mut().for_each(|candidate| candidate.draw_lot(order));
+        let candidates = Vec::from_iter(state.nodes().filter(|node| node.takes_replicas()).map(candidate));
         Self { order, candidates, peers: Peers::default() }
     }
 
@@ -82,8 +73,7 @@ impl<'a> Placer<'a> {
         let (nodes, replicas) = (self.candidates.len(), replicas as usize);
         let mut placements: Vec<Vec<NodeId>> = Vec::new();
         for shard in 0..shards as usize {
-            let twin =
-                shard.checked_sub(SHARDS_PER_NODE as usize * nodes).map_or(&[][..], |it| &placements[it]);
+            let twin = placements.get(shard % (SHARDS_PER_NODE as usize * nodes)).map_or(&[][..], |it| it);
             // Only the last lap may leave nodes out, so only there does it matter which of them are fuller.
             let is_last_lap = (shards as usize - shard - 1) * replicas < nodes;
             let mut chosen = Vec::new();
@@ -121,7 +111,9 @@ impl<'a> Placer<'a> {
         let best =
             equals.min_by_key(|each| tiebreak(each)).expect("there are at least as many nodes as replicas");
         best.given += 1;
-        best.draw_lot(self.order);
+        if let PlacementOrder::Scattered { seed } = self.order {
+            best.lot = lot([seed, best.node.id.0.into(), best.given as u64]);
+        }
         self.peers.join(best.node.id, &ids);
         best.node
     }

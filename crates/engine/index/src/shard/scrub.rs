@@ -56,6 +56,7 @@ impl ShardStore {
         while let Some(file) = self.file_after(pass.done_through) {
             let resumed = pass.current.take().filter(|check| self.is_listed(check.file));
             let mut check = resumed.unwrap_or_else(|| FileCheck::new(file));
+            check.warms_cache = !self.is_verified();
             let path = self.folder.path_of(&check.file.name(SEGMENT));
             match check.advance(&*self.folder.disk, &path, &mut budget) {
                 Ok(false) => {
