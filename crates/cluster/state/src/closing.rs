@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
 
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
-use crate::placement::{PlacementOrder, Placer};
+use crate::placement::Placer;
 use crate::{
     Ancestor, ChainLink, ClusterState, Collection, LifeStep, NodeState, Outcome, Refusal, ShardState, Stage,
 };
@@ -68,8 +68,8 @@ impl Collection {
     }
 
     /// Gives it shards without writes, on these nodes.
-    fn replace_shards(&mut self, at: Snapshot, mut place: impl FnMut() -> Vec<tideline_model::NodeId>) {
-        self.shards.fill_with(|| Arc::new(ShardState::new(place(), at)));
+    fn replace_shards(&mut self, at: Snapshot, placements: Vec<Vec<tideline_model::NodeId>>) {
+        self.shards = placements.into_iter().map(|nodes| Arc::new(ShardState::new(nodes, at))).collect();
         (self.splits.others, self.splits.former_holders) = Default::default();
     }
 }
@@ -150,7 +150,7 @@ impl ClusterState {
         }
         let collection = self.collection_mut(id);
         collection.restored_purge = Some(old.last_purge());
-        collection.replace_shards(at, Vec::new);
+        collection.replace_shards(at, vec![Vec::new(); collection.shards.len()]);
         collection.life.closed_after = collection.last_write;
         collection.life.closed_into = Some(archive.clone());
         Ok(self.set_stage(at, id, Stage::Closed))
@@ -163,8 +163,8 @@ impl ClusterState {
         if replicas == 0 {
             return Err(Error::new(ErrorCode::NoQuorum, "all nodes are draining").into());
         }
-        let (mut placer, mut opened) = (Placer::new(self), (*closed).clone());
-        opened.replace_shards(at, || placer.place_shard(replicas, PlacementOrder::Ring));
+        let (placer, mut opened) = (Placer::new(self, self.placement_order(closed.uid)), (*closed).clone());
+        opened.replace_shards(at, placer.place_shards(closed.shard_count(), replicas));
         opened.id = CollectionId(at.0);
         opened.life.first_id.get_or_insert(closed.id);
         opened.life.reached = Some(ChainLink::default());

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
 
-use crate::placement::PlacementOrder;
 use crate::{Backup, ClusterState, Collection, CollectionSpec, Origin, Outcome};
 
 impl Collection {
@@ -71,7 +70,10 @@ impl ClusterState {
                 self.skip_past(at, origin.through);
                 id
             }
-            Err(_) => CollectionId(self.begin_restore(at, spec, seen, origin, None, PlacementOrder::Ring)?.0),
+            Err(_) => {
+                let order = self.placement_order(self.uid_for(CollectionId(at.0), &spec.name));
+                CollectionId(self.begin_restore(at, spec, seen, origin, None, order)?.0)
+            }
         };
         let collection = self.collection_mut(id);
         collection.life.follows = Some(archive.clone());

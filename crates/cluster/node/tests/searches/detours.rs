@@ -15,7 +15,8 @@ const FAR: NodeId = NodeId(2);
 async fn cut(cluster: &Cluster, mut others: impl FnMut(&Call) -> Delivery + Send + 'static) {
     let is_cut = |from: NodeId, to: NodeId| from.0 + to.0 == 3;
     cluster.tamper(move |packet| if is_cut(packet.from, packet.to) { Vec::new() } else { packet.pass() });
-    cluster.decide_calls(move |call| if is_cut(call.from, call.to) { Delivery::IsLost } else { others(call) });
+    cluster
+        .decide_calls(move |call| if is_cut(call.from, call.to) { Delivery::IsLost } else { others(call) });
     // The log takes a few seconds to find its own way.
     tokio::time::sleep(Duration::from_secs(10)).await;
 }

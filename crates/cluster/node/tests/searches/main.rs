@@ -5,6 +5,7 @@ mod calls;
 mod cluster;
 mod conditions;
 mod coordinators;
+mod detours;
 mod draining;
 mod failover;
 mod from_version_6;
