@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{Either, ready, select};
+use futures::future::{Either, join_all, ready, select, select_ok};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -53,10 +53,20 @@ impl Detours {
 
     /// A network that takes these detours. It must be made on the node's runtime.
     pub fn network(self: &Arc<Self>) -> Arc<dyn Network> {
+        tokio::spawn(self.clone().keep_checking_detours());
         Arc::new(DetouredNetwork { detours: self.clone(), runtime: Handle::current() })
     }
 
-    /// The peers that were last reached through a relay.
+    /// Even an unused detour must end when it is no longer needed, or the next request would depend on its relay.
+    async fn keep_checking_detours(self: Arc<Self>) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let check = async |peer| Some(self.check(peer, &*self.link(peer)?, Instant::now()).await);
+            join_all(self.broken_links().into_iter().map(check)).await;
+        }
+    }
+
+    /// The peers that are reached through a relay.
     pub fn broken_links(&self) -> Vec<NodeId> {
         let links = self.links.lock().clone();
         links
@@ -110,7 +120,7 @@ impl Detours {
     }
 
     pub(crate) async fn call(
-        self: &Arc<Self>,
+        &self,
         to: NodeId,
         service: Service,
         request: Bytes,
@@ -118,9 +128,6 @@ impl Detours {
     ) -> Result<Bytes, NoReply> {
         let Some(link) = self.link(to) else { return self.direct().call(to, service, request, limit).await };
         let (began, relay) = (Instant::now(), link.state.lock().route.relay());
-        if relay.is_some() {
-            self.check_if_stale(to, &link, &mut link.state.lock(), &Handle::current());
-        }
         let call_by = |relay| self.call_by(relay, to, &link, service, request.clone(), limit).boxed();
         let by_any_route = async {
             match select(call_by(relay), self.other_route(to, &link, relay, began).boxed()).await {
@@ -135,7 +142,7 @@ impl Detours {
                     }
                 }
                 Either::Right((other, first)) => {
-                    let either = futures::future::select_ok([first, call_by(other)]).await;
+                    let either = select_ok([first, call_by(other)]).await;
                     either.map(|(reply, _)| reply).or(Err(NoReply::Lost))
                 }
             }
