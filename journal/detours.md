@@ -18,6 +18,8 @@ The log went round a broken link at every size. Small writes did so only on the 
 Frames that arrive don't count as a check, because a firewall may let only one side connect. Those that were sent during a check are repeated if it finds the link broken.
 A frame that was lost before that is the search's to recover, as ever. The log keeps its own routes: Raft's timing and the checks of who calls depend on them.
 
+At first a detour was checked only when it was used. One that had been found just as a link healed then stayed, and the next search lost 400 ms when its relay failed. Detours are few, so all are now checked every 2 s.
+
 The pieces ride in the grid's forwarded calls, which have the checksums and the relay's bound already. They go one at a time, so a detour carries about 240 KiB for each round trip of each call.
 
 ## A cold node
