@@ -337,8 +337,10 @@ impl LeafTask {
 
     /// Tells the coordinator where this attempt's time went. Call it before the last frame, which may end the round.
     fn report_times(&self) {
-        let cores = self.worker.engine.scheduler().cores();
-        self.channel.send(Reply::Spent(spent_by(&RequestContext::current(), self.began.elapsed(), cores)));
+        let (context, replication) = (RequestContext::current(), &self.worker.replication);
+        replication.note_work(self.ask.collection, context.time_in(Phase::Cpu));
+        let cores = self.worker.engine.scheduler().cores() * replication.warmth();
+        self.channel.send(Reply::Spent(spent_by(&context, self.began.elapsed(), cores)));
     }
 
     /// The search's own times are in its outcome.
