@@ -11,9 +11,10 @@ use rayon::prelude::*;
 use tideline_api::{Findings, ReportRequest, SearchResponse};
 use tideline_client::SearchOptions;
 use tideline_corpus::{Corpus, Firm, Request, Task};
-use tideline_model::{Answer, DocId, Document, Filter, Ranking, Scope, Search, Snapshot, Value};
+use tideline_model::{Answer, DocId, Filter, Ranking, Scope, Search, Snapshot};
 use tideline_reference::{Analyzed, Expected, HitCollector, StatisticsCollector};
 
+use crate::fetched::coding_of;
 use crate::traffic::{RateStep, Traffic};
 use crate::workload::{Asked, Class, Response};
 use crate::{Bench, Target};
@@ -48,15 +49,6 @@ pub async fn check(traffic: &Traffic, firm: &Firm, step: &mut RateStep) -> Resul
     Ok(count)
 }
 
-/// Fails unless a fetched document is the one with this number, with the tags of the coding that it names.
-pub fn check_fetched(firm: &Firm, number: u64, fetched: Document) -> Result<()> {
-    let fetched = firm.schema().validate_document(Document { vector: None, ..fetched })?;
-    let mut expected = Document { vector: None, ..firm.document(number) };
-    coding_of(&fetched).into_iter().for_each(|coding| firm.coding(coding).apply(&mut expected.attributes));
-    ensure!(fetched == expected, "WRONG ANSWER: {} is not what was written", expected.id);
-    Ok(())
-}
-
 /// The last coding of each of a matter's documents that has one.
 async fn codings(target: &Target, matter: u64, snapshot: Snapshot) -> Result<BTreeMap<DocId, u64>> {
     let mut listing = Search {
@@ -79,13 +71,6 @@ async fn codings(target: &Target, matter: u64, snapshot: Snapshot) -> Result<BTr
             return Ok(codings);
         }
         listing = listing.after_hit(&page, page.hits.len() - 1);
-    }
-}
-
-fn coding_of(document: &Document) -> Option<u64> {
-    match document.attributes.get(Firm::CODING)? {
-        &Value::Integer(coding) => Some(coding as u64),
-        _ => None,
     }
 }
 

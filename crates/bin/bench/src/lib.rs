@@ -8,6 +8,7 @@ mod check;
 mod cost;
 mod day_check;
 mod entry_node;
+mod fetched;
 mod greedy;
 mod load;
 mod rate;

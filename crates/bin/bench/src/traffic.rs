@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::day_check::check_fetched;
+use crate::fetched::check_fetched;
 use crate::schedule::arrivals;
 use crate::workload::{Asked, Class, Response, Workload};
 use crate::writes::Acknowledged;
