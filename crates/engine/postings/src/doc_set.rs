@@ -76,6 +76,24 @@ impl DocSet {
         self.bounds == other.bounds && address(self) == address(other)
     }
 
+    /// The same set, with bounds that end near its first and last members.
+    pub fn trimmed(&self) -> Self {
+        let last_word = word_indexes(&self.bounds).rfind(|&index| self.word(index) != 0);
+        let ends = self.next_from(0).zip(last_word);
+        ends.map_or_else(Self::default, |(first, last)| {
+            self.within(first..(last + 1).saturating_mul(WORD_BITS))
+        })
+    }
+
+    /// A copy that keeps no bits alive beyond its first and last members.
+    pub fn unshared(&self) -> Self {
+        let Self { bounds, bits } = self.trimmed();
+        match bits {
+            Some(bits) => DocSetBuilder { words: bits.covering(&bounds).to_vec(), range: bounds }.into_set(),
+            None => Self::range(bounds),
+        }
+    }
+
     /// The memory of the set's bits, unless another set shares them.
     pub fn own_bytes(&self) -> usize {
         let own = self.bits.as_ref().filter(|bits| Arc::strong_count(&bits.words) == 1);

@@ -12,13 +12,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tideline_kernels::Isa;
 use tideline_model::{Result, Sieve, Signature};
 
-use crate::list::BLOCK;
+use crate::doc_set::ones;
 use crate::packing::{put_varint, take_varint};
-use crate::pages::PageBuffer;
-use crate::{DocSet, DocSetBuilder, Pacer, Postings};
+use crate::{DocSet, DocSetBuilder, Pacer};
 
 /// With no more zones than this, the gap between two terms of a zone nearly always fits in two bytes.
 const MOST_ZONES: u32 = 2048;
@@ -27,23 +25,37 @@ const LEAST_ZONE_DOCUMENTS: u32 = 16;
 const MOST_ZONES_OF_A_TERM: usize = 4;
 /// What is reserved for each term while the zones' buffers grow.
 const BUILDING_BYTES_PER_TERM: usize = 8;
-/// The effort of placing one term, in the units of [`Pacer::spend`].
-const PLACING_EFFORT: usize = 60;
-/// So many listed or spread terms are read between two chances to pause.
+/// So many listed terms are read between two chances to pause.
 const TERMS_PER_STEP: usize = 4096;
+/// The words of one cache line.
+const LINE_WORDS: usize = 8;
+const BLOCK_TERMS: usize = LINE_WORDS * u64::BITS as usize;
+const REGIONS: u32 = u64::BITS;
+/// The effort of sifting one block of spread terms, in the units of [`Pacer::spend`].
+const BLOCK_EFFORT: usize = 300;
 
 pub struct Zones {
     shift: u32,
     /// For each zone, the gaps between the places of its rare terms, as varints.
     rare: Vec<Vec<u8>>,
+    /// The last place in each of those lists.
+    last_places: Vec<u32>,
     spread: Vec<Spread>,
 }
 
+/// Up to [`BLOCK_TERMS`] spread terms. They are stored by bit and not by term, so a pattern reads only the bits that it
+/// needs, and tests 64 terms at a time.
 struct Spread {
-    place: u32,
-    signature: Signature,
-    /// The [regions](Zones::regions) that may hold it. A list of several blocks is not read, and has all.
-    regions: u64,
+    places: Vec<u32>,
+    bits: Box<SpreadBits>,
+}
+
+#[repr(align(64))]
+struct SpreadBits {
+    /// For each bit of a signature, the terms that have it.
+    signatures: [[u64; LINE_WORDS]; Signature::BITS],
+    /// For each [region](Zones::regions), the terms that it may hold.
+    regions: [[u64; LINE_WORDS]; REGIONS as usize],
 }
 
 /// A segment's [`Zones`], once they have been made.
@@ -68,12 +80,17 @@ impl LazyZones {
     }
 
     /// It is `None` while another search makes them, and if there is no memory for them.
-    pub async fn get_or_make(&self, postings: &Postings, pace: &mut Pacer) -> Result<Option<&Zones>> {
+    pub async fn get_or_make(
+        &self,
+        terms: usize,
+        pace: &mut Pacer,
+        make: impl AsyncFnOnce(&mut Pacer) -> Result<Zones>,
+    ) -> Result<Option<&Zones>> {
         if self.get().is_none() && !self.is_being_made.swap(true, Relaxed) {
             let _making = Making(&self.is_being_made);
-            let bytes = BUILDING_BYTES_PER_TERM * postings.dictionary.places().len();
-            if let Ok(_reserved) = pace.room.hold_for_cache(bytes) {
-                let zones = Zones::of(postings, pace).await?;
+            if let Ok(_reserved) = pace.room.hold_for_cache(BUILDING_BYTES_PER_TERM * terms) {
+                let mut zones = make(pace).await?;
+                zones.rare.iter_mut().for_each(Vec::shrink_to_fit);
                 self.made.get_or_init(|| zones);
             }
         }
@@ -83,47 +100,47 @@ impl LazyZones {
     pub fn heap_bytes(&self) -> usize {
         self.get().map_or(0, |Zones { rare, spread, .. }| {
             let listed: usize = rare.iter().map(Vec::len).sum();
-            listed + size_of_val(&rare[..]) + size_of_val(&spread[..])
+            let block = size_of::<Spread>() + size_of::<SpreadBits>() + size_of::<[u32; BLOCK_TERMS]>();
+            listed + size_of_val(&rare[..]) + block * spread.len()
         })
     }
 }
 
 impl Zones {
-    async fn of(postings: &Postings, pace: &mut Pacer) -> Result<Self> {
-        let shift = shift_for(postings.documents());
-        let count = postings.documents().div_ceil(1 << shift) as usize;
-        let mut zones = Self { shift, rare: vec![Vec::new(); count], spread: Vec::new() };
-        let mut last_places = vec![0; count];
-        let (mut buffer, mut holding) = (PageBuffer::default(), Vec::new());
-        for ((term, entry), place) in postings.dictionary.all().zip(0..) {
-            holding.clear();
-            if entry.postings <= BLOCK {
-                holding.resize(entry.postings, 0);
-                postings.list_in(&entry, &mut buffer)?.unpack_ordinals(0, &mut holding);
-                holding.iter_mut().for_each(|ordinal| *ordinal >>= shift);
-                holding.dedup();
+    /// For a segment of so many documents, still without terms.
+    pub fn new(documents: u32) -> Self {
+        let shift = shift_for(documents);
+        let count = documents.div_ceil(1 << shift) as usize;
+        Self { shift, rare: vec![Vec::new(); count], last_places: vec![0; count], spread: Vec::new() }
+    }
+
+    /// Adds the next term. `holders` is used up, and is empty for a term that may be anywhere.
+    pub fn add(&mut self, place: u32, term: &[u8], holders: &mut Vec<u32>) {
+        holders.iter_mut().for_each(|ordinal| *ordinal >>= self.shift);
+        holders.dedup();
+        if (1..=MOST_ZONES_OF_A_TERM).contains(&holders.len()) {
+            for zone in holders.drain(..) {
+                let last = std::mem::replace(&mut self.last_places[zone as usize], place);
+                put_varint(&mut self.rare[zone as usize], u64::from(place - last));
             }
-            if (1..=MOST_ZONES_OF_A_TERM).contains(&holding.len()) {
-                for &zone in &holding {
-                    let last = std::mem::replace(&mut last_places[zone as usize], place);
-                    put_varint(&mut zones.rare[zone as usize], u64::from(place - last));
-                }
-            } else {
-                let signature = str::from_utf8(term).map(Signature::of).unwrap_or_default();
-                let regions =
-                    if holding.is_empty() { u64::MAX } else { zones.regions(holding.iter().copied()) };
-                zones.spread.push(Spread { place, signature, regions });
-            }
-            pace.spend(PLACING_EFFORT + term.len() + 4 * holding.len()).await;
+            return;
         }
-        zones.rare.iter_mut().for_each(Vec::shrink_to_fit);
-        zones.spread.shrink_to_fit();
-        Ok(zones)
+        let regions = if holders.is_empty() { u64::MAX } else { self.regions(holders.drain(..)) };
+        if self.spread.last().is_none_or(|block| block.places.len() == BLOCK_TERMS) {
+            let bits = Box::new(SpreadBits { signatures: [[0; _]; _], regions: [[0; _]; _] });
+            self.spread.push(Spread { places: Vec::with_capacity(BLOCK_TERMS), bits });
+        }
+        let Spread { places, bits } = self.spread.last_mut().expect("one has room");
+        let (word, bit) = (places.len() / 64, 1 << (places.len() % 64));
+        let signature = str::from_utf8(term).map(Signature::of).unwrap_or_default();
+        ones(signature.bits().into(), 0).for_each(|it| bits.signatures[it as usize][word] |= bit);
+        ones(regions, 0).for_each(|it| bits.regions[it as usize][word] |= bit);
+        places.push(place);
     }
 
     /// One bit for each 64th of the segment in which one of the zones lies.
     fn regions(&self, zones: impl Iterator<Item = u32>) -> u64 {
-        zones.fold(0, |regions, zone| regions | 1 << (zone * u64::BITS / self.rare.len() as u32))
+        zones.fold(0, |regions, zone| regions | 1 << (zone * REGIONS / self.rare.len() as u32))
     }
 
     /// Some of `places`, among which is every term that a member of `within` holds and that passes the sieve.
@@ -144,21 +161,15 @@ impl Zones {
             }
         }
         let regions = self.regions(zones.into_iter());
-        let [start, end] =
-            [places.start, places.end].map(|limit| self.spread.partition_point(|it| it.place < limit));
-        for spread in self.spread[start..end].chunks(TERMS_PER_STEP) {
-            Isa::best().vectorize(
-                #[inline(always)]
-                || {
-                    for term in spread {
-                        // One branch, since each test alone is hard to predict.
-                        if sieve.lets_pass(term.signature) & (term.regions & regions != 0) {
-                            found.set_all(&[term.place]);
-                        }
-                    }
-                },
-            );
-            pace.spend(spread.len()).await;
+        let first = self.spread.partition_point(|it| it.places[0] <= places.start).saturating_sub(1);
+        for Spread { places, bits } in self.spread[first..].iter().take_while(|it| it.places[0] < places.end)
+        {
+            for word in 0..places.len().div_ceil(64) {
+                let near = ones(regions, 0).fold(0, |near, it| near | bits.regions[it as usize][word]);
+                let passing = near & sieve.lets_pass_each(|bit| bits.signatures[bit][word]);
+                ones(passing, 64 * word as u32).for_each(|it| found.set_all(&[places[it as usize]]));
+            }
+            pace.spend(BLOCK_EFFORT).await;
         }
         found.into_set()
     }

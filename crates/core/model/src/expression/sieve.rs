@@ -6,6 +6,8 @@ use crate::analyzer;
 
 /// Stands before a token's first character and after its last.
 const EDGE: u32 = 0;
+/// A fuzzy word has at most two edits, each of which breaks two pairs.
+const MOST_LACKING: usize = 4;
 
 /// One bit, chosen by a hash, for each pair of neighbouring characters in a token.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,6 +21,12 @@ pub struct Sieve {
 }
 
 impl Signature {
+    pub const BITS: usize = u32::BITS as usize;
+
+    pub fn bits(self) -> u32 {
+        self.0
+    }
+
     #[inline]
     pub fn of(token: &str) -> Self {
         let (mut bits, mut last) = (0, EDGE);
@@ -50,6 +58,22 @@ impl Sieve {
     #[inline(always)]
     pub fn lets_pass(self, signature: Signature) -> bool {
         (self.needed & !signature.0).count_ones() <= self.may_lack
+    }
+
+    /// Like [`Self::lets_pass`] for 64 signatures, each of which has one bit of every word. `having` gives the word
+    /// that says which of them have a bit. Some more may pass.
+    #[inline]
+    pub fn lets_pass_each(self, having: impl Fn(usize) -> u64) -> u64 {
+        // Those that lack more than none of the bits so far, more than one, and so on.
+        let mut lacking = [0; MOST_LACKING + 1];
+        let Some(lacking) = lacking.get_mut(..=self.may_lack as usize) else { return u64::MAX };
+        let mut needed = self.needed;
+        while needed != 0 {
+            let mut more = !having(needed.trailing_zeros() as usize);
+            lacking.iter_mut().for_each(|word| (*word, more) = (*word | more, *word & more));
+            needed &= needed - 1;
+        }
+        !lacking[self.may_lack as usize]
     }
 }
 
@@ -85,6 +109,10 @@ mod tests {
             tokens in prop::collection::vec("[abé1٣]{1,6}s?", 60),
         ) {
             let test = pattern.token_test();
+            let signatures = Vec::from_iter(tokens.iter().map(|token| Signature::of(token)));
+            let word = |bit: &dyn Fn(Signature) -> bool| signatures.iter().rfold(0, |word, &it| 2 * word + u64::from(bit(it)));
+            let passing = test.sieve().lets_pass_each(|bit| word(&|it| it.bits() >> bit & 1 == 1));
+            prop_assert_eq!(passing & word(&|_| true), word(&|it| test.sieve().lets_pass(it)));
             for token in tokens.iter().filter(|token| test.matches(token)) {
                 prop_assert!(test.sieve().lets_pass(Signature::of(token)), "{token}");
                 prop_assert!(token.contains(test.literal()), "{token}");

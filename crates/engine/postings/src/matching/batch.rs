@@ -7,8 +7,9 @@
 use tideline_kernels::Isa;
 use tideline_model::Result;
 
+use super::LIST_EFFORT;
 use super::places::{Places, WORD_BITS};
-use super::word::{LIST_EFFORT, Word};
+use super::word::Word;
 use crate::dictionary::TermEntry;
 use crate::doc_set::{DocSetBuilder, ones};
 use crate::list::{BLOCK, DecodedBlock, List};

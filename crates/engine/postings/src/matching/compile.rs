@@ -54,7 +54,7 @@ impl<'a> Compiler<'a> {
 
     async fn expression(&mut self, expression: &Match) -> Result<Node> {
         if let Some(patterns) = as_one_word(expression) {
-            return Ok(Node::Holds(self.field, self.word(patterns).await?));
+            return Ok(Node::Holds(self.field, self.word(patterns, false).await?));
         }
         match expression {
             Match::And(parts) => self.expressions(parts).await.map(all_of),
@@ -102,7 +102,7 @@ impl<'a> Compiler<'a> {
 
     async fn side(&mut self, side: &Match) -> Result<Side> {
         if let Some(patterns) = as_one_word(side) {
-            return Ok(Side::Phrase(Phrase { words: vec![(Some(self.word(patterns).await?), 0)] }));
+            return Ok(Side::Phrase(Phrase { words: vec![(Some(self.word(patterns, true).await?), 0)] }));
         }
         match side {
             Match::Phrase(patterns) if !patterns.is_empty() => Ok(Side::Phrase(self.phrase(patterns).await?)),
@@ -126,18 +126,20 @@ impl<'a> Compiler<'a> {
     async fn phrase(&mut self, patterns: &[Pattern]) -> Result<Phrase> {
         let mut words = Vec::with_capacity(patterns.len());
         for (following, pattern) in patterns.iter().rev().enumerate() {
-            let word = if *pattern == Pattern::Any { None } else { Some(self.word(vec![pattern]).await?) };
+            let word =
+                if *pattern == Pattern::Any { None } else { Some(self.word(vec![pattern], true).await?) };
             words.push((word, following));
         }
         words.sort_by_key(|(word, _)| word.as_ref().map_or(usize::MAX, |word| word.postings()));
         Ok(Phrase { words })
     }
 
-    async fn word(&mut self, patterns: Vec<&Pattern>) -> Result<Arc<Word>> {
+    async fn word(&mut self, patterns: Vec<&Pattern>, is_placed: bool) -> Result<Arc<Word>> {
         let mut word = Word::default();
         for pattern in patterns.into_iter().filter(|_| !self.is_field_empty) {
             let postings = self.postings.field(self.field);
-            word.add(postings, pattern, self.within, &mut self.room_for_terms, self.pace).await?;
+            word.add(postings, pattern, (self.within, is_placed), &mut self.room_for_terms, self.pace)
+                .await?;
         }
         Ok(Arc::new(word))
     }

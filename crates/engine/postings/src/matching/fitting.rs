@@ -8,13 +8,17 @@ use std::ops::Range;
 use memchr::memmem::Finder;
 use tideline_model::{Pattern, Result, Sieve, Signature, TokenTest};
 
-use super::word::LIST_EFFORT;
+use super::LIST_EFFORT;
 use crate::dictionary::{Dictionary, TermEntry};
-use crate::zones::share_of_zones;
+use crate::list::BLOCK;
+use crate::pages::PageBuffer;
+use crate::zones::{Zones, share_of_zones};
 use crate::{DocSet, DocSetBuilder, Pacer, Postings};
 
 /// The effort of reading a term and sifting it, in the units of [`Pacer::spend`].
 const TEST_EFFORT: usize = 60;
+/// The effort of adding a term to the zones.
+const PLACING_EFFORT: usize = 60;
 /// So few terms are simply read.
 const FEW_TERMS: usize = 512;
 /// Making zones takes about as long as testing every term, so a pattern starts that only if it would test one in so
@@ -98,7 +102,9 @@ async fn candidates(
     let are_zones_long = share * all_terms as f64 > (places.len() * LISTED_TERMS_PER_TESTED) as f64;
     let zones = match places.len() * TERMS_PER_TESTED_TO_MAKE_ZONES >= all_terms {
         _ if share > MOST_SHARE_FOR_ZONES || are_zones_long => None,
-        true => postings.zones.get_or_make(postings, pace).await?,
+        true => {
+            postings.zones.get_or_make(all_terms, pace, async |pace| zones_of(postings, pace).await).await?
+        }
         false => postings.zones.get(),
     };
     let mut candidates = None;
@@ -111,6 +117,22 @@ async fn candidates(
         candidates = Some(candidates.map_or(holding.clone(), |it| it.and(&holding)));
     }
     Ok(candidates)
+}
+
+/// A list of several blocks is not read.
+async fn zones_of(postings: &Postings, pace: &mut Pacer) -> Result<Zones> {
+    let (mut zones, mut buffer, mut holders) =
+        (Zones::new(postings.documents()), PageBuffer::default(), Vec::new());
+    for ((term, entry), place) in postings.dictionary.all().zip(0..) {
+        if entry.postings <= BLOCK {
+            holders.resize(entry.postings, 0);
+            postings.list_in(&entry, &mut buffer)?.unpack_ordinals(0, &mut holders);
+        }
+        let effort = PLACING_EFFORT + term.len() + 4 * holders.len();
+        zones.add(place, term, &mut holders);
+        pace.spend(effort).await;
+    }
+    Ok(zones)
 }
 
 /// Some of `places`, among which is every term that contains the literal.

@@ -25,6 +25,9 @@ use crate::{DocSet, Pacer, Postings, run_steps};
 use compile::Compiler;
 use word::Word;
 
+/// The effort of opening a term's list, in the units of [`Pacer::spend`].
+const LIST_EFFORT: usize = 150;
+
 /// A condition on documents, made of `match` expressions and of sets that were computed elsewhere.
 pub enum Condition<'a> {
     Match(&'a Match),

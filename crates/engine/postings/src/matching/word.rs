@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use tideline_model::{Held, Pattern, Result};
 
+use super::LIST_EFFORT;
 use super::fitting::for_each_fitting;
 use crate::dictionary::TermEntry;
 use crate::doc_set::DocSetBuilder;
 use crate::pages::PageBuffer;
 use crate::{DocSet, Pacer, Postings};
 
-/// The effort of opening a term's list, in the units of [`Pacer::spend`].
-pub const LIST_EFFORT: usize = 150;
+/// Documents are few if they lie within one in this many of their segment's.
+const DOCUMENTS_PER_FEW: u32 = 32;
 /// What a counted token takes in a map, beside its bytes.
 const COUNTED_TOKEN_BYTES: usize = 80;
 
@@ -27,12 +28,13 @@ pub struct Word {
 
 impl Word {
     /// Adds the terms that fit the pattern, or at least those that a member of `within` holds. If there are at most
-    /// `room` of them they are remembered, and `room` is reduced accordingly.
+    /// `room` of them they are remembered, and `room` is reduced accordingly. A word that `is_placed` has its lists opened
+    /// again and again, for their positions. So it first drops those that a few documents don't need.
     pub async fn add(
         &mut self,
         postings: &Postings,
         pattern: &Pattern,
-        within: &DocSet,
+        (within, is_placed): (&DocSet, bool),
         room: &mut usize,
         pace: &mut Pacer,
     ) -> Result<()> {
@@ -46,12 +48,19 @@ impl Word {
         }
         let listed_before = self.listed.len();
         let terms_before = self.terms;
+        let is_sifted =
+            is_placed && within.bounds().len() <= (postings.documents() / DOCUMENTS_PER_FEW) as usize;
+        let mut buffer = PageBuffer::default();
         let mut add = |_: &str, entry: TermEntry| {
+            let effort = if is_sifted { LIST_EFFORT + entry.postings.min(within.bounds().len()) } else { 0 };
+            if is_sifted && postings.count_holders(&entry, within, &mut buffer)? == 0 {
+                return Ok(effort);
+            }
             self.count(&entry);
             if self.listed.len() - listed_before < *room {
                 self.listed.push(entry);
             }
-            Ok(0)
+            Ok(effort)
         };
         for_each_fitting(postings, pattern, within, pace, &mut add).await?;
         match room.checked_sub(self.terms - terms_before) {

@@ -80,6 +80,12 @@ proptest! {
             let (found, _) = matching(&corpus.postings, &pattern, &within, &Room::default());
             assert_eq!(found, holders(&corpus, &pattern, &within), "{pattern:?}");
 
+            let pair = [pattern.clone(), Pattern::Wildcard(["?*", "*a", "=*"].choose(rng).unwrap().to_string())];
+            let has_pair = |run: &[String]| pair.iter().zip(run).all(|(pattern, token)| pattern.matches(token));
+            let expected = within.iter().filter(|&it| corpus.tokens[it as usize].windows(2).any(has_pair));
+            let found = corpus.postings.matching(&Match::Phrase(pair.to_vec()), &within, &|| false).unwrap();
+            assert!(found.iter().eq(expected), "{pair:?}");
+
             let (mut counts, mut expected) = (BTreeMap::new(), BTreeMap::new());
             let (held, pace) = (&mut Default::default(), &mut Pacer::default());
             run_steps(corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, held, pace), &|| false).unwrap();
