@@ -30,7 +30,7 @@ fn main() {
             key: key(rank),
             document: None,
             highlights: Vec::new(),
-            anchor: None,
+            excerpt: None,
             passage: None,
         })
         .collect();

@@ -21,7 +21,7 @@ fn main() {
             key: key_of(rank),
             document: None,
             highlights: Vec::new(),
-            anchor: None,
+            excerpt: None,
             passage: None,
         });
         let answer = Answer { hits: hits.collect(), ..Answer::default() };

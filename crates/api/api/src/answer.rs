@@ -1,13 +1,12 @@
 //! The JSON of a search's answer, and a fast path for encoding many hits.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    Answer, Details, DocId, Document, Hit, HitForm, Include, Profile, RankKey, Snapshot, Value, excerpt,
+    Answer, Details, DocId, Document, Hit, HitForm, Include, Profile, RankKey, Snapshot, Value,
 };
 use utoipa::ToSchema;
 
@@ -96,13 +95,9 @@ pub struct Excerpt {
     pub parts: Vec<String>,
 }
 
-impl Excerpt {
-    fn new(text: &str, highlights: &[Range<usize>], anchor: Option<usize>) -> Self {
-        let Range { start, end } = excerpt(text, highlights, anchor);
-        let shown = highlights.iter().filter(|it| start < it.end && it.start < end);
-        let cuts = shown.flat_map(|it| [it.start.max(start), it.end.min(end)]).chain([end]);
-        let parts = cuts.scan(start, |from, to| Some(text[std::mem::replace(from, to)..to].to_owned()));
-        Self { start, end, parts: parts.collect() }
+impl From<tideline_model::Excerpt> for Excerpt {
+    fn from(excerpt: tideline_model::Excerpt) -> Self {
+        Self { start: excerpt.start, end: excerpt.start + excerpt.bytes(), parts: excerpt.parts }
     }
 }
 
@@ -132,7 +127,10 @@ impl SearchResponse {
         let facets = converted_buckets(facets);
         let profile = profile.then_some(answer.profile);
         // A buffer that has to grow is in memory twice.
-        let content_bytes = |hit: &Hit| hit.document.as_deref().map_or(0, |it| content_bytes(it, include));
+        let content_bytes = |hit: &Hit| {
+            hit.document.as_deref().map_or(0, |it| content_bytes(it, include))
+                + hit.excerpt.as_ref().map_or(0, |it| 2 * BARE_HIT_BYTES + it.bytes())
+        };
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
@@ -307,7 +305,6 @@ impl HitBody {
     pub fn new(hit: Hit, include: Include, form: &HitForm) -> Self {
         let Document { text, vector, passages, attributes, .. } =
             hit.document.map(|it| *it).unwrap_or_default();
-        let excerpt = form.excerpt.then(|| Excerpt::new(&text, &hit.highlights, hit.anchor));
         let encoded = if form.packs_vectors { Vector::Packed } else { Vector::Numbers };
         let highlights = (hit.highlights.into_iter()).map(|span| Highlight {
             start: span.start,
@@ -320,7 +317,7 @@ impl HitBody {
             score_bits: ScoreBits(hit.key.score),
             sort: None,
             highlights: include.highlights.then(|| highlights.collect()),
-            excerpt,
+            excerpt: hit.excerpt.map(|excerpt| (*excerpt).into()),
             text: include.text.then_some(text),
             attributes: include.attributes.then(|| chosen(attributes, form).collect()),
             vector: vector.filter(|_| include.vector).map(encoded),
@@ -346,7 +343,7 @@ impl From<HitBody> for Hit {
             key: RankKey { score: score_bits.0, id },
             document: document.map(Box::new),
             highlights,
-            anchor: None,
+            excerpt: None,
             passage: passage.map(|best| Box::new(best.into())),
         }
     }
@@ -364,7 +361,7 @@ mod tests {
             key: RankKey { score: Score::new(score), id: id.into() },
             document: None,
             highlights: Vec::new(),
-            anchor: None,
+            excerpt: None,
             passage: None,
         });
         for include in [Include::default(), Include { text: true, attributes: true, ..Include::default() }] {

@@ -152,7 +152,8 @@ fn spent() -> Error {
 pub fn answer_bytes(answer: &Answer, request_bytes: usize) -> usize {
     let hits = answer.hits.iter().map(|hit| {
         let content = hit.document.as_deref().map_or(0, document_bytes)
-            + hit.passage.as_ref().map_or(0, |best| HIGHLIGHT_BYTES + best.text.len());
+            + hit.passage.as_ref().map_or(0, |best| HIGHLIGHT_BYTES + best.text.len())
+            + hit.excerpt.as_ref().map_or(0, |excerpt| HIGHLIGHT_BYTES + excerpt.bytes());
         HIT_BYTES + hit.key.id.as_str().len() + content + HIGHLIGHT_BYTES * hit.highlights.len()
     });
     let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);

@@ -5,7 +5,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Number, Value};
 use tideline_api::{HitBody, Receipt, RerunResponse, SearchResponse, UniqueMap, Vector};
-use tideline_model::{Document, Highlighter, Hit, HitForm, Include, Marks, RankKey, Search, TokenRule};
+use tideline_model::{
+    Document, Excerpt, Highlighter, Hit, HitForm, Include, Marks, RankKey, Search, TokenRule,
+};
 
 /// A receipt, and the hits that were saved with it.
 pub struct SavedAnswer {
@@ -131,14 +133,14 @@ pub(crate) fn check_content(
 
 fn check_marked_content(saved: &HitBody, document: &Document, search: &Search, marks: Marks) -> Result<()> {
     let include = Include { text: true, attributes: true, vector: true, highlights: true, passage: true };
-    let Marks { highlights, anchor } = marks;
+    let excerpt = saved.excerpt.as_ref().map(|_| Excerpt::new(&document.text, &marks).into());
     let passage = search.query.vector().and_then(|query| document.best_passage(query)).map(Box::new);
     let key = RankKey { score: saved.score_bits.0, id: saved.id.clone() };
     let mut vectors = saved.vector.iter().chain(saved.passages.iter().flatten().map(|it| &it.vector));
     let packs_vectors = vectors.any(|it| matches!(it, Vector::Packed(_)));
-    let form = HitForm { excerpt: saved.excerpt.is_some(), packs_vectors, ..search.form.clone() };
+    let form = HitForm { packs_vectors, ..search.form.clone() };
     let truth = HitBody::new(
-        Hit { key, document: Some(document.clone().into()), highlights, anchor, passage },
+        Hit { key, document: Some(document.clone().into()), highlights: marks.highlights, excerpt, passage },
         include,
         &form,
     );

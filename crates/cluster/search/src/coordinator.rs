@@ -186,6 +186,9 @@ impl<'a> Coordinator<'a> {
     pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
         self.scope.clone_from(&search.scope);
         self.left_out.narrow_search(&mut search);
+        if let Some(outcome) = self.answer_by_naming(&search).await {
+            return outcome;
+        }
         let mut _related = None;
         while _related.is_none()
             && let Some(mut filter) =
@@ -196,6 +199,11 @@ impl<'a> Coordinator<'a> {
                 Err(failure) => self.follow_split(failure).await?,
             }
         }
+        self.answer_with_values(search).await
+    }
+
+    /// For a search in which each `related` has its values, or names them.
+    pub async fn answer_with_values(&mut self, mut search: Search) -> Result<Answer> {
         let takes_fingerprint = self.is_confined && search.needs_fingerprint();
         let wants_count = search.count;
         search.count |= takes_fingerprint && search.collapse.is_some();
@@ -210,6 +218,7 @@ impl<'a> Coordinator<'a> {
                     if must_fit && fingerprint != search.fingerprint {
                         return Err(self.hidden_since());
                     }
+                    self.keep_summaries(&search);
                     let count = answer.count.filter(|_| wants_count);
                     return Ok(Answer { fingerprint, count, ..answer });
                 }
@@ -444,7 +453,7 @@ impl<'a> Coordinator<'a> {
         let plan = self.plan(task, self.targets(shards, work));
         let phase = match task {
             Task::Statistics(_) => Phase::Statistics,
-            Task::Fetch(_) => Phase::Fetch,
+            Task::Fetch(_) | Task::Excerpts(..) => Phase::Fetch,
             _ => Phase::OtherRounds,
         };
         let (answers, held) =

@@ -278,7 +278,8 @@ fn answer_bytes(answer: &Answer) -> usize {
     let hits = answer.hits.iter().map(|hit| {
         let document = hit.document.as_ref().map_or(0, |document| document.total_bytes());
         let passage = hit.passage.as_ref().map_or(0, |passage| passage.text.len());
-        hit.key.id.as_str().len() + document + passage + ITEM_BYTES * hit.highlights.len()
+        let excerpt = hit.excerpt.as_ref().map_or(0, |excerpt| ITEM_BYTES + excerpt.bytes());
+        hit.key.id.as_str().len() + document + passage + excerpt + ITEM_BYTES * hit.highlights.len()
     });
     let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);
     let values = answer.details.sorts.iter().flatten().chain(buckets).map(Value::bytes);

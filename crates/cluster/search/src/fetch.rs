@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tideline_index::View;
 use tideline_model::{
-    DocId, Document, Error, ErrorCode, Highlighter, Hit, Include, Marks, Pacer, RankKey, Result, Search,
+    DocId, Document, Error, ErrorCode, Excerpt, Highlighter, Hit, Include, Pacer, RankKey, Result, Search,
     ShardId, Snapshot, TokenRule,
 };
 use tideline_protocol::Task;
@@ -78,18 +79,38 @@ impl Reservation {
     }
 }
 
+/// What a shard sends of one document.
+pub(crate) trait Fetched: DeserializeOwned + Send + 'static {
+    fn id(&self) -> &DocId;
+    fn bytes(&self) -> usize;
+}
+
+impl Fetched for Box<Document> {
+    fn id(&self) -> &DocId {
+        &self.id
+    }
+
+    fn bytes(&self) -> usize {
+        self.total_bytes()
+    }
+}
+
 /// A shard's answer to a fetch. Its size is summed as it is decoded, while it is in that thread's cache.
 #[derive(Deserialize)]
-#[serde(from = "Vec<Option<Box<Document>>>")]
-struct Page {
-    documents: Vec<Option<Box<Document>>>,
+#[serde(from = "Vec<Option<T>>", bound = "T: Fetched")]
+struct Page<T> {
+    documents: Vec<Option<T>>,
     bytes: usize,
 }
 
-impl From<Vec<Option<Box<Document>>>> for Page {
-    fn from(documents: Vec<Option<Box<Document>>>) -> Self {
-        Self { bytes: documents.iter().flatten().map(|document| document.total_bytes()).sum(), documents }
+impl<T: Fetched> From<Vec<Option<T>>> for Page<T> {
+    fn from(documents: Vec<Option<T>>) -> Self {
+        Self { bytes: documents.iter().flatten().map(T::bytes).sum(), documents }
     }
+}
+
+pub(crate) fn hit(key: RankKey, document: Option<Box<Document>>) -> Hit {
+    Hit { key, document, highlights: Vec::new(), excerpt: None, passage: None }
 }
 
 /// One text can take minutes to highlight, so this is done in short turns like any other long work.
@@ -103,9 +124,10 @@ async fn highlighted(
     let highlighter = Highlighter::new(&search, rule, search.form.excerpt);
     pace.spend(highlighter.effort()).await;
     for hit in &mut hits {
-        let Marks { highlights, anchor } = highlighter.marks_in_steps(text_of(hit), &mut pace).await?;
-        reservation.grow(HIGHLIGHT_BYTES * highlights.len())?;
-        (hit.highlights, hit.anchor) = (highlights, anchor);
+        let marks = highlighter.marks_in_steps(text_of(hit), &mut pace).await?;
+        reservation.grow(HIGHLIGHT_BYTES * marks.highlights.len())?;
+        hit.excerpt = search.form.excerpt.then(|| Excerpt::new(text_of(hit), &marks).into());
+        hit.highlights = marks.highlights;
     }
     Ok(hits)
 }
@@ -117,18 +139,16 @@ fn text_of(hit: &Hit) -> &str {
 impl Coordinator<'_> {
     pub async fn document(&self, id: DocId) -> Result<(Snapshot, Option<Document>)> {
         let whole = Include { text: true, attributes: true, vector: true, highlights: false, passage: false };
-        let mut documents =
-            self.fetch([&id].into_iter(), whole, &mut self.searcher.content_memory.reserve()).await?;
+        let mut documents: Vec<Option<Box<Document>>> = self
+            .fetch([&id].into_iter(), &Task::Fetch(whole), &mut self.searcher.content_memory.reserve())
+            .await?;
         Ok((self.snapshot, documents.pop().flatten().map(|document| *document)))
     }
 
     pub async fn attributes(&self, ids: &[DocId]) -> Result<(Snapshot, Vec<Document>)> {
+        let task = Task::Fetch(Include { attributes: true, ..Include::default() });
         let documents = self
-            .fetch(
-                ids.iter(),
-                Include { attributes: true, ..Include::default() },
-                &mut self.searcher.content_memory.reserve(),
-            )
+            .fetch::<Box<Document>>(ids.iter(), &task, &mut self.searcher.content_memory.reserve())
             .await?;
         let by_id = BTreeMap::from_iter(documents.into_iter().flatten().map(|it| (it.id.clone(), *it)));
         Ok((self.snapshot, by_id.into_values().collect()))
@@ -136,15 +156,17 @@ impl Coordinator<'_> {
 
     /// The winners, with what the search includes, apart from passages.
     pub async fn hits(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {
-        let hit = |key, document| Hit { key, document, highlights: Vec::new(), anchor: None, passage: None };
+        if self.leaves_excerpts_to_shards(search) {
+            return Box::pin(self.hits_with_excerpts(keys, search)).await;
+        }
         let highlights = search.include.highlights || search.form.excerpt;
         let include = Include { highlights, passage: false, ..search.include };
         if include == Include::default() {
             return Ok(keys.into_iter().map(|key| hit(key, None)).collect());
         }
         let mut reservation = self.searcher.content_memory.reserve();
-        let documents =
-            Box::pin(self.fetch(keys.iter().map(|key| &key.id), include, &mut reservation)).await?;
+        let task = Task::Fetch(include);
+        let documents = Box::pin(self.fetch(keys.iter().map(|key| &key.id), &task, &mut reservation)).await?;
         let mut hits = Vec::with_capacity(keys.len());
         for (key, document) in keys.into_iter().zip(documents) {
             let document = document.ok_or_else(|| self.vanished(&key.id))?;
@@ -158,31 +180,31 @@ impl Coordinator<'_> {
         timed(Phase::Highlight, in_turns(&self.searcher.env, work)).await
     }
 
-    /// The document of each id, if it exists at the snapshot.
-    async fn fetch(
+    /// What the task fetches of each id's document, if that exists at the snapshot.
+    pub async fn fetch<T: Fetched>(
         &self,
         ids: impl Iterator<Item = &DocId>,
-        include: Include,
+        task: &Task,
         reservation: &mut Reservation,
-    ) -> Result<Vec<Option<Box<Document>>>> {
+    ) -> Result<Vec<Option<T>>> {
         let ids = Vec::from_iter(ids);
         let mut wanted = BTreeMap::<ShardId, Vec<usize>>::new();
         for (place, id) in ids.iter().enumerate() {
             wanted.entry(self.collection.shard_of(id)).or_default().push(place);
         }
-        let mut documents = vec![None; ids.len()];
+        let mut documents = Vec::from_iter(ids.iter().map(|_| None));
         while !wanted.is_empty() {
             let next = |places: &Vec<usize>| {
                 places.iter().rev().take(IDS_A_SHARD_AND_ROUND).map(|&place| ids[place].clone()).collect()
             };
             let parts: Vec<_> = wanted.iter().map(|(&shard, places)| (shard, next(places))).collect();
-            for (shard, page) in self.gather::<Page>(&Task::Fetch(include), parts.into_iter()).await? {
+            for (shard, page) in self.gather::<Page<T>>(task, parts.into_iter()).await? {
                 reservation.grow(page.bytes)?;
                 // The memory for content is more than a full node has left.
                 self.searcher.env.memory.check_room_for_search(0, reservation.bytes_in_crowd())?;
                 let places = wanted.entry(shard).or_default();
                 for (document, place) in page.documents.into_iter().zip(std::iter::from_fn(|| places.pop())) {
-                    if document.as_ref().is_some_and(|document| document.id != *ids[place]) {
+                    if document.as_ref().is_some_and(|document| document.id() != ids[place]) {
                         return Err(self.vanished(ids[place]));
                     }
                     documents[place] = document;
@@ -194,7 +216,7 @@ impl Coordinator<'_> {
     }
 
     /// Replicas at one snapshot hold the same documents, so only a bug or damage can cause this.
-    fn vanished(&self, id: &DocId) -> Error {
+    pub fn vanished(&self, id: &DocId) -> Error {
         let shard = self.collection.shard_of(id);
         Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
     }
@@ -209,17 +231,35 @@ pub(crate) async fn page(
 ) -> Result<Vec<Option<Document>>> {
     let (mut page, mut size) = (Vec::new(), 0);
     while page.len() < ids.len() && (page.is_empty() || size < bytes) {
-        for document in view.documents(&ids[page.len()..], include.vector, bytes - size).await? {
-            let document = document.map(|document| Document {
-                id: document.id,
-                text: if include.text || include.highlights { document.text } else { String::new() },
-                vector: document.vector,
-                attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
-                passages: if include.vector { document.passages } else { Vec::new() },
-            });
+        for document in read(&view, &ids[page.len()..], include, bytes - size).await? {
+            let document = document.map(|document| included(document, include));
             size += document.as_ref().map_or(1, Document::total_bytes);
             page.push(document);
         }
     }
     Ok(page)
+}
+
+/// Like [`View::documents`]. Each has its text, and at least the other fields that are included.
+pub(crate) async fn read(
+    view: &View,
+    ids: &[DocId],
+    include: Include,
+    bytes: usize,
+) -> Result<Vec<Option<Document>>> {
+    match include.attributes || include.vector {
+        true => view.documents(ids, include.vector, bytes).await,
+        false => view.texts(ids, bytes).await,
+    }
+}
+
+/// The document without the fields that are not included.
+pub(crate) fn included(document: Document, include: Include) -> Document {
+    Document {
+        id: document.id,
+        text: if include.text || include.highlights { document.text } else { String::new() },
+        vector: document.vector,
+        attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
+        passages: if include.vector { document.passages } else { Vec::new() },
+    }
 }

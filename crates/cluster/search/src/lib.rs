@@ -12,6 +12,7 @@ mod coordinator;
 mod coordinators;
 mod counters;
 mod delegation;
+mod excerpts;
 mod fetch;
 mod from_version_6;
 mod guessing;
@@ -20,6 +21,7 @@ mod hidden;
 mod hit_details;
 mod large_frames;
 mod last_versions;
+mod later_pages;
 mod left_out;
 mod lookups;
 mod one_round;
@@ -217,6 +219,7 @@ pub struct Searcher {
     /// The admission queue. The writes and backups that this node coordinates also pass through it.
     pub admission: Arc<Admission>,
     content_memory: fetch::ContentMemory,
+    related_summaries: later_pages::RelatedSummaries,
     rounds: Arc<Rounds>,
     replies: Arc<Replies>,
     worker: Arc<Worker>,
@@ -241,6 +244,7 @@ impl Searcher {
             let replies = Replies::new(network.clone(), own.clone());
             Self {
                 content_memory: fetch::ContentMemory::new(settings.content_bytes),
+                related_summaries: Default::default(),
                 requests: Requests::new(settings.max_searches),
                 admission: Admission::new(settings.latency_goal),
                 rounds: Arc::new(Rounds::new(

@@ -1,13 +1,16 @@
 //! A compact, sorted table of how many documents hold each value of an attribute. Facets and
 //! `related` filters are both built on it.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::OnceLock;
 
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::Digest;
 use crate::rank::sorting;
 
 /// [`Counts::finder`] compares this many heads at a time, without a branch between them.
@@ -28,6 +31,21 @@ pub struct Counts {
     entries: Vec<(usize, u64)>,
     #[serde(skip)]
     heads: OnceLock<Heads>,
+    /// The keys' places, by their hashes.
+    #[serde(skip)]
+    table: OnceLock<Box<(RandomState, HashTable<usize>)>>,
+    #[serde(skip)]
+    summary: OnceLock<Box<CountsSummary>>,
+}
+
+/// What tells one [`Counts`] from any other, and shows none of its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountsSummary {
+    /// Of the keys alone.
+    pub digest: Digest,
+    /// See [`Counts::fingerprint`].
+    pub fingerprint: u64,
+    pub values: usize,
 }
 
 /// A short form of each key that is quick to compare. A key's head is the eight bytes after the
@@ -71,10 +89,22 @@ impl Counts {
         self.iter().map(Self::fingerprint_of).fold(0, u64::wrapping_add)
     }
 
+    /// Only the first call reads the keys.
+    pub fn summary(&self) -> CountsSummary {
+        **self.summary.get_or_init(|| {
+            let ends =
+                Digest::of_each(self.entries.iter(), |entry, bytes| bytes.extend(entry.0.to_le_bytes()));
+            let digest = Digest::of([ends.0, Digest::of(&self.keys).0].as_flattened());
+            Box::new(CountsSummary { digest, fingerprint: self.fingerprint(), values: self.len() })
+        })
+    }
+
     /// Appends an entry. `key` must be greater than every key that is already here.
     #[inline]
     pub fn push(&mut self, key: &[u8], count: u64) {
         self.heads.take();
+        self.table.take();
+        self.summary.take();
         self.keys.extend_from_slice(key);
         self.entries.push((self.keys.len(), count));
     }
@@ -138,6 +168,17 @@ impl Counts {
                 next < self.len() && self.key(next) == key
             }
         }
+    }
+
+    /// Like [`Self::finder`], for keys in any order. The first call hashes all keys.
+    pub fn unordered_finder(&self) -> impl Fn(&[u8]) -> bool {
+        let (hasher, table) = &**self.table.get_or_init(|| {
+            let (hasher, mut table) = (RandomState::default(), HashTable::with_capacity(self.len()));
+            let hash = |&place: &usize| hasher.hash_one(self.key(place));
+            (0..self.len()).for_each(|place| _ = table.insert_unique(hash(&place), place, hash));
+            Box::new((hasher, table))
+        });
+        move |key| table.find(hasher.hash_one(key), |&place| self.key(place) == key).is_some()
     }
 
     fn heads(&self) -> Heads {
@@ -252,6 +293,7 @@ mod tests {
             let each_alone = keys.iter().rev().map(|key| [(key.as_bytes(), 1)].into_iter());
             assert!(Counts::sum(each_alone).map(|entry| entry.0).eq(keys.iter().map(String::as_bytes)));
             let counts: Counts = keys.iter().step_by(2).zip(1..).collect();
+            assert!(keys.iter().all(|key| counts.unordered_finder()(key.as_bytes()) == counts.contains(key.as_bytes())));
             for step in [1, 3, 23] {
                 let mut finds = counts.finder();
                 let asked = keys.iter().map(String::as_bytes).filter(|&key| Some(key) <= counts.last_key());
@@ -273,8 +315,7 @@ mod tests {
 
     #[test]
     fn counts_differ_by_a_key_or_by_a_count() {
-        use std::hash::{BuildHasher, RandomState};
-        let hasher = RandomState::new();
+        let hasher = std::hash::RandomState::new();
         let [one, other_key, other_count] = [("a", 1), ("b", 1), ("a", 2)].map(|it| Counts::from_iter([it]));
         for other in [other_key, other_count] {
             assert_ne!(one, other);

@@ -3,7 +3,10 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::gist::body_start;
+use crate::{Marks, Match, Search, TextQuery, TokenRule};
 
 pub(crate) const EXCERPT_BYTES: usize = 300;
 /// How much is shown before the first highlight.
@@ -14,9 +17,51 @@ pub(crate) const ALWAYS_SHOWN_BYTES: usize = EXCERPT_BYTES - 2 * LEAD_BYTES - 2 
 /// a long text then needn't be analyzed.
 pub(crate) const REACH_BYTES: usize = 16 << 10;
 
-/// The part of the text to show, from just before the `anchor` of its [`Marks`](crate::Marks), or else from the best of
+/// The few lines that stand for a text.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The byte of the text at which it starts.
+    pub start: usize,
+    /// They are alternately plain and highlighted. The first and the last are plain, and may be empty.
+    pub parts: Vec<String>,
+}
+
+impl Excerpt {
+    pub fn new(text: &str, Marks { highlights, anchor }: &Marks) -> Self {
+        let Range { start, end } = excerpt(text, highlights, *anchor);
+        let shown = highlights.iter().filter(|it| start < it.end && it.start < end);
+        let cuts = shown.flat_map(|it| [it.start.max(start), it.end.min(end)]).chain([end]);
+        let parts = cuts.scan(start, |from, to| Some(text[std::mem::replace(from, to)..to].to_owned()));
+        Self { start, parts: parts.collect() }
+    }
+
+    /// The length of its text.
+    pub fn bytes(&self) -> usize {
+        self.parts.iter().map(String::len).sum()
+    }
+}
+
+/// What a shard must know of a search to cut the excerpts of its hits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExcerptQuery {
+    pub(crate) text: Option<TextQuery>,
+    /// See [`Filter::matches`](crate::Filter::matches).
+    pub(crate) matches: Vec<(Match, bool)>,
+    pub(crate) rule: TokenRule,
+}
+
+impl ExcerptQuery {
+    /// The search must have been validated for a collection with this `rule`.
+    pub fn new(search: &Search, rule: TokenRule) -> Self {
+        let matches = search.filter.iter().flat_map(|filter| filter.matches());
+        let matches = matches.map(|(expression, is_wanted)| (expression.clone(), is_wanted)).collect();
+        Self { text: search.query.text().cloned(), matches, rule }
+    }
+}
+
+/// The part of the text to show, from just before the `anchor` of its [`Marks`], or else from the best of
 /// its highlights. A message's headers are passed over, since a list has columns for them.
-pub fn excerpt(text: &str, highlights: &[Range<usize>], anchor: Option<usize>) -> Range<usize> {
+pub(crate) fn excerpt(text: &str, highlights: &[Range<usize>], anchor: Option<usize>) -> Range<usize> {
     let body = body_start(text);
     let in_body = &highlights[highlights.partition_point(|it| it.start < body)..];
     let anchor = anchor.or_else(|| best_anchor(text, in_body)).unwrap_or(body);
@@ -55,7 +100,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Ranking, Search, TextQuery, TokenRule, highlights};
+    use crate::{Ranking, highlights};
 
     fn shown<'a>(text: &'a str, words: &str, stops_early: bool) -> &'a str {
         let mut search = Search::top(1, Ranking::Text(TextQuery::new(words)));

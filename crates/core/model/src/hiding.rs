@@ -112,7 +112,7 @@ impl Search {
     /// end for the matches. So it is enough to count them.
     pub fn fingerprint_of(&self, count: Option<u64>, fused: Option<Digest>) -> Digest {
         let related = self.filter.iter().flat_map(Filter::all_related);
-        let values = Vec::from_iter(related.map(|it| it.values.as_ref().map(|values| values.len())));
+        let values = Vec::from_iter(related.map(|it| it.summary().map(|summary| summary.values)));
         let matches = count.filter(|_| self.collapse.is_some());
         Digest::of(&postcard::to_stdvec(&(values, matches, fused)).expect("plain data"))
     }

@@ -34,6 +34,7 @@ mod place;
 mod protection;
 mod query;
 mod rank;
+mod recent;
 mod report;
 mod revisions;
 mod schema;
@@ -55,12 +56,12 @@ mod wildcards;
 
 pub use analyzer::TokenRule;
 pub use author::Author;
-pub use counts::{Counts, partition_point};
+pub use counts::{Counts, CountsSummary, partition_point};
 pub use date::Date;
 pub use digest::Digest;
 pub use document::{Change, Document, HistoryPage, PatchGroup, Presence, Write};
 pub use error::{Error, ErrorCode, Late, Result};
-pub use excerpt::excerpt;
+pub use excerpt::{Excerpt, ExcerptQuery};
 pub use expression::{Match, Pattern, Position, Sieve, Signature, Syntax, TokenTest, looks_like_expression};
 pub use facet::{Bucket, Details, Facet, Period};
 pub use filter::{Filter, Related, Similar, Written};
@@ -84,6 +85,7 @@ pub use query::{
     RankingKind, Rrf, Search, TextQuery, Weights,
 };
 pub use rank::{RankKey, Score};
+pub use recent::Recent;
 pub use report::{
     Expandable, Expansion, FamilySet, Figures, GroupCounts, Partition, Report, ReportResult, SegmentFamilies,
     ShardTerms, Split, Subject, TermCounts, TermReport, TermShare, TermTable,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BestPassage, Details, Digest, Document, Edit, Facet, Filter, RankKey, Scope, Snapshot, Sort,
+    BestPassage, Details, Digest, Document, Edit, Excerpt, Facet, Filter, RankKey, Scope, Snapshot, Sort,
     StatedStatistics, TokenRule, Value, analyzer,
 };
 
@@ -260,8 +260,8 @@ pub struct Hit {
     pub document: Option<Box<Document>>,
     /// The byte ranges of the text that matched, ascending and disjoint.
     pub highlights: Vec<Range<usize>>,
-    /// The [anchor](crate::Marks::anchor) of its excerpt.
-    pub anchor: Option<usize>,
+    /// Present if the search's [`HitForm`] asks for it.
+    pub excerpt: Option<Box<Excerpt>>,
     /// Present if the search included it, and the document has passages.
     pub passage: Option<Box<BestPassage>>,
 }

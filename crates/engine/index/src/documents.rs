@@ -3,16 +3,20 @@
 use tideline_model::{DocId, Document, Result};
 use tideline_runtime::read_many;
 
-use crate::{View, purge};
+use crate::View;
+use crate::purge::{self, ChangeRef};
 
 /// A document's segment, by its place among all of a view's, and its ordinal there.
 type Location = (u32, u32);
+
+/// So many ids are looked up side by side.
+const IDS_AT_ONCE: usize = 32;
 
 impl View {
     /// The document with this id at the view's snapshot. It fails with `snapshot_purged` if that
     /// version has been purged.
     pub fn document(&self, id: &DocId) -> Result<Option<Document>> {
-        self.locate(id)?.map(|location| self.document_at(location, true)).transpose()
+        self.locate(id, None)?.map(|location| self.document_at(location, true)).transpose()
     }
 
     /// Like [`Self::document`], for the first of `ids`: at least one, and about `bytes` of them at most. What isn't
@@ -24,6 +28,12 @@ impl View {
         bytes: usize,
     ) -> Result<Vec<Option<Document>>> {
         self.read_page(ids, with_vectors, bytes, |location| self.document_at(location, with_vectors)).await
+    }
+
+    /// Like [`Self::documents`], with nothing but their ids and texts.
+    pub async fn texts(&self, ids: &[DocId], bytes: usize) -> Result<Vec<Option<Document>>> {
+        let read = |(place, ordinal): Location| self.all_segments()[place as usize].read_text(ordinal);
+        self.read_page(ids, false, bytes, read).await
     }
 
     /// Like [`Self::documents`], with nothing but their attributes. No text is decompressed.
@@ -42,8 +52,9 @@ impl View {
         read: impl Fn(Location) -> Result<Document>,
     ) -> Result<Vec<Option<Document>>> {
         let (mut locations, mut reads, mut stored_bytes) = (Vec::new(), Vec::new(), 0);
-        for id in ids {
-            let location = self.locate(id)?;
+        let live = |some| purge::live_versions(self.all_segments(), some, self.snapshot());
+        for (id, live) in ids.iter().zip(ids.chunks(IDS_AT_ONCE).flat_map(live)) {
+            let location = self.locate(id, live)?;
             locations.push(location);
             if let Some((place, ordinal)) = location {
                 stored_bytes +=
@@ -67,9 +78,11 @@ impl View {
         Ok(page)
     }
 
-    fn locate(&self, id: &DocId) -> Result<Option<Location>> {
+    /// `live` is the version that the snapshot shows, if that is known to be live.
+    fn locate(&self, id: &DocId, live: Option<ChangeRef>) -> Result<Option<Location>> {
         let (segments, snapshot) = (self.all_segments(), self.snapshot());
-        let Some(version @ (_, place, ordinal)) = purge::version_at(segments, id.as_str(), snapshot)? else {
+        let version = if live.is_some() { live } else { purge::version_at(segments, id.as_str(), snapshot)? };
+        let Some(version @ (_, place, ordinal)) = version else {
             return Ok(None);
         };
         if purge::is_purged_after(segments, id.as_str(), snapshot)?

@@ -3,17 +3,25 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 
+use tideline_kernels::prefetch;
 use tideline_model::{Counts, Filter, Like, Result, Value};
 use tideline_postings::{DocSet, DocSetBuilder, Pacer};
 
 use crate::SegmentView;
-use crate::segment::{Cluster, Column, HashedId, places_within};
+use crate::segment::{ByOrdinal, Cluster, Column, HashedId, places_within};
 use crate::values::{LOOKUP_HOLDERS, Layer};
 
 /// The least effort of testing one keyword against a pattern, and of looking one value up, in the
 /// units of [`Pacer::spend`].
 const LIKE_EFFORT: usize = 50;
 const LOOKUP_EFFORT: usize = 150;
+/// The effort of walking past one holder while keys are compared, and of hashing one document's key.
+const WALKING_EFFORT: usize = 3;
+const HASHING_EFFORT: usize = 16;
+/// What each doubling of the gap between two keys adds to looking the second up.
+const GALLOP_EFFORT: usize = 100;
+/// So many documents' keys are found before any is read, so that the cache misses overlap.
+const KEYS_AT_ONCE: u32 = 512;
 /// The effort of comparing one id with two bounds.
 const ID_EFFORT: usize = 16;
 /// What a value that passes takes until its holders are marked: its place, as a range and as a slice.
@@ -82,13 +90,19 @@ impl AttributeFilter<'_> {
         pace: &mut Pacer,
     ) -> Result<DocSet> {
         let mut all = DocSet::default();
-        for mut layer in self.view.layers(attribute, within)? {
+        for layer in self.view.layers(attribute, within)? {
             let most_places = keys.len().min(layer.column.places().len());
-            let mut held = pace.room.hold(most_places * size_of::<usize>())?;
+            // Each key is sought from the last, and nearly every probe misses the cache.
+            let gap = layer.column.places().len() / most_places.max(1);
+            let by_keys = GALLOP_EFFORT * most_places * gap.max(1).ilog2() as usize;
+            // That is never much slower than walking the whole column.
+            let by_keys = (by_keys + LOOKUP_EFFORT * most_places).min(WALKING_EFFORT * layer.holders());
+            if let Some(by_ordinal) = layer.by_ordinal_instead_of(by_keys / HASHING_EFFORT * LOOKUP_HOLDERS) {
+                all = all.or(&holding_by_ordinal(&layer, by_ordinal, keys, pace).await);
+                continue;
+            }
+            let _places = pace.room.hold(most_places * size_of::<usize>())?;
             pace.spend(LOOKUP_EFFORT * most_places).await;
-            // Looking the keys up is never much slower than walking the whole column.
-            let holders = (LOOKUP_EFFORT * most_places).min(layer.holders());
-            layer.narrow_instead_of(holders, &mut held, pace).await?;
             let (Layer { column, documents }, bounds) = (&layer, layer.documents.bounds());
             let places = column.places_among(keys).into_iter();
             all = all.or(&marked(places.map(|it| part_in(column.holders(it..it + 1), &bounds)), documents));
@@ -186,6 +200,32 @@ impl AttributeFilter<'_> {
             .filter(|&ordinal| within.contains(ordinal))
             .collect()
     }
+}
+
+/// The layer's documents that hold one of `keys`. It takes time by the documents.
+async fn holding_by_ordinal(
+    layer: &Layer,
+    by_ordinal: &ByOrdinal,
+    keys: &Counts,
+    pace: &mut Pacer,
+) -> DocSet {
+    let (is_among, mut found) = (keys.unordered_finder(), DocSetBuilder::new(layer.documents.bounds()));
+    let (mut held, mut passing) = (Vec::new(), Vec::new());
+    for some in layer.documents.cut(KEYS_AT_ONCE) {
+        some.iter().for_each(|ordinal| {
+            held.extend(by_ordinal.places(ordinal).map(|place| (ordinal, layer.column.key(place))));
+        });
+        held.iter().filter_map(|(_, key)| key.first()).for_each(prefetch);
+        let mut effort = 0;
+        for (ordinal, key) in held.drain(..) {
+            effort += HASHING_EFFORT + key.len() / 8;
+            passing.extend(is_among(key).then_some(ordinal));
+        }
+        found.set_ascending(&passing);
+        passing.clear();
+        pace.spend(effort).await;
+    }
+    found.into_set()
 }
 
 /// The items whose keywords fit the pattern.

@@ -56,6 +56,24 @@ pub(crate) fn live_version(segments: &[Arc<Segment>], id: &str, snapshot: Snapsh
     })
 }
 
+/// Like [`live_version`] for each id, and quicker.
+pub(crate) fn live_versions(
+    segments: &[Arc<Segment>],
+    ids: &[DocId],
+    snapshot: Snapshot,
+) -> Vec<Option<ChangeRef>> {
+    let ids = Vec::from_iter(ids.iter().map(|id| HashedId::new(id.as_str())));
+    let mut versions = vec![None; ids.len()];
+    for (place, segment) in (0..).zip(segments) {
+        let Some(upserts) = segment.resident_upserts() else { continue };
+        for (version, ordinal) in versions.iter_mut().zip(upserts.versions_at(&ids, snapshot)) {
+            let live = ordinal.filter(|&ordinal| segment.removals.is_live(ordinal));
+            *version = version.or(live.map(|ordinal| (upserts.number(ordinal), place, ordinal)));
+        }
+    }
+    versions
+}
+
 /// The version of `id` that `snapshot` shows, or showed until it was purged.
 pub(crate) fn version_at(
     segments: &[Arc<Segment>],

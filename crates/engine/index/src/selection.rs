@@ -2,9 +2,10 @@
 //! once. `match` expressions are compiled into a matcher, which the caller runs when and where it
 //! needs to.
 
+mod recent;
 mod similar;
 
-use tideline_model::{Error, Filter, Held, Related, Result, Written};
+use tideline_model::{Filter, Held, Related, Result, Written};
 use tideline_postings::{Condition, DocSet, DocSetBuilder, Matcher, Pacer, run_steps};
 
 use crate::SegmentView;
@@ -40,7 +41,10 @@ impl SegmentView {
     /// among threads, or needs it for only some documents.
     pub async fn select(&self, filter: &Filter, pace: &mut Pacer) -> Result<Selection> {
         let mut held = pace.room.held();
-        let condition = self.condition(filter, self.visible(), &mut held, pace).await?;
+        let condition = match self.recall_narrowed(filter) {
+            Some((clause, passing)) => self.all_of(clause, &passing, &mut held, pace).await?,
+            None => self.condition(filter, self.visible(), &mut held, pace).await?,
+        };
         let within = match &condition {
             Condition::Among(within) => return Ok(Selection { within: within.clone(), matcher: None }),
             Condition::And(parts) if let Some(Condition::Among(within)) = parts.last() => within.clone(),
@@ -95,7 +99,7 @@ impl SegmentView {
         held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
-        let mut parts = conjuncts(parts);
+        let mut parts = Vec::from_iter(parts.iter().flat_map(Filter::conjuncts));
         // A matter is one run of ordinals, so no later part needs to look at the others.
         parts.sort_by_cached_key(|part| (!self.names_clusters(part), cost(part)));
         let mut left = within.clone();
@@ -125,12 +129,14 @@ impl SegmentView {
         held: &mut Held,
         pace: &mut Pacer,
     ) -> Result<Condition<'f>> {
-        let values =
-            related.values.as_ref().ok_or_else(|| Error::invalid("`related` came without its values"))?;
+        let values = related.values.as_ref().ok_or_else(Related::lacks_values)?;
         let by_value = AttributeFilter { view: self }.holding_any(&related.by, values, within, pace).await?;
         let without_value = self.without_value(&related.by, within)?;
         if without_value.is_empty() {
             return Ok(Condition::Among(by_value));
+        }
+        if let Some(passing) = Self::digest_to_remember(&related.to).and_then(|it| self.recall_passing(it)) {
+            return Ok(Condition::Among(by_value.or(&passing.and(&without_value))));
         }
         Ok(match self.condition(&related.to, &without_value, held, pace).await? {
             Condition::Among(passing) => Condition::Among(by_value.or(&passing)),
@@ -196,18 +202,6 @@ fn join<'f>(
     held.add(set.own_bytes())?;
     others.push(Condition::Among(set));
     Ok(operator(others))
-}
-
-/// The parts of an `and`, with those of each `and` among them in its place.
-fn conjuncts(parts: &[Filter]) -> Vec<&Filter> {
-    let (mut flat, mut left) = (Vec::new(), Vec::from_iter(parts.iter().rev()));
-    while let Some(part) = left.pop() {
-        match part {
-            Filter::And(inner) => left.extend(inner.iter().rev()),
-            _ => flat.push(part),
-        }
-    }
-    flat
 }
 
 /// The attribute whose column the clause itself reads.

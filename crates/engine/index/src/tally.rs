@@ -3,19 +3,21 @@
 //!
 //! A column lists its values in order, each with its documents. Walking along it therefore gives
 //! one segment's counts already sorted, and the lists of all segments only need to be merged. When few
-//! of a segment's documents are counted, their values are first moved into a column of their own.
+//! of a segment's documents are counted, their values are looked up by ordinal instead.
+
+mod counter;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Expandable, Filter, Held, Matching, Period, Result, Tally, TallyColumn, TallyQuery,
+    Counts, Digest, Expandable, Filter, Held, Matching, Result, Tally, TallyColumn, TallyQuery,
     TallySelection, TallySource, Value,
 };
 use tideline_postings::{DocSet, Pacer};
 
-use crate::segment::MembershipBits;
-use crate::values::Layer;
+use self::counter::Counter;
+use crate::segment::recent::Found;
 use crate::{SegmentView, View};
 
 /// A page ends with the first key that takes its size past this.
@@ -35,17 +37,16 @@ impl View {
     /// Returns one tally for each of the query's columns. `held` grows by the memory of the tallies.
     pub async fn tally(&self, query: &TallyQuery, held: &mut Held, pace: &mut Pacer) -> Result<Vec<Tally>> {
         let counted = self.counted(query.filter.as_ref(), &query.matching, pace).await?;
-        for column in &query.columns {
-            if let TallySource::Attribute(name) = &column.source {
-                fold_patches(&counted, name, pace).await?;
-            }
-        }
         let mut tallies = Vec::new();
         for column in &query.columns {
             tallies.push(match &column.source {
                 TallySource::Attribute(name) => {
-                    let (layers, _held) = layers(&counted, name, pace).await?;
-                    tally(&layers, column, held, pace).await?
+                    let (mut counters, mut held_for_counters) = (Vec::new(), pace.room.held());
+                    for (segment, documents) in &counted {
+                        counters
+                            .extend(segment.counters(name, documents, &mut held_for_counters, pace).await?);
+                    }
+                    tally(&counters, column, held, pace).await?
                 }
                 TallySource::Tokens(word) => {
                     let mut held_for_tokens = pace.room.held();
@@ -62,15 +63,19 @@ impl View {
     pub async fn related_share(&self, filter: &Filter, pace: &mut Pacer) -> Result<u64> {
         let mut share = 0u64;
         for related in filter.all_related() {
-            let counted = self.counted(Some(&related.to), &Matching::default(), pace).await?;
-            fold_patches(&counted, &related.by, pace).await?;
-            let (layers, _held) = layers(&counted, &related.by, pace).await?;
-            for layer in layers {
-                pace.spend(layer.holders()).await;
-                for entry in layer.counts_from(0) {
-                    pace.spend(VALUE_EFFORT + entry.0.len() / 8).await;
-                    share = share.wrapping_add(Counts::fingerprint_of(entry));
-                }
+            let filter = related.to.local_digest();
+            let question = Digest::of_fields([&filter.0[..], related.by.as_bytes()]);
+            for segment in self.segments()? {
+                let own = match segment.recall(question) {
+                    Some(Found::Share(known)) => known,
+                    _ => {
+                        let documents = segment.passing_once(Some(&related.to), Some(filter), pace).await?;
+                        let own = segment.fingerprint(&related.by, &documents, pace).await?;
+                        segment.remember(question, Found::Share(own));
+                        own
+                    }
+                };
+                share = share.wrapping_add(own);
             }
         }
         Ok(share)
@@ -82,9 +87,9 @@ impl View {
         matching: &Matching,
         pace: &mut Pacer,
     ) -> Result<Vec<(&SegmentView, DocSet)>> {
-        let mut counted = Vec::new();
+        let (mut counted, digest) = (Vec::new(), filter.and_then(SegmentView::digest_to_remember));
         for segment in self.segments()? {
-            let passing = segment.passing_in_steps(filter, pace).await?;
+            let passing = segment.passing_once(filter, digest, pace).await?;
             pace.spend(passing.bounds().len()).await;
             let documents = segment.matching(matching, passing)?;
             counted.extend((!documents.is_empty()).then_some((segment, documents)));
@@ -94,6 +99,37 @@ impl View {
 }
 
 impl SegmentView {
+    /// The [fingerprint](Counts::fingerprint) of the values that the documents have.
+    async fn fingerprint(&self, attribute: &str, documents: &DocSet, pace: &mut Pacer) -> Result<u64> {
+        if documents.is_empty() {
+            return Ok(0);
+        }
+        let (mut sum, mut held) = (0u64, pace.room.held());
+        for counter in self.counters(attribute, documents, &mut held, pace).await? {
+            for entry in counter.counts_from(0) {
+                pace.spend(VALUE_EFFORT + entry.0.len() / 8).await;
+                sum = sum.wrapping_add(Counts::fingerprint_of(entry));
+            }
+        }
+        Ok(sum)
+    }
+
+    /// One for each layer. `held` grows by their memory.
+    async fn counters(
+        &self,
+        attribute: &str,
+        documents: &DocSet,
+        held: &mut Held,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Counter>> {
+        self.fold_patches(attribute, documents, pace).await?;
+        let mut counters = Vec::new();
+        for layer in self.layers(attribute, documents)? {
+            counters.push(Counter::new(layer, held, pace).await?);
+        }
+        Ok(counters)
+    }
+
     fn matching(&self, matching: &Matching, within: DocSet) -> Result<DocSet> {
         let row_map = self.segment.row_map()?;
         let has_vector = |ordinal| !row_map.rows_of(ordinal).is_empty();
@@ -104,26 +140,6 @@ impl SegmentView {
             (one, other) => one.or(other).unwrap_or(within),
         })
     }
-}
-
-async fn fold_patches(counted: &[(&SegmentView, DocSet)], attribute: &str, pace: &mut Pacer) -> Result<()> {
-    for (segment, documents) in counted {
-        segment.fold_patches(attribute, documents, pace).await?;
-    }
-    Ok(())
-}
-
-/// The layers to walk, with the memory of the columns that were made for them.
-async fn layers(
-    counted: &[(&SegmentView, DocSet)],
-    attribute: &str,
-    pace: &mut Pacer,
-) -> Result<(Vec<Layer>, Held)> {
-    let (mut layers, mut held) = (Vec::new(), pace.room.held());
-    for (segment, documents) in counted {
-        layers.extend(segment.layers_to_walk(attribute, documents, &mut held, pace).await?);
-    }
-    Ok((layers, held))
 }
 
 /// For each token that fits the pattern, how many of the counted documents hold it.
@@ -149,23 +165,27 @@ async fn tokens(
     Ok(listed)
 }
 
-async fn tally(layers: &[Layer], column: &TallyColumn, held: &mut Held, pace: &mut Pacer) -> Result<Tally> {
-    let _members = pace.room.hold(layers.iter().map(Layer::holders).sum::<usize>() / 8)?;
+async fn tally(
+    counters: &[Counter],
+    column: &TallyColumn,
+    held: &mut Held,
+    pace: &mut Pacer,
+) -> Result<Tally> {
     let mut by_period = Vec::new();
-    let mut lists = Vec::new();
-    for layer in layers {
-        pace.spend(layer.holders()).await;
-        match column.period {
-            Some(period) => by_period.push(layer.counts_per(period)),
-            None => lists.push(layer.counts_for(&column.selection)),
+    let all = match column.period {
+        Some(period) => {
+            for counter in counters {
+                by_period.push(counter.counts_per(period, pace).await);
+            }
+            sum_of(&by_period)
         }
-    }
-    let all = if column.period.is_some() { sum_of(&by_period) } else { sum(lists) };
+        None => sum(counters.iter().map(|counter| counter.counts_for(&column.selection)).collect()),
+    };
     select(all, &column.selection, held, pace).await
 }
 
-fn sum(lists: Vec<List>) -> List {
-    Box::new(Counts::sum(lists))
+fn sum(mut lists: Vec<List>) -> List {
+    if lists.len() == 1 { lists.remove(0) } else { Box::new(Counts::sum(lists)) }
 }
 
 fn sum_of(lists: &[Counts]) -> List<'_> {
@@ -227,60 +247,4 @@ fn commonest(mut all: Vec<Counted>, limit: usize, held: &mut Held) -> Result<Tal
     }
     held.add(COPIES * key_bytes + Counts::ENTRY_BYTES * all.len())?;
     Ok(Tally { counts: all.into_iter().collect(), withheld })
-}
-
-impl Layer {
-    /// Counts at least those values that the selection could choose.
-    fn counts_for(&self, selection: &TallySelection) -> List<'_> {
-        match selection {
-            TallySelection::After { key, .. } => {
-                self.counts_from(self.column.keys_while(|other| other <= key.as_slice()))
-            }
-            TallySelection::Only(keys) => Box::new(self.counts_of(keys)),
-            TallySelection::Commonest(_) => self.counts_from(0),
-        }
-    }
-
-    /// Counts the layer's documents for each value from the place `first` on. Values that none of
-    /// them holds are skipped.
-    pub(crate) fn counts_from(&self, first: usize) -> List<'_> {
-        let column = &*self.column;
-        let members = self.members();
-        let mut next = first;
-        Box::new(std::iter::from_fn(move || {
-            let member = members.next_from(column.start(next))?;
-            let place = column.place_of_holder(member, next);
-            next = place + 1;
-            Some((column.key(place), members.count(member..column.start(next))))
-        }))
-    }
-
-    fn counts_of(&self, keys: &Counts) -> impl Iterator<Item = Counted<'_>> + use<'_> {
-        let column = &*self.column;
-        let members = self.members();
-        let counted =
-            move |place| (column.key(place), members.count(column.start(place)..column.start(place + 1)));
-        column.places_among(keys).into_iter().map(counted).filter(|entry| entry.1 > 0)
-    }
-
-    /// Counts dates by period. The dates of one period are adjacent in the column, so their
-    /// documents can be counted as one range.
-    fn counts_per(&self, period: Period) -> Counts {
-        let members = self.members();
-        let mut counts = Counts::default();
-        let mut first = 0;
-        while let Some(Value::Date(date)) = self.column.value(first) {
-            let end = period.end(date).map(|end| Value::Date(end).key());
-            let next = self.column.keys_while(|key| end.as_ref().is_none_or(|end| key < end.as_slice()));
-            if let count @ 1.. = members.count(self.column.start(first)..self.column.start(next)) {
-                counts.push(&Value::Keyword(period.name(date)).key(), count);
-            }
-            first = next;
-        }
-        counts
-    }
-
-    fn members(&self) -> MembershipBits {
-        MembershipBits::new(self.column.holders(self.column.places()), &self.documents)
-    }
 }

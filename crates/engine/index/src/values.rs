@@ -128,10 +128,8 @@ impl SegmentView {
             let Layer { column, documents } = &layer;
             let with_value = if layer.holders() == self.rows() as usize {
                 documents.clone()
-            } else if let Some(by_ordinal) = layer.by_ordinal_instead_of(layer.holders()) {
-                by_ordinal.with_value(documents)
             } else {
-                column.holders(column.places()).iter().copied().filter(|&it| documents.contains(it)).collect()
+                column.by_ordinal().with_value(documents)
             };
             left = left.and_not(&with_value);
         }

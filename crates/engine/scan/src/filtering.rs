@@ -5,11 +5,11 @@
 //! a task for every few thousand candidates, to read their positions. A turn runs a worker, which takes
 //! tasks until the turn is over, and is then put aside in the middle of whatever it was doing.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tideline_index::Selection;
-use tideline_model::{Filter, Ranking, Result, Room, ShardQuery, Sort};
+use tideline_index::{SegmentView, Selection};
+use tideline_model::{Digest, Filter, Ranking, Result, Room, ShardQuery, Sort};
 use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
 use crate::settings::Settings;
@@ -27,6 +27,16 @@ pub struct Passing {
     pub documents: DocSet,
     /// If there is one, the documents are only candidates, and pass if it confirms them.
     pub unconfirmed: Option<Arc<Matcher>>,
+}
+
+impl Passing {
+    /// Has the segment remember this, for the search's other rounds and later pages.
+    fn leave_with(&self, segment: &SegmentView, filter: Digest) {
+        match self.unconfirmed {
+            None => segment.remember_passing(filter, &self.documents),
+            Some(_) => segment.remember_candidates(filter, &self.documents),
+        }
+    }
 }
 
 pub enum Progress {
@@ -47,6 +57,8 @@ type Worker = Steps<Result<Option<Vec<Passing>>>>;
 struct Shared {
     shards: Arc<Shards>,
     query: Arc<ShardQuery>,
+    /// What the segments remember the filter by.
+    digest: OnceLock<Option<Digest>>,
     slice_rows: u32,
     room: Room,
     state: Mutex<State>,
@@ -62,6 +74,8 @@ struct State {
     /// By segment. A segment with several stretches is completed from `matched` at the end.
     passing: Vec<Passing>,
     matched: Vec<(usize, DocSet)>,
+    /// The segments that did not remember their result.
+    evaluated: Vec<usize>,
 }
 
 enum Task {
@@ -79,7 +93,8 @@ struct Stretch {
 
 impl Filtering {
     pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings, room: Room) -> Self {
-        let shared = Shared { shards, query, slice_rows: settings.slice_rows, room, state: Mutex::default() };
+        let (digest, state) = Default::default();
+        let shared = Shared { shards, query, digest, slice_rows: settings.slice_rows, room, state };
         Self { shared: Arc::new(shared), paused: Mutex::default() }
     }
 
@@ -110,15 +125,24 @@ impl Shared {
         let pace = &mut Pacer::within(&self.room);
         let everything = Filter::And(Vec::new());
         let filter = self.query.filter.as_ref().unwrap_or(&everything);
+        let digest = *self.digest.get_or_init(|| SegmentView::digest_to_remember(filter));
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {
                 Task::Segment(segment) => {
-                    let selection = segments[segment].select(filter, pace).await?;
+                    let reader = &segments[segment];
+                    let known = digest.and_then(|it| reader.recall_passing(it));
+                    let is_new = known.is_none();
+                    let selection = match known {
+                        Some(within) => Selection { within, matcher: None },
+                        None => reader.select(filter, pace).await?,
+                    };
                     if let Some(attribute) = self.sorted_attribute() {
-                        segments[segment].fold_patches(attribute, &selection.within, pace).await?;
+                        reader.fold_patches(attribute, &selection.within, pace).await?;
                     }
+                    let candidates = digest.filter(|_| is_new).and_then(|it| reader.recall_candidates(it));
                     let mut state = self.state.lock();
-                    self.add_selection(&mut state, segment, selection);
+                    state.evaluated.extend(is_new.then_some(segment));
+                    self.add_selection(&mut state, segment, selection, candidates);
                     state
                 }
                 Task::Stretch(mut stretch) => {
@@ -136,7 +160,11 @@ impl Shared {
             state.tasks_running -= 1;
             if state.tasks_running == 0 && state.stretches.is_empty() && state.next_segment == segments.len()
             {
-                return Ok(Some(state.take_result()));
+                let passing = state.take_result();
+                for (&segment, digest) in state.evaluated.iter().filter_map(|it| Some((it, digest?))) {
+                    passing[segment].leave_with(&segments[segment], digest);
+                }
+                return Ok(Some(passing));
             }
         }
         Ok(None)
@@ -175,13 +203,25 @@ impl Shared {
         Some(task)
     }
 
-    fn add_selection(&self, state: &mut State, segment: usize, Selection { within, matcher }: Selection) {
+    /// The `candidates` are those that the segment remembers.
+    fn add_selection(
+        &self,
+        state: &mut State,
+        segment: usize,
+        selection: Selection,
+        candidates: Option<DocSet>,
+    ) {
+        let Selection { within, matcher } = selection;
         let Some(matcher) = matcher.map(Arc::new) else {
             state.passing[segment].documents = within;
             return;
         };
         if self.may_defer_positions() && matcher.needs_positions() {
             state.passing[segment].unconfirmed = Some(matcher.clone());
+            if let Some(candidates) = candidates {
+                state.passing[segment].documents = candidates;
+                return;
+            }
         }
         let whole = Stretch { segment, documents: within, are_candidates: false, matcher };
         state.stretches.extend(whole.cut(self.slice_rows * SLICES_PER_STRETCH));
@@ -198,9 +238,12 @@ impl Shared {
         state.stretches.extend(stretch.cut(if tasks == 1 { u32::MAX } else { span }));
     }
 
-    /// Whether the scan can tell which candidates could win before it knows which of them match.
+    /// Whether the scan can tell which candidates could win before it knows which of them match. A later page may
+    /// only name the values of a `related`, and then needs the whole result.
     fn may_defer_positions(&self) -> bool {
-        !self.query.count && matches!(self.query.ranking, Ranking::Text(_) | Ranking::Listing)
+        !self.query.count
+            && matches!(self.query.ranking, Ranking::Text(_) | Ranking::Listing)
+            && self.query.statistics.related == 0
     }
 }
 

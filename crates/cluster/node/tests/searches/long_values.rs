@@ -57,6 +57,8 @@ async fn like_and_highlights_reserve_the_memory_for_a_long_run_of_combining_mark
     };
     assert_eq!([run(&by_like).await, run(&highlighted).await], [Ok(1); 2]);
     let _full = Vec::from_iter(cluster.nodes.iter().map(|node| fill(node)));
+    // The matches of the first pattern are remembered.
+    let by_like = Search { filter: Some(like("wor*")), ..by_like };
     assert_eq!([run(&by_like).await, run(&highlighted).await], [Err(ErrorCode::Overloaded); 2]);
 }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{
-    Counts, ErrorCode, Facet, Filter, RankKey, Ranking, Score, Search, Tally, TallySelection, TextQuery,
+    AccessFilter, Counts, ErrorCode, Facet, Filter, Grant, Include, RankKey, Ranking, Related, Score, Search,
+    Tally, TallySelection, TextQuery,
 };
 use tideline_protocol::{Frame, Order, Reply, Task};
 use tideline_search::{Options, Salvage};
@@ -135,4 +136,131 @@ async fn facets_are_salvaged_after_the_purge_of_a_document_that_they_did_not_cou
     let salvaged =
         node.searcher.salvage(CASES, search, Options::default(), &Salvage { statistics: None }).await;
     assert_eq!(salvaged.unwrap().details, before.details);
+}
+
+/// Records the task of each request from now on.
+fn watch_tasks(cluster: &Cluster) -> Arc<Mutex<Vec<Task>>> {
+    let tasks = Arc::new(Mutex::new(Vec::new()));
+    let seen = tasks.clone();
+    cluster.tamper(move |packet| {
+        if let Frame::Order(_, Order::Ask(ask)) = packet.content() {
+            seen.lock().extend(decode::<Task>(&ask.task));
+        }
+        packet.pass()
+    });
+    tasks
+}
+
+fn has_values(task: &Task) -> bool {
+    let (Task::Scan(query) | Task::ScanWhole(query)) = task else { return matches!(task, Task::Tally(_)) };
+    query.filter.iter().flat_map(Filter::all_related).any(|related| related.values.is_some())
+}
+
+fn families_of(filter: Filter) -> Search {
+    Search {
+        filter: Some(Filter::related("family", filter)),
+        count: true,
+        ..Search::top(5, Ranking::Listing)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_pages_neither_collect_nor_send_the_values_of_related() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let mut search = families_of(Filter::Exists("custodian".to_owned()));
+    let tasks = watch_tasks(&cluster);
+    for page in 0..6 {
+        let answer = cluster.check(0, &search).await;
+        assert_eq!(std::mem::take(&mut *tasks.lock()).iter().any(has_values), page == 0);
+        search = search.after_hit(&answer, 4);
+    }
+    // The same page of another snapshot has other values.
+    cluster.write().await;
+    cluster.check(0, &Search { snapshot: None, ..search }).await;
+    assert!(tasks.lock().iter().any(has_values));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_page_is_searched_afresh_if_a_shard_has_forgotten_its_matches() {
+    let cluster = Cluster::start(1, 1).await;
+    let search = families_of(Filter::Exists("custodian".to_owned()));
+    let next = search.clone().after_hit(&cluster.check(0, &search).await, 4);
+    // Even a purge that erases nothing makes its shard forget.
+    let strangers = (0..50).map(|number| format!("stranger-{number}").into());
+    cluster.nodes[0].purge(CASES, strangers.collect()).await.unwrap();
+    let refusals = Arc::new(Mutex::new(Vec::new()));
+    let seen = refusals.clone();
+    cluster.tamper(move |packet| {
+        if let Frame::Reply(_, Reply::Refused(_, error)) = packet.content() {
+            seen.lock().push(error.message);
+        }
+        packet.pass()
+    });
+    cluster.check(0, &next).await;
+    assert!(refusals.lock().contains(&Related::lacks_values().message));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_page_shows_what_was_purged_since_an_earlier_one() {
+    let cluster = Cluster::start(1, 1).await;
+    let search = families_of(Filter::Exists("custodian".to_owned()));
+    let next = search.clone().after_hit(&cluster.check(0, &search).await, 0);
+    let before = cluster.check(0, &next).await;
+    let purged = before.hits[0].key.id.clone();
+    cluster.nodes[0].purge(CASES, [purged.clone()].into()).await.unwrap();
+
+    assert_eq!(cluster.search(0, &next).await.unwrap_err().code, ErrorCode::SnapshotPurged);
+    let salvage = Salvage { statistics: None };
+    let remains = cluster.nodes[0].searcher.salvage(CASES, next.clone(), Options::default(), &salvage).await;
+    for answer in [remains, cluster.search(0, &Search { snapshot: None, ..next }).await] {
+        let answer = answer.unwrap();
+        assert!(answer.count < before.count && answer.hits.iter().all(|hit| hit.key.id != purged));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_with_a_filter_or_a_scope_gets_none_of_the_matches_that_others_have_left() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let (wanted, shown) = (Filter::Exists("custodian".to_owned()), Filter::Exists("sent".to_owned()));
+    let open = families_of(wanted.clone());
+    let first = cluster.check(0, &open).await;
+    let open = open.after_hit(&first, 0);
+    cluster.check(0, &open).await;
+
+    let related = Filter::related("family", Filter::And(vec![shown.clone(), wanted]));
+    let confined = Search { filter: Some(Filter::And(vec![shown.clone(), related])), ..open.clone() };
+    let access_filter = Some(AccessFilter::new(shown).unwrap());
+    let options = Options { grant: Some(Grant { access_filter, ..Grant::EVERYTHING }), ..Options::default() };
+    let answer = cluster.nodes[0].searcher.search(CASES, confined.clone(), options).await.unwrap();
+    let expected = cluster.check(0, &confined).await;
+    assert!(answer.count < first.count && (answer.count, answer.hits) == (expected.count, expected.hits));
+    for _ in 0..10 {
+        let scope = cluster.adversary.scope();
+        cluster.check(0, &Search { scope, ..open.clone() }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_cut_the_excerpts_that_the_coordinator_would_and_send_no_texts() {
+    let mut cluster = Cluster::start(2, 3).await;
+    let tasks = watch_tasks(&cluster);
+    let mut highlighted = 0;
+    for n in 0..100 {
+        let include = Include { attributes: n % 2 == 0, vector: n % 3 == 0, ..Include::default() };
+        let mut search = Search { include, ..cluster.adversary.review_search() };
+        search.form.excerpt = true;
+        tasks.lock().clear();
+        let on_shards = cluster.check(n % 3, &search).await.hits;
+        assert!(!tasks.lock().iter().any(|task| matches!(task, Task::Fetch(_))));
+
+        search.include.text = true;
+        let mut here = cluster.check(n % 3, &search).await.hits;
+        for hit in &mut here {
+            highlighted += usize::from(hit.excerpt.as_ref().unwrap().parts.len() > 1);
+            hit.document.as_mut().unwrap().text.clear();
+            hit.highlights.clear();
+        }
+        assert_eq!(on_shards, here);
+    }
+    assert!(highlighted > 100);
 }

@@ -1,11 +1,13 @@
 //! What a coordinator and the nodes that it asks say to each other: orders one way, and replies the other.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, Filter, Include, Lineage, LivesQuery, PastQuery, RankKey,
-    RevisionQuery, Scope, Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot, Statistics,
-    TallyQuery, TextQuery,
+    CollectionId, Digest, DocId, Error, ExcerptQuery, Filter, Include, Lineage, LivesQuery, PastQuery,
+    RankKey, RevisionQuery, Scope, Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot,
+    Statistics, TallyQuery, TextQuery,
 };
 
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
@@ -150,6 +152,8 @@ pub enum Task {
     Groups(String),
     /// Like `Groups`, with an `Option<BestPassage>` for this vector.
     BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
+    /// Like `Fetch`, with each document's excerpt in place of its text. It needs version 7.
+    Excerpts(Include, Arc<ExcerptQuery>),
     /// A whole search, which the node is to coordinate. It is asked of one shard, which stands for none of the
     /// collection's, and answered with the search's outcome. It needs version 7.
     Coordinate(Bytes),
@@ -171,6 +175,7 @@ impl Task {
             Task::Presence(filter) | Task::Standings(_, filter) => [filter.as_ref(), None],
             Task::Statistics(_)
             | Task::Fetch(_)
+            | Task::Excerpts(..)
             | Task::Chain
             | Task::Coordinate(_)
             | Task::Lifetimes

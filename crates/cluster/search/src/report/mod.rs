@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub(crate) use shard::count_terms;
 use tideline_model::{
-    Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Match, Partition, Ranking,
+    Bucket, Error, ErrorCode, Expandable, Expansion, Facet, Figures, Filter, Held, Match, Partition, Ranking,
     Report, ReportResult, Result, Search, ShardTerms, Subject, TallyQuery, TallySource, TermReport,
     TermShare, TermTable, Value,
 };
@@ -16,6 +16,7 @@ use tideline_scheduler::Lane;
 use tideline_transport::decode;
 
 use crate::coordinator::Coordinator;
+use crate::fetch::Reservation;
 
 /// The limit is low because each of them takes some tens of kilobytes of a shard's answer.
 const PATTERNS_A_ROUND: usize = 16;
@@ -24,6 +25,8 @@ const PATTERNS_A_ROUND: usize = 16;
 const FEWEST_SHARES: usize = 8;
 /// Decoded and joined, shares take about this many times their size.
 const JOINING_FACTOR: usize = 6;
+/// Finding the relatives of a report's matters pays if those have at most one document in this many.
+const DOCUMENTS_PER_OWN: u64 = 4;
 
 /// A shard's answer in a round of a term report.
 #[derive(Serialize, Deserialize)]
@@ -83,10 +86,14 @@ impl Coordinator<'_> {
     async fn term_table(&self, mut report: TermReport, within: Option<Filter>) -> Result<TermTable> {
         let related = self.collect_related(report.filter.as_mut()).await?;
         if related.is_some() {
-            // Only the proof of a ranking checks the values of `related`, so a listing is run to get that proof.
-            self.winners(&Search { filter: report.filter.clone(), ..Search::top(1, Ranking::Listing) })
-                .await?;
+            self.prove_related(report.filter.clone()).await?;
         }
+        let (within, _relatives) = match Box::pin(self.relatives_of_clusters(&report)).await? {
+            Some((relatives, memory)) => {
+                (Some(Filter::And([relatives].into_iter().chain(within).collect())), memory)
+            }
+            None => (within, None),
+        };
         let mut table = TermTable::new(report.terms.len());
         let max_bytes =
             self.searcher.report_bytes / FEWEST_SHARES.max(self.collection.shard_count() as usize);
@@ -116,6 +123,44 @@ impl Coordinator<'_> {
             asked.report.check_split_values(table.split.keys().flatten().count())?;
         }
         Ok(table.finished())
+    }
+
+    /// Only the proof of a ranking checks the values of `related`, so a listing is run to get that proof.
+    async fn prove_related(&self, filter: Option<Filter>) -> Result<()> {
+        self.winners(&Search { filter, ..Search::top(1, Ranking::Listing) }).await.map(drop)
+    }
+
+    /// If the report counts families and its filter lists values of `cluster_by`, a filter for all that can change a figure:
+    /// the documents with those values, and their relatives. Without it the shards list the families of all matters.
+    async fn relatives_of_clusters(
+        &self,
+        report: &TermReport,
+    ) -> Result<Option<(Filter, Option<(Reservation, Held)>)>> {
+        let cluster_by = self.collection.schema.cluster_by.as_ref();
+        let names_clusters =
+            |it: &&Filter| matches!(it, Filter::In { attribute, .. } if Some(attribute) == cluster_by);
+        let clusters = report.filter.iter().flat_map(Filter::conjuncts).find(names_clusters);
+        let (Some(family), Some(clusters), None) = (&report.family, clusters, &self.scope) else {
+            return Ok(None);
+        };
+        let [own, all] = [Some(clusters.clone()), None].map(|filter| Search {
+            filter,
+            count: true,
+            ..Search::top(1, Ranking::Listing)
+        });
+        let (own, all) = futures::try_join!(self.winners(&own), self.winners(&all))?;
+        if own.count.map(|own| own * DOCUMENTS_PER_OWN) > all.count {
+            return Ok(None);
+        }
+        let mut relatives = Filter::related(family, clusters.clone());
+        let memory = match self.collect_related(Some(&mut relatives)).await {
+            Err(error) if matches!(error.code, ErrorCode::TooLarge | ErrorCode::Overloaded) => {
+                return Ok(None);
+            }
+            collected => collected?,
+        };
+        self.prove_related(Some(relatives.clone())).await?;
+        Ok(Some((relatives, memory)))
     }
 }
 

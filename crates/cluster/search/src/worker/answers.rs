@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_index::View;
-use tideline_model::{Held, Pacer, Result, ShardTerms, TallyQuery};
+use tideline_model::{DocId, Held, Pacer, Result, ShardTerms, TallyQuery};
 use tideline_protocol::{ShardRequest, Task};
 use tideline_transport::encode;
 
 use super::LeafTask;
 use crate::turns::in_turns;
-use crate::{fetch, hidden, hit_details, last_versions, past, report, tally};
+use crate::{excerpts, fetch, hidden, hit_details, last_versions, past, report, tally};
 
 /// Looking up no more ids than this takes less time than a change of threads.
 const QUICK_IDS: usize = 32;
@@ -66,23 +66,33 @@ impl LeafTask {
                 )
                 .await?,
             ),
-            &Task::Fetch(include) => {
-                let ids = part.ids.clone();
-                let bytes = worker.settings.fetch_bytes;
-                encode(&worker.env.compute_parking(fetch::page(view, ids, include, bytes)).await?)
-            }
-            Task::Groups(by) => {
-                let (ids, by, bytes) = (part.ids.clone(), by.clone(), worker.settings.fetch_bytes);
-                worker.env.compute_parking(hit_details::groups(view, ids, by, bytes)).await?
-            }
-            Task::BestPassages(query) => {
-                let (ids, query, bytes) = (part.ids.clone(), query.clone(), worker.settings.fetch_bytes);
-                worker.env.compute_parking(hit_details::best_passages(view, ids, query, bytes)).await?
+            Task::Fetch(_) | Task::Excerpts(..) | Task::Groups(_) | Task::BestPassages(_) => {
+                self.read_hits(view, part.ids.clone(), task).await?
             }
             Task::Scan(_) | Task::ScanWhole(_) => unreachable!("shards are scanned together"),
             Task::Coordinate(_) => unreachable!("it is no work on a shard"),
             Task::Tally(_) | Task::Terms(_) => unreachable!("shards share one copy of these"),
         })
+    }
+
+    /// Answers a task that reads the documents of some hits.
+    async fn read_hits(&self, view: View, ids: Vec<DocId>, task: &Task) -> Result<Bytes> {
+        let (env, bytes) = (&self.worker.env, self.worker.settings.fetch_bytes);
+        match task {
+            &Task::Fetch(include) => {
+                Ok(encode(&env.compute_parking(fetch::page(view, ids, include, bytes)).await?))
+            }
+            Task::Excerpts(include, query) => {
+                let page =
+                    excerpts::page(view, ids, (*include, query.clone()), bytes, Pacer::within(&self.room));
+                Ok(encode(&env.compute_parking(Box::pin(page)).await?))
+            }
+            Task::Groups(by) => env.compute_parking(hit_details::groups(view, ids, by.clone(), bytes)).await,
+            Task::BestPassages(query) => {
+                env.compute_parking(hit_details::best_passages(view, ids, query.clone(), bytes)).await
+            }
+            _ => unreachable!("it reads no hits"),
+        }
     }
 
     async fn look_back(&self, view: View, part: &ShardRequest, task: &Task) -> Result<Bytes> {

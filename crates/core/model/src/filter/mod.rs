@@ -4,6 +4,8 @@ mod related;
 mod similar;
 mod written;
 
+use std::hash::{Hash, Hasher};
+use std::io::{BufWriter, Write};
 use std::mem::take;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -14,7 +16,7 @@ pub use self::related::Related;
 pub use self::similar::Similar;
 pub use self::written::Written;
 use crate::nesting::nested;
-use crate::{Like, Match, Value};
+use crate::{Digest, Like, Match, Value};
 
 /// Which documents a search may return. A filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -108,6 +110,38 @@ impl Filter {
         })
     }
 
+    /// The filter itself, or the parts of an `and`, with those of each `and` among them in its place.
+    pub fn conjuncts(&self) -> impl Iterator<Item = &Filter> {
+        let (mut first, mut rest) = (Some(self), Vec::new());
+        std::iter::from_fn(move || {
+            loop {
+                match first.take().or_else(|| rest.pop())? {
+                    Self::And(parts) => rest.extend(parts.iter().rev()),
+                    part => return Some(part),
+                }
+            }
+        })
+    }
+
+    /// Its `match` expressions in the order in which they are written, each with whether it is wanted or negated.
+    pub fn matches(&self) -> Vec<(&Match, bool)> {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::matches).collect(),
+            Self::Not(part) => part.matches().into_iter().map(|(it, is_wanted)| (it, !is_wanted)).collect(),
+            Self::Related(related) => related.to.matches(),
+            Self::Match(expression) => vec![(expression, true)],
+            _ => Vec::new(),
+        }
+    }
+
+    /// The same for equal filters, whether their `related` have values or only name them, and different for any others.
+    /// It depends on the program and the machine, so it may not leave a node's memory.
+    pub fn local_digest(&self) -> Digest {
+        let mut hasher = Digesting(BufWriter::new(blake3::Hasher::new()));
+        self.hash(&mut hasher);
+        Digest(hasher.0.into_inner().expect("a hasher takes any bytes").finalize().into())
+    }
+
     /// About how much memory the filter's clauses and their values take, without the words of a `match`.
     pub fn value_bytes(&self) -> usize {
         self.clauses().map(|clause| size_of::<Self>() + clause.own_bytes()).sum()
@@ -139,5 +173,18 @@ impl Filter {
             | Filter::Written(Written::Between { .. })
             | Filter::Match(_) => 0,
         }
+    }
+}
+
+/// Feeds what [`Hash`] writes to BLAKE3. Unequal values write different bytes, of which neither begins with the other.
+struct Digesting(BufWriter<blake3::Hasher>);
+
+impl Hasher for Digesting {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.write_all(bytes).expect("a hasher takes any bytes");
+    }
+
+    fn finish(&self) -> u64 {
+        unreachable!("only the whole digest is used")
     }
 }

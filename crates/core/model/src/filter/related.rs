@@ -3,18 +3,19 @@
 //!
 //! A family's members can be on any shards, so no shard can evaluate this filter alone. The
 //! coordinator first collects the values that the inner filter's documents hold from all shards,
-//! and stores them in the filter.
+//! and stores them in the filter. For a later page it only *names* them, since the shards remember what passed.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::nesting::nested;
-use crate::{Counts, Filter};
+use crate::{Counts, CountsSummary, Error, Filter};
 
 /// A document passes if it passes `to`, or if it has the same value of the keyword attribute `by`
 /// as a document that does.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Related {
     pub by: String,
     #[serde(deserialize_with = "nested")]
@@ -22,6 +23,15 @@ pub struct Related {
     /// The values of `by` among all documents that pass `to`. It is `None` until they have been
     /// collected.
     pub values: Option<Arc<Counts>>,
+    /// Stands in for the values. It needs version 7. A shard that needs more fails with [`Related::lacks_values`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named: Option<Box<CountsSummary>>,
+}
+
+impl Hash for Related {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.by, &self.to, self.summary().map(|summary| summary.digest)).hash(state);
+    }
 }
 
 impl Related {
@@ -31,11 +41,20 @@ impl Related {
     /// filter collect.
     pub const MAX_VALUES: usize = 4_000_000;
     pub const MAX_BYTES: usize = 256 << 20;
+
+    /// That of its values, if they have been collected or named.
+    pub fn summary(&self) -> Option<CountsSummary> {
+        self.values.as_deref().map(Counts::summary).or(self.named.as_deref().copied())
+    }
+
+    pub fn lacks_values() -> Error {
+        Error::invalid("`related` came without its values")
+    }
 }
 
 impl Filter {
     pub fn related(by: impl Into<String>, to: Filter) -> Self {
-        Filter::Related(Box::new(Related { by: by.into(), to, values: None }))
+        Filter::Related(Box::new(Related { by: by.into(), to, values: None, named: None }))
     }
 
     /// Every `related` in the filter, including those inside other ones.
@@ -64,10 +83,25 @@ impl Filter {
         }
     }
 
+    /// Names the values of each `related`, in the order of [`Self::all_related`].
+    pub fn name_related(&mut self, summaries: &mut impl Iterator<Item = CountsSummary>) {
+        match self {
+            Filter::And(parts) | Filter::Or(parts) => {
+                parts.iter_mut().for_each(|it| it.name_related(summaries))
+            }
+            Filter::Not(part) => part.name_related(summaries),
+            Filter::Related(related) => {
+                related.to.name_related(summaries);
+                (related.values, related.named) = (None, summaries.next().map(Box::new));
+            }
+            _ => {}
+        }
+    }
+
     /// The [fingerprint](Counts::fingerprint) of all the values that have been collected for the
     /// filter's `related` clauses.
     pub fn related_fingerprint(&self) -> u64 {
-        let collected = self.all_related().into_iter().filter_map(|related| related.values.as_deref());
-        collected.map(Counts::fingerprint).fold(0, u64::wrapping_add)
+        let summaries = self.all_related().into_iter().filter_map(Related::summary);
+        summaries.map(|summary| summary.fingerprint).fold(0, u64::wrapping_add)
     }
 }

@@ -8,8 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::mark;
-use super::phrases::Phrase;
+use super::{Phrase, mark};
 use crate::Match;
 use crate::excerpt::{ALWAYS_SHOWN_BYTES, EXCERPT_BYTES, REACH_BYTES, best_anchor};
 

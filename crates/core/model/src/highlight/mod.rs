@@ -4,15 +4,17 @@ mod focus;
 mod phrases;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use self::focus::Focus;
-use self::phrases::{Phrase, Phrases};
+use self::focus::{Focus, Link};
+use self::phrases::Phrases;
+use self::tokens::{Kept, Tokens};
 use crate::excerpt::REACH_BYTES;
 use crate::gist::body_start;
-use crate::{Held, Pacer, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
+use crate::{ExcerptQuery, Held, Pacer, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
 
 /// A text is analyzed in pieces of about this size.
 const PIECE_BYTES: usize = 4 << 10;
@@ -23,12 +25,10 @@ const WORD_EFFORT: usize = 100;
 const TOKEN_EFFORT: usize = 50;
 const TEST_EFFORT: usize = 10;
 
-/// The tokens of one piece of a text. They share one buffer, since most are dropped at once.
-#[derive(Default)]
-struct Tokens {
-    joined: String,
-    /// Where each token lies in `joined`, and the bytes of the text that it came from.
-    places: Vec<[Range<usize>; 2]>,
+struct Phrase<'a> {
+    words: Vec<TokenTest<'a>>,
+    /// Its parts in a `W/n` or `PRE/n`. It has none if it is asked for by itself.
+    links: Vec<Link>,
 }
 
 /// The byte ranges of `text` to highlight, ascending and disjoint. The search must have been
@@ -64,7 +64,7 @@ pub async fn highlights_in_steps(
 #[derive(Debug, Default)]
 pub struct Marks {
     pub highlights: Vec<Range<usize>>,
-    /// The byte that the excerpt must show, if the highlights alone would mislead it. See [`excerpt`](crate::excerpt).
+    /// The byte that the excerpt must show, if the highlights alone would mislead it.
     pub anchor: Option<usize>,
 }
 
@@ -79,11 +79,22 @@ pub struct Highlighter<'a> {
 
 impl<'a> Highlighter<'a> {
     pub fn new(search: &'a Search, rule: TokenRule, wants_anchors: bool) -> Self {
-        let phrases = Phrases::of(search);
+        let phrases = Phrases::of(search.query.text(), search.filter.iter().flat_map(|it| it.matches()));
+        let is_only_for_excerpts = search.form.excerpt && !search.include.highlights;
+        Self { is_only_for_excerpts, ..Self::of(phrases, rule, wants_anchors) }
+    }
+
+    /// It finds only the marks that an excerpt needs.
+    pub fn for_excerpts(ExcerptQuery { text, matches, rule }: &'a ExcerptQuery) -> Self {
+        let matches = matches.iter().map(|(expression, is_wanted)| (expression, *is_wanted));
+        Self::of(Phrases::of(text.as_ref(), matches), *rule, true)
+    }
+
+    fn of(phrases: Phrases<'a>, rule: TokenRule, wants_anchors: bool) -> Self {
         Self {
             longest_phrase: phrases.all.iter().map(|phrase| phrase.words.len()).max().unwrap_or(0),
             wants_anchors: wants_anchors && !phrases.proximities.is_empty(),
-            is_only_for_excerpts: search.form.excerpt && !search.include.highlights,
+            is_only_for_excerpts: true,
             phrases,
             rule,
         }
@@ -120,17 +131,22 @@ impl<'a> Highlighter<'a> {
             end = piece.end;
             pace.spend(BYTE_EFFORT * piece.len()).await;
             let mut held_for_piece = pace.room.held();
-            let Tokens { joined, places } = tokens_of(text, piece, self.rule, &mut held_for_piece)?;
-            for [token, bytes] in places {
-                let token = &joined[token];
-                pass.recent.push(token, bytes.start);
+            let Tokens { starts, kept, joined } =
+                Tokens::of(text, piece, self.rule, &self.phrases.beginnings, &mut held_for_piece)?;
+            let mut next = 0;
+            for Kept { place, in_joined, end } in kept {
+                let token = &joined[in_joined];
+                pass.recent.pass_over(&starts[next..place]);
+                pass.recent.push(token, starts[place]);
+                next = place + 1;
                 let sifted = self.phrases.ending_in(token, &mut candidates);
-                for &place in &candidates {
-                    pass.try_phrase(&self.phrases.all[place], position, bytes.end, pace).await?;
+                for &phrase in &candidates {
+                    pass.try_phrase(&self.phrases.all[phrase], position + place, end, pace).await?;
                 }
-                position += 1;
                 pace.spend(TOKEN_EFFORT + sifted).await;
             }
+            pass.recent.pass_over(&starts[next..]);
+            position += starts.len();
         }
         Ok(Marks { highlights: pass.marked, anchor: pass.focus.and_then(|focus| focus.anchor(text)) })
     }
@@ -175,26 +191,6 @@ impl Pass<'_> {
     }
 }
 
-/// Some texts can't be cut anywhere, so even the tokens of a piece must be reserved.
-fn tokens_of(text: &str, piece: Range<usize>, rule: TokenRule, held: &mut Held) -> Result<Tokens> {
-    held.add(analyzer::memory_for_marks(&text[piece.clone()]))?;
-    let mut tokens = Ok(Tokens::default());
-    rule.for_each_token(&text[piece.clone()], |token, bytes| {
-        let Ok(found) = &mut tokens else { return };
-        match held.add(2 * (size_of::<[Range<usize>; 2]>() + token.len())) {
-            Ok(()) => {
-                let start = found.joined.len();
-                found.joined.push_str(token);
-                found
-                    .places
-                    .push([start..found.joined.len(), piece.start + bytes.start..piece.start + bytes.end]);
-            }
-            Err(error) => tokens = Err(error),
-        }
-    });
-    tokens
-}
-
 /// Adds a range, and merges it with those that it overlaps. It must not end before any earlier
 /// range does.
 fn mark(marked: &mut Vec<Range<usize>>, mut range: Range<usize>) {
@@ -222,6 +218,11 @@ impl RecentTokens {
             token.clone_into(&mut buffer);
             self.tokens.push_front((buffer, start));
         }
+    }
+
+    /// Tokens that fit no word are listed as empty ones.
+    fn pass_over(&mut self, starts: &[usize]) {
+        starts[starts.len().saturating_sub(self.most)..].iter().for_each(|&start| self.push("", start));
     }
 
     /// If the most recent tokens form `phrase`, returns the byte at which it starts.

@@ -2,17 +2,13 @@
 
 use foldhash::HashMap;
 
+use super::Phrase;
 use super::focus::{Link, Proximities};
-use crate::{Filter, Match, Pattern, Search, Sieve, Signature, TokenTest};
+use super::tokens::Beginnings;
+use crate::{Match, Pattern, Sieve, Signature, TextQuery, TokenTest};
 
 /// A phrase is filed under up to so many bytes of its last word's prefix.
 const KEY_BYTES: usize = 4;
-
-pub(super) struct Phrase<'a> {
-    pub words: Vec<TokenTest<'a>>,
-    /// Its parts in a `W/n` or `PRE/n`. It has none if it is asked for by itself.
-    pub links: Vec<Link>,
-}
 
 #[derive(Default)]
 pub(super) struct Phrases<'a> {
@@ -22,17 +18,16 @@ pub(super) struct Phrases<'a> {
     filed: HashMap<u64, Vec<(Sieve, usize)>>,
     /// The distinct lengths of the keys, ascending.
     key_lengths: Vec<usize>,
+    pub beginnings: Beginnings,
 }
 
 impl<'a> Phrases<'a> {
-    pub fn of(search: &'a Search) -> Self {
+    pub fn of(text: Option<&'a TextQuery>, matches: impl Iterator<Item = (&'a Match, bool)>) -> Self {
         let mut phrases = Self::default();
-        for term in search.query.text().into_iter().flat_map(|query| &query.terms) {
+        for term in text.into_iter().flat_map(|query| &query.terms) {
             phrases.add(vec![TokenTest::of_term(&term.term)]);
         }
-        if let Some(filter) = &search.filter {
-            phrases.add_filter(filter, true);
-        }
+        matches.for_each(|(expression, is_wanted)| phrases.add_match(expression, is_wanted));
         phrases
     }
 
@@ -53,6 +48,7 @@ impl<'a> Phrases<'a> {
     }
 
     fn add(&mut self, words: Vec<TokenTest<'a>>) {
+        words.iter().for_each(|word| self.beginnings.add(word.prefix()));
         if let Some(last) = words.last() {
             let prefix = &last.prefix().as_bytes()[..last.prefix().len().min(KEY_BYTES)];
             self.filed.entry(key_of(prefix)).or_default().push((last.sieve(), self.all.len()));
@@ -61,20 +57,6 @@ impl<'a> Phrases<'a> {
             }
         }
         self.all.push(Phrase { words, links: Vec::new() });
-    }
-
-    fn add_filter(&mut self, filter: &'a Filter, is_wanted: bool) {
-        match filter {
-            Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } => {}
-            Filter::Exists(_) | Filter::Like { .. } | Filter::LikeAsWritten { .. } => {}
-            Filter::Similar(_) | Filter::Written(_) => {}
-            Filter::And(parts) | Filter::Or(parts) => {
-                parts.iter().for_each(|part| self.add_filter(part, is_wanted))
-            }
-            Filter::Related(related) => self.add_filter(&related.to, is_wanted),
-            Filter::Not(part) => self.add_filter(part, !is_wanted),
-            Filter::Match(expression) => self.add_match(expression, is_wanted),
-        }
     }
 
     fn add_match(&mut self, expression: &'a Match, is_wanted: bool) {

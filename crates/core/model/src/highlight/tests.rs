@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Filter, Match, Pattern, Ranking, excerpt};
+use crate::excerpt::excerpt;
+use crate::{Filter, Match, Pattern, Ranking};
 
 fn marks(text: &str, expression: Match, stops_early: bool) -> Marks {
     let mut search = Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) };

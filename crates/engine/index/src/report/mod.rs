@@ -66,7 +66,7 @@ impl TermCounter {
         partition: Partition,
         pace: &mut Pacer,
     ) -> Result<Self> {
-        let visible = view.passing_in_steps(within, pace).await?;
+        let visible = view.passing_in_steps(within, pace).await?.trimmed();
         let passing = view.passing_in_steps(report.filter.as_ref(), pace).await?.and(&visible);
         let counted = if report.family.is_some() { &visible } else { &passing };
         let groups = Groups::new(&view, report, counted, pace).await?;

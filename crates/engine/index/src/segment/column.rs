@@ -6,6 +6,8 @@
 //! by [`Value::key`], a value's *place* is its index in the sorted order, and its *holders* are the
 //! documents that have it. A document with a list is a holder of each keyword in the list.
 
+mod by_ordinal;
+
 use std::borrow::Cow;
 use std::ops::{Bound, Range};
 use std::sync::OnceLock;
@@ -15,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
 
-use super::{ByOrdinal, span};
+pub(crate) use self::by_ordinal::ByOrdinal;
+use super::span;
 
 /// A binary search for one key takes about as long as stepping through this many keys in sequence.
 const STEPS_A_SEARCH: usize = 32;

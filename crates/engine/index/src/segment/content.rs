@@ -53,6 +53,15 @@ impl Segment {
         })
     }
 
+    /// A document with nothing but its id and text.
+    pub fn read_text(&self, ordinal: u32) -> Result<Document> {
+        let mut reader = self.row_reader();
+        let text =
+            split_record(reader.record(ordinal)?).and_then(|(_, length, frame)| decompress(frame, length));
+        let text = text.ok_or_else(|| self.with_location(undecodable()))?;
+        Ok(Document { id: self.id_of(&mut reader, ordinal)?, text, ..Document::default() })
+    }
+
     pub fn vector_reader(&self) -> Result<VectorReader<'_>> {
         Ok(VectorReader {
             locator: self.row_locator()?,
@@ -85,15 +94,17 @@ pub(super) fn out_of_range() -> Error {
 /// new ones at the end and never change the others.
 #[derive(Serialize, Deserialize)]
 enum StoredValue<'a> {
-    Keyword(Cow<'a, str>),
+    Keyword(#[serde(borrow)] Cow<'a, str>),
     Integer(i64),
     Boolean(bool),
     Keywords(Cow<'a, [String]>),
     Date(Date),
-    Text(Cow<'a, str>),
+    Text(#[serde(borrow)] Cow<'a, str>),
     /// The start and end of each passage. This is no attribute, and has an empty name.
     Spans(Vec<(u32, u32)>),
 }
+
+type StoredValues<'a> = Vec<(&'a str, StoredValue<'a>)>;
 
 impl<'a> From<&'a Value> for StoredValue<'a> {
     fn from(value: &'a Value) -> Self {
@@ -129,7 +140,7 @@ impl StoredValue<'_> {
 
 /// Encodes a document's attributes, followed by its compressed text.
 pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
-    let mut attributes: Vec<(&str, StoredValue)> =
+    let mut attributes: StoredValues =
         document.attributes.iter().map(|(name, value)| (name.as_str(), value.into())).collect();
     if !document.passages.is_empty() {
         attributes
@@ -157,8 +168,7 @@ pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
 pub(crate) fn decode_record(record: &[u8], floats: Vec<f32>, dimensions: usize) -> Result<Document> {
     let decode = || {
         let (mut document, length, frame) = decode_head(record)?;
-        let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?;
-        document.text = String::from_utf8(text).ok()?;
+        document.text = decompress(frame, length)?;
         match document.passages.len() {
             _ if floats.is_empty() => document.passages.clear(),
             0 if floats.len() == dimensions => document.vector = Some(floats),
@@ -176,11 +186,19 @@ pub(crate) fn decode_record(record: &[u8], floats: Vec<f32>, dimensions: usize) 
 
 /// A document with only the record's attributes and spans, the length of its text, and the compressed text.
 fn decode_head(record: &[u8]) -> Option<(Document, usize, &[u8])> {
-    let ((values, length), frame) =
-        postcard::take_from_bytes::<(Vec<(String, StoredValue)>, usize)>(record).ok()?;
+    let (values, length, frame) = split_record(record)?;
     let mut document = Document::default();
-    values.into_iter().for_each(|(name, value)| value.add_to(&mut document, name));
-    (length <= MAX_TEXT_BYTES).then_some((document, length, frame))
+    values.into_iter().for_each(|(name, value)| value.add_to(&mut document, name.to_owned()));
+    Some((document, length, frame))
+}
+
+fn split_record(record: &[u8]) -> Option<(StoredValues<'_>, usize, &[u8])> {
+    let ((values, length), frame) = postcard::take_from_bytes::<(StoredValues, usize)>(record).ok()?;
+    (length <= MAX_TEXT_BYTES).then_some((values, length, frame))
+}
+
+fn decompress(frame: &[u8], length: usize) -> Option<String> {
+    String::from_utf8(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, length)).ok()?).ok()
 }
 
 fn undecodable() -> Error {

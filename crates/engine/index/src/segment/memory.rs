@@ -43,6 +43,7 @@ impl Segment {
             self.purges.peek().map(|purges| size_of_val(&purges[..])),
             self.erased_lives.peek().map(|lives| lives.heap_bytes()),
             Some(self.removals.heap_bytes()),
+            Some(self.recent.lock().heap_bytes()),
         ];
         let columns = resident.columns.values().filter_map(|cached| Some(cached.peek()?.heap_bytes()));
         let sections = self.all_sections().map(|section| BYTES_PER_SECTION + section.heap_bytes() as u64);

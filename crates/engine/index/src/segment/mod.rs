@@ -5,7 +5,6 @@
 //! follow: see `rows`. `resident` says what is in memory.
 
 mod build;
-mod by_ordinal;
 mod cached;
 mod clusters;
 mod codes;
@@ -15,11 +14,13 @@ mod dots;
 mod erased_lives;
 mod file;
 mod format_1;
+mod integers;
 mod members;
 mod memory;
 mod merge;
 pub(crate) mod patched;
 mod pieces;
+pub(crate) mod recent;
 pub(crate) mod removals;
 mod resident;
 mod rows;
@@ -47,11 +48,10 @@ use self::vector_files::VectorFiles;
 
 pub(crate) use build::build_run;
 pub use build::{CommittedWrite, PreparedWrite, prepare};
-pub(crate) use by_ordinal::ByOrdinal;
 pub use clusters::Cluster;
 pub(crate) use clusters::Clusters;
 pub(crate) use codes::intern;
-pub(crate) use column::{Column, keys_of, places_within};
+pub(crate) use column::{ByOrdinal, Column, keys_of, places_within};
 pub use dots::Dots;
 pub(crate) use erased_lives::{EndOf, ErasedLives};
 pub(crate) use members::MembershipBits;
@@ -102,6 +102,7 @@ pub(crate) struct Segment {
     /// process did not write the file.
     is_untrusted: AtomicBool,
     resident: Resident,
+    pub recent: Mutex<recent::RecentMatches>,
     purges: Cached<Vec<(DocId, Snapshot)>>,
     erased_lives: Cached<ErasedLives>,
 }
@@ -121,6 +122,7 @@ impl Segment {
             has_basis_of_unknown_sample: false,
             is_untrusted: AtomicBool::new(false),
             resident: Resident::new(&sections),
+            recent: recent::none_for(rows.documents()).into(),
             purges: Cached::default(),
             erased_lives: Cached::default(),
             rows,
@@ -267,11 +269,14 @@ impl Segment {
         let dimensions = self.rows.dimensions.unwrap_or(0) as usize;
         let content = content::decode_record(reader.record(ordinal)?, vector, dimensions);
         let content = content.map_err(|error| self.with_location(error))?;
-        let id = match self.resident_upserts() {
+        Ok(Document { id: self.id_of(reader, ordinal)?, ..content })
+    }
+
+    fn id_of(&self, reader: &mut RowReader, ordinal: u32) -> Result<DocId> {
+        Ok(match self.resident_upserts() {
             Some(upserts) => upserts.id(ordinal).into(),
             None => reader.id(ordinal)?.into(),
-        };
-        Ok(Document { id, ..content })
+        })
     }
 
     /// Reads a change as it was written, and verifies it against its digest. `reader` is one of this segment's.

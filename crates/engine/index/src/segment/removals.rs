@@ -325,6 +325,9 @@ impl Log {
 /// for each that is replaced or deleted, and a patch for each that is patched. No id may appear
 /// twice in `new`.
 pub(crate) fn supersede(segments: &[Arc<Segment>], new: &Segment) {
+    if new.rows.purges.is_some() {
+        segments.iter().for_each(|segment| segment.recent.lock().clear());
+    }
     let mut reader = new.row_reader();
     let read = |ordinal| {
         let kind = new.rows.kind(ordinal);

@@ -190,6 +190,7 @@ impl Segment {
             self.erased_lives.release_if_idle();
         }
         self.patch_log().release_idle();
+        self.recent.lock().age();
         if self.file.is_some() && self.removals.is_history() {
             self.resident.readers.release_if_idle();
             if !self.is_resident() {

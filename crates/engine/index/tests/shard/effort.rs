@@ -112,8 +112,8 @@ fn not_near_reserves_its_lists_and_keeps_few_of_them_along_a_chain() {
     let view = shard_of(["the ".to_owned() + &"e ".repeat(100_000)]);
     let chain = (0..29).fold("e".to_owned(), |chain, _| format!("e PRE/9 ({chain})"));
     let filter = matching(&format!("({chain}) NOT W/1 zzz"));
-    assert_eq!(passing(&view, filter.clone(), 8 * MIB), Ok(1));
-    assert_eq!(passing(&view, filter, 2 * MIB), Err(ErrorCode::Overloaded));
+    assert_eq!(passing(&view, filter.clone(), 2 * MIB), Err(ErrorCode::Overloaded));
+    assert_eq!(passing(&view, filter, 8 * MIB), Ok(1));
 }
 
 /// Each `and` keeps a set of 2,500 bytes.
@@ -122,6 +122,6 @@ fn the_sets_that_conditions_with_match_keep_are_reserved() {
     let view = shard_of((0..20_000).map(|number| format!("the w{}", number % 2)));
     let note = Filter::In { attribute: "note".into(), values: [Value::Keyword("the w1".into())].into() };
     let filter = Filter::Or(vec![Filter::And(vec![note, matching("the")]); 1000]);
-    assert_eq!(passing(&view, filter.clone(), 4 * MIB), Ok(10_000));
-    assert_eq!(passing(&view, filter, MIB), Err(ErrorCode::Overloaded));
+    assert_eq!(passing(&view, filter.clone(), MIB), Err(ErrorCode::Overloaded));
+    assert_eq!(passing(&view, filter, 4 * MIB), Ok(10_000));
 }

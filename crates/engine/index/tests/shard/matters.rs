@@ -17,6 +17,10 @@ const OWN: usize = 20;
 
 /// One segment with the matter `own`, and so many documents of another.
 fn shard_beside(others: usize) -> View {
+    store_beside(others).view(Snapshot(1))
+}
+
+fn store_beside(others: usize) -> ShardStore {
     let attributes =
         ["matter", "family", "kind"].map(|name| (name.to_owned(), AttributeKind::Keyword)).into();
     let schema = Schema { attributes, cluster_by: Some("matter".into()), ..Schema::default() };
@@ -30,7 +34,7 @@ fn shard_beside(others: usize) -> View {
     };
     let shard = shard.unwrap();
     shard.apply(Snapshot(1), prepare(&schema, &Vec::from_iter((0..OWN + others).map(upsert)))).unwrap();
-    shard.view(Snapshot(1))
+    shard
 }
 
 /// How many steps it takes to count the families of the documents that pass, which must be those of `own`.
@@ -70,4 +74,20 @@ fn filters_and_facets_in_a_matter_take_no_more_steps_beside_other_matters() {
         let plain = Filter::And(vec![many.clone(), Filter::And(vec![is("matter", "own")])]);
         assert!(steps(&beside, plain.clone()) <= steps(&alone, plain) + 1, "{many:?}");
     }
+}
+
+#[test]
+fn a_filter_is_evaluated_once_until_a_purge_clears_what_is_remembered() {
+    let shard = store_beside(20_000);
+    let own = Filter::In { attribute: "matter".into(), values: [Value::Keyword("own".into())].into() };
+    let like = Filter::Like { attribute: "family".into(), pattern: "*x*".into() };
+    let filter = Filter::Or([vec![like; 5], vec![own]].concat());
+    let view = shard.view(Snapshot(1));
+    let [first, again] = [(); 2].map(|()| steps(&view, filter.clone()));
+    assert!(first > 10 && again == 1, "{first} steps, and then {again}");
+
+    let segment = &view.segments().unwrap()[0];
+    assert_eq!(segment.recall_passing(filter.local_digest()).map(|it| it.len()), Some(OWN as u32));
+    shard.apply(Snapshot(2), prepare(view.schema(), &[Change::Purge("0".into())])).unwrap();
+    assert_eq!(segment.recall_passing(filter.local_digest()), None);
 }

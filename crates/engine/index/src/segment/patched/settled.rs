@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Operation, Snapshot, partition_point};
 use tideline_postings::DocSet;
 
-use crate::segment::rows::Integers;
+use crate::segment::integers::Integers;
 
 /// Like [`super::Logged`], with a borrowed operation.
 pub(super) type Borrowed<'a> = (Snapshot, u32, &'a Arc<Operation>);

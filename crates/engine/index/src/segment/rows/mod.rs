@@ -19,7 +19,6 @@
 
 mod authors;
 mod id_filter;
-mod integers;
 mod list;
 mod patch_rows;
 mod reader;
@@ -32,10 +31,9 @@ use serde::{Deserialize, Serialize};
 use tideline_container::Sections;
 use tideline_model::{Author, Digest, Error, Result, Snapshot};
 
+pub(crate) use super::integers::IntegerCursor;
 pub(crate) use authors::AuthorReader;
 pub(crate) use id_filter::HashedId;
-pub(crate) use integers::IntegerCursor;
-pub(super) use integers::Integers;
 pub(crate) use list::{ByWrite, RowList, Tombstone};
 pub(crate) use patch_rows::PatchRows;
 pub(crate) use reader::RowReader;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use tideline_container::{Cursor, Section, Sections};
 use tideline_model::{Digest, Edit, Result, Salt, Snapshot};
 
-use super::integers::{IntegerCursor, StringCursor};
 use super::upserts::bisect;
 use super::{
     EDITS, HashedId, Kind, PATCH_EDITS, PATCH_SALTS, RECORDS, Rows, TOMBSTONES, Tombstone, decode, malformed,
 };
+use crate::segment::integers::{IntegerCursor, StringCursor};
 
 /// The size of a write's number with one hash.
 const WRITE_BYTES: usize = 40;

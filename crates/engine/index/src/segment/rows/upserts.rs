@@ -10,8 +10,8 @@ use tideline_container::{Section, Sections};
 use tideline_kernels::prefetch;
 use tideline_model::{Result, Snapshot};
 
-use super::integers::Integers;
 use super::{HashedId, Kind, LENGTHS, Rows, malformed};
+use crate::segment::integers::Integers;
 
 /// The id, the number and the length of each upsert. It has been checked, so that no use of it can fail.
 pub(crate) struct Upserts {

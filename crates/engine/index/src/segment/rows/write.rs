@@ -3,11 +3,11 @@
 use tideline_model::{Digest, Result, Snapshot};
 use tideline_vectors::RowMap;
 
-use super::integers::{pack, pack_ends};
 use super::{
     CHAINS, COLUMN, EDITS, FITTED_ON, Kind, LENGTHS, PARTS, PATCH_EDITS, PATCH_SALTS, RECORDS, REMOVALS,
     ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, VECTOR_PLACES, authors, id_filter,
 };
+use crate::segment::integers::{pack, pack_ends};
 use crate::segment::sink::{SMALL_PAGE_BYTES, Sink};
 
 impl RowList {

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use tideline_postings::DocSet;
 
-use super::column::Column;
-use super::rows::Integers;
+use super::Column;
+use crate::segment::integers::Integers;
 
 const WORD_BITS: u32 = u64::BITS;
 
@@ -61,6 +61,20 @@ impl ByOrdinal {
     #[inline]
     pub fn places(&self, ordinal: u32) -> impl ExactSizeIterator<Item = usize> {
         self.span(ordinal).map(|index| self.places.get(index) as usize)
+    }
+
+    /// The places that the documents hold, in ascending order and each with how many of them hold it.
+    pub fn counts(&self, documents: &DocSet) -> Vec<(u32, u32)> {
+        let mut places = Vec::with_capacity(documents.len() as usize);
+        documents.iter().for_each(|ordinal| places.extend(self.places(ordinal).map(|place| place as u32)));
+        let Some((&least, &most)) = places.iter().min().zip(places.iter().max()) else { return Vec::new() };
+        if (most - least) as usize >= places.len() {
+            places.sort_unstable();
+            return places.chunk_by(|a, b| a == b).map(|alike| (alike[0], alike.len() as u32)).collect();
+        }
+        let mut counts = vec![0; (most - least) as usize + 1];
+        places.into_iter().for_each(|place| counts[(place - least) as usize] += 1);
+        (least..).zip(counts).filter(|&(_, count)| count > 0).collect()
     }
 
     /// The members of `documents` that have a value.
@@ -129,6 +143,9 @@ mod tests {
             assert_eq!(Vec::from_iter(column.only(documents).pairs()), expected);
             let by_ordinal = column.by_ordinal();
             assert_eq!(by_ordinal.with_value(documents), expected.iter().map(|pair| pair.1).collect());
+            let counts = by_ordinal.counts(documents).into_iter();
+            let keys = counts.flat_map(|(place, count)| vec![column.key(place as usize); count as usize]);
+            assert!(keys.eq(expected.iter().map(|pair| pair.0)));
             assert!(by_ordinal.most_values(documents) >= expected.len());
             assert!((0..500).all(|ordinal| by_ordinal.places(ordinal).is_sorted()));
         }
