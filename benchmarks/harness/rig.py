@@ -114,8 +114,8 @@ class Node:
     folder: Path
     shape: str = "plain"
 
-    def ask(self, path, body=None):
-        request = urllib.request.Request(self.url + path, body and json.dumps(body).encode())
+    def ask(self, path, body=None, method=None):
+        request = urllib.request.Request(self.url + path, body and json.dumps(body).encode(), method=method)
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).read()
 
     def is_ready(self):
