@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tideline_corpus::{Adversary, Corpus, Kind, Mix, Settings, Shape, litigation};
+use tideline_corpus::{Adversary, Corpus, Firm, Kind, Mix, Settings, Shape, litigation};
 use tideline_model::{Change, Digest, Match, Ranking, Search, Snapshot, Value, Write};
 use tideline_reference::{Analyzed, History, SharedPass, StatisticsCollector};
 
@@ -26,6 +26,16 @@ fn the_corpus_is_frozen() {
         .map(|shape| corpus(shape).write(4_800..5_000).digest());
     assert_eq!(format!("{:?}", Digest::of_set(digests)), "252c3f441311");
     assert_eq!(format!("{:?}", corpus(Shape::Embedding).write(4_800..5_000).digest()), "11e8dd82d388");
+}
+
+#[test]
+fn the_firm_and_its_day_are_frozen() {
+    let firm = Firm::new(corpus(Shape::Plain).into(), 50);
+    let documents = Write::new((0..200).map(|number| Change::Upsert(firm.document(number))).collect());
+    let tags = firm.schema().validate_write(firm.write(0..50)).unwrap();
+    let matters = Vec::from_iter((0..500).map(|it| (firm.task(it), firm.matter_asked(firm.task(it), it))));
+    let digests = [documents.digest(), tags.digest(), Digest::of(format!("{matters:?}").as_bytes())];
+    assert_eq!(format!("{:?}", Digest::of_set(digests)), "d19a6fdf49e1");
 }
 
 #[test]
