@@ -305,31 +305,39 @@ async fn a_large_patch_by_id_gets_through_beside_purges_of_other_documents() {
     assert!(outcomes.contains(&Err(ErrorCode::NotFound)), "{outcomes:?}");
 }
 
-/// The first notes are so long that reading them again takes more than the memory that searches always get.
+/// The first notes are so long that all of them take more than the memory that searches always get. An old note needs
+/// only its own patch, but an old list all that were added to it.
 #[tokio::test(start_paused = true)]
 async fn a_search_reserves_the_memory_to_replay_old_patches() {
     let (cluster, node) = node_with_mail().await;
     let note = |number: usize| format!("{number} ").repeat(if number <= 100 { 128_000 } else { 8_000 });
     let mut snapshots = Vec::new();
     for number in 0..600 {
-        snapshots.push(write(&node, ANYONE, [set("a", "note", &note(number))]).await.unwrap());
+        let tags = match number {
+            ..=100 => Operation::Amend { remove: Vec::new(), add: vec![note(number)] },
+            _ => Operation::Set(Value::Keywords(vec![note(number)])),
+        };
+        let tagging = Patch::new("b".into(), Edit::new([("tags".to_owned(), tags)].into()));
+        let changes = [set("a", "note", &note(number)), Change::Patch(tagging)];
+        snapshots.push(write(&node, ANYONE, changes).await.unwrap());
     }
     tokio::time::sleep(Duration::from_secs(600)).await;
-    let count = async |number: usize| {
-        let filter = Filter::In { attribute: "note".into(), values: [keyword(&note(number))].into() };
+    let count = async |attribute: &str, number: usize| {
+        let filter = Filter::In { attribute: attribute.into(), values: [keyword(&note(number))].into() };
         let snapshot = Some(snapshots[number]);
         let search = Search { filter: Some(filter), snapshot, ..Search::top(5, Ranking::Listing) };
         let answer = node.searcher.search(MAIL, search, Default::default()).await;
         answer.map(|answer| answer.hits.len()).map_err(|error| error.code)
     };
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(1));
-    assert_eq!(count(599).await, Ok(1));
-    assert_eq!(count(100).await, Err(ErrorCode::Overloaded));
-    // A fetch needs no hash chain, so only its replay can be what is refused.
-    let fetched = node.searcher.document(MAIL, "a".into(), Some(snapshots[100])).await;
-    assert_eq!(fetched.map(drop).map_err(|error| error.code), Err(ErrorCode::TooLarge));
+    assert_eq!([count("note", 599).await, count("tags", 599).await], [Ok(1), Ok(1)]);
+    assert_eq!(count("note", 100).await, Ok(1));
+    assert_eq!(count("tags", 100).await, Err(ErrorCode::Overloaded));
+    let fetch = async |id: &str| node.searcher.document(MAIL, id.into(), Some(snapshots[100])).await;
+    assert_eq!(fetch("a").await.map(drop), Ok(()));
+    assert_eq!(fetch("b").await.map(drop).map_err(|error| error.code), Err(ErrorCode::TooLarge));
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(u64::MAX));
-    assert_eq!(count(100).await, Ok(1));
+    assert_eq!(count("tags", 100).await, Ok(1));
 }
 
 /// The patch is left waiting at each of its steps in turn, as it would be on a paused node.

@@ -407,7 +407,10 @@ impl Segment {
     ) -> Result<Arc<PatchLog>> {
         let log = self.patch_log();
         if snapshot < log.floor && log.settled_parts().any(|(_, it)| it.is_ahead_of(snapshot, ordinal)) {
-            return PatchReader::new(shard, self, snapshot).log_of(ordinal).map(Arc::new);
+            let patched =
+                Vec::from_iter(log.settled_parts().filter(|(_, it)| !it.of_document(ordinal).is_empty()));
+            let names = Vec::from_iter(patched.iter().map(|(name, _)| name.as_str()));
+            return PatchReader::new(shard, self, snapshot).log_of(ordinal, &names).map(Arc::new);
         }
         Ok(log)
     }
