@@ -236,7 +236,7 @@ impl Faults {
     fn cut_power(&mut self, id: NodeId, cluster: &mut Cluster) -> FollowUp {
         let seed = self.rng.next_u64();
         // A node that isn't ready may have another cluster's disk, of which scenarios check that nothing changes.
-        let is_ready = cluster.machine(id).process.as_ref().is_some_and(|it| it.node.replication.is_ready());
+        let is_ready = cluster.machine(id).is_ready();
         cluster.machine(id).stop(|disk| match disk.after_power_loss(seed) {
             disk if is_ready => with_damaged_patch_logs(disk, seed),
             disk => disk,

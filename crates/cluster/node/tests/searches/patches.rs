@@ -312,7 +312,7 @@ async fn a_search_reserves_the_memory_to_replay_old_patches() {
     let (cluster, node) = node_with_mail().await;
     let note = |number: usize| format!("{number} ").repeat(if number <= 100 { 128_000 } else { 8_000 });
     let mut snapshots = Vec::new();
-    for number in 0..600 {
+    for number in 0..120 {
         let tags = match number {
             ..=100 => Operation::Amend { remove: Vec::new(), add: vec![note(number)] },
             _ => Operation::Set(Value::Keywords(vec![note(number)])),
@@ -330,12 +330,10 @@ async fn a_search_reserves_the_memory_to_replay_old_patches() {
         answer.map(|answer| answer.hits.len()).map_err(|error| error.code)
     };
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(1));
-    assert_eq!([count("note", 599).await, count("tags", 599).await], [Ok(1), Ok(1)]);
+    assert_eq!([count("note", 119).await, count("tags", 119).await], [Ok(1), Ok(1)]);
     assert_eq!(count("note", 100).await, Ok(1));
-    assert_eq!(count("tags", 100).await, Err(ErrorCode::Overloaded));
-    let fetch = async |id: &str| node.searcher.document(MAIL, id.into(), Some(snapshots[100])).await;
-    assert_eq!(fetch("a").await.map(drop), Ok(()));
-    assert_eq!(fetch("b").await.map(drop).map_err(|error| error.code), Err(ErrorCode::TooLarge));
+    assert_eq!(count("tags", 100).await, Err(ErrorCode::TooLarge));
+    assert_eq!(node.searcher.document(MAIL, "a".into(), Some(snapshots[100])).await.map(drop), Ok(()));
     cluster.nodes.iter().for_each(|node| node.env.memory.set_limit(u64::MAX));
     assert_eq!(count("tags", 100).await, Ok(1));
 }

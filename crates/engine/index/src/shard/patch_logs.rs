@@ -19,8 +19,22 @@ use crate::{Settings, ShardStore};
 /// takes several times the memory, and a start takes far longer over it.
 const SETTLED_PER_UNSETTLED: usize = 16;
 
+/// For each of [`Settings::recent_patches`], a log's unsettled operations may take this much more than its settled ones.
+const BYTES_PER_RECENT_PATCH: usize = 1 << 10;
+
+/// Whether one log is worth settling.
+pub(super) fn is_due(log: &PatchLog, settings: &Settings) -> bool {
+    are_many(log.counts(), settings) || is_heavy(log, settings)
+}
+
+/// A few operations can be so large that those which have been replaced should not stay in memory.
+fn is_heavy(log: &PatchLog, settings: &Settings) -> bool {
+    let (settled_bytes, unsettled_bytes) = log.bytes();
+    unsettled_bytes > settled_bytes + BYTES_PER_RECENT_PATCH * settings.recent_patches
+}
+
 /// Whether so many unsettled operations are worth settling, beside so many settled ones.
-pub(super) fn is_due((settled, unsettled): (usize, usize), settings: &Settings) -> bool {
+fn are_many((settled, unsettled): (usize, usize), settings: &Settings) -> bool {
     unsettled > settings.recent_patches + settled / SETTLED_PER_UNSETTLED
 }
 
@@ -74,12 +88,14 @@ impl ShardStore {
         let (settled, unsettled) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         // A start reads all patches since the oldest unsettled one, even those that a merge has settled.
         let to_replay = self.patches_to_replay.load(Relaxed);
-        let are_all_due = is_due((settled, unsettled.max(to_replay)), &self.settings);
+        let are_all_due = are_many((settled, unsettled.max(to_replay)), &self.settings);
         let mut has_saved = false;
         for segment in files() {
             let log = segment.patch_log();
             let has_unsettled = log.first_unsettled().is_some_and(|first| first <= self.durable());
-            if are_all_due && has_unsettled || log.lacks_file() && self.saves_patch_logs.load(Relaxed) {
+            if (are_all_due || is_heavy(&log, &self.settings)) && has_unsettled
+                || log.lacks_file() && self.saves_patch_logs.load(Relaxed)
+            {
                 has_saved |= self.settle_file(segment)?;
             }
         }

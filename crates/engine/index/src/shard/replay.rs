@@ -37,7 +37,7 @@ pub(super) fn replay_patches(
             let log = segment.patch_log();
             log.extend(patches.iter().map(|(number, version, edit)| (*number, *version, &**edit)).collect());
             // A log without a file may get its whole history, which must never be in memory at once.
-            if log.file.get().is_none() && super::patch_logs::is_due(log.counts(), settings) {
+            if log.file.get().is_none() && super::patch_logs::is_due(&log, settings) {
                 segment.set_patch_log(Arc::new(log.settled(segment, batch.through)));
             }
         }

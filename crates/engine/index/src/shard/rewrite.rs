@@ -350,7 +350,7 @@ impl RewriteGuard<'_> {
         purge::once_unexplained(&shard.state().segments, &output.segment)?;
         output.carry_logs(shard.applied())?;
         let log = output.segment.patch_log();
-        if log.lacks_file() || patch_logs::is_due(log.counts(), &shard.settings) {
+        if log.lacks_file() || patch_logs::is_due(&log, &shard.settings) {
             let settled = log.settled(&output.segment, saved);
             log.resume_in(&settled, saved);
             output.log_draft = shard.draft_log(&output.segment, &settled, &mut self.drafts);

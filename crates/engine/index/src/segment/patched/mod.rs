@@ -43,6 +43,8 @@ use crate::segment::Segment;
 const NO_ATTRIBUTE: &str = "";
 /// What a settled operation takes while it is sorted and packed again.
 const UNPACKED_BYTES: usize = 56;
+/// While an overlay is made, its values are also in their operations, and in the decisions.
+const COPIES_OF_VALUES: usize = 3;
 /// A search makes no fold if its documents lie within the segment's ordinals divided by this.
 const NARROW_SHARE: usize = 8;
 
@@ -153,6 +155,14 @@ impl PatchLog {
     pub fn counts(&self) -> (usize, usize) {
         let counts = self.attributes().into_iter().map(|(_, it)| it.log.lock().counts());
         counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
+    }
+
+    /// The memory of the settled operations, and that of the others.
+    pub fn bytes(&self) -> (usize, usize) {
+        self.attributes().into_iter().fold((0, 0), |sum, (_, attribute)| {
+            let log = attribute.log.lock();
+            (sum.0 + log.settled.heap_bytes, sum.1 + log.heap_bytes - log.settled.heap_bytes)
+        })
     }
 
     pub fn first_unsettled(&self) -> Option<Snapshot> {
@@ -361,7 +371,7 @@ impl Patched<'_> {
                 }
                 Way::Partial(partial) => {
                     let is_done = partial.step(self, &attribute, &source)?.is_some();
-                    held.grow_to(partial.heap_bytes())?;
+                    held.grow_to(COPIES_OF_VALUES * partial.heap_bytes())?;
                     is_done
                 }
             };
