@@ -20,10 +20,13 @@ fn noise(place: usize) -> u8 {
 /// Its forecast has all rows pass each cut before these, and none from there on.
 fn query(isa: Isa, number: usize, [rough, close]: [usize; 2]) -> PlaneQuery {
     let values = (0..64 * PLANES).map(|it| i32::from(noise(1000 * number + it) % 64) - 32).collect();
-    let integers = Integers { values, factors: vec![Factors::default(); 2 * PLANES] };
+    let weights = vec![Integers::WHOLE_WEIGHT; 2 * PLANES];
+    let whole = Integers { values, factors: vec![Factors::default(); 2 * PLANES], weights };
+    let weight = isa.rough_limits().span.map_or(Integers::WHOLE_WEIGHT, |_| Integers::WHOLE_WEIGHT / 32);
+    let weighted = Integers { weights: vec![weight; 2 * PLANES], ..whole.clone() };
     let radii = |depth| Vec::from_iter((1..=2 * PLANES).map(|cut| if cut < depth { 1e6 } else { 0.0 }));
     let forecast = Forecast::new(1.0, &radii(rough), &radii(close));
-    PlaneQuery::new(isa, [&integers; 2], 0, &[0; 2 * PLANES], forecast)
+    PlaneQuery::new(isa, [&weighted, &whole], 0, &[i32::MAX; 2 * PLANES], forecast)
 }
 
 fn main() {

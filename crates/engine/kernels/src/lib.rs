@@ -20,6 +20,8 @@ mod rounding;
 mod tiles;
 mod unpack;
 
+use std::sync::LazyLock;
+
 pub use matrix::Matrix;
 pub use planes::{
     CUT_DIMENSIONS, Factors, Forecast, GROUP_ROWS, Integers, MAX_PLANES, Measures, PLANE_DIMENSIONS, Plane,
@@ -28,8 +30,8 @@ pub use planes::{
 pub use query::Query;
 pub use reading::{READ_ROWS, Reading};
 pub use rounding::round_up;
-pub use tiles::Multiplier;
 use tiles::{Kernel, Tiles};
+pub use tiles::{Line, Multiplier};
 
 /// Codes are padded to a multiple of this many bytes: one cache line, and the widest register.
 pub const LINE_BYTES: usize = 64;
@@ -110,7 +112,9 @@ enum Kind {
 
 impl Isa {
     pub fn best() -> Self {
-        Self::available().next().expect("portable code runs anywhere")
+        static BEST: LazyLock<Isa> =
+            LazyLock::new(|| Isa::available().next().expect("portable code runs anywhere"));
+        *BEST
     }
 
     /// The instruction sets of this processor, the fastest first.

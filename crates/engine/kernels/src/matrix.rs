@@ -12,16 +12,16 @@ const RUN: usize = 64;
 const VECTORS_AT_ONCE: usize = 6;
 
 /// One row's entries in one panel.
-type PanelRow<T> = [[T; LANES]; PANEL_COLUMNS / LANES];
+type PanelRow = [[f32; LANES]; PANEL_COLUMNS / LANES];
 
-/// A matrix whose rows and columns are both a multiple of 64 in number. Its entries are `f32` or `i8`.
+/// A matrix whose rows and columns are both a multiple of 64 in number.
 #[derive(Clone, Copy)]
-pub struct Matrix<'a, T = f32> {
+pub struct Matrix<'a> {
     rows: usize,
-    entries: &'a [T],
+    entries: &'a [f32],
 }
 
-impl Matrix<'_> {
+impl<'a> Matrix<'a> {
     /// Entries are stored a panel after another, and within a panel a row after another.
     #[inline]
     pub fn place(rows: usize, row: usize, column: usize) -> usize {
@@ -32,11 +32,9 @@ impl Matrix<'_> {
     pub fn roundings(rows: usize) -> usize {
         RUN + rows / RUN
     }
-}
 
-impl<'a, T: Copy + Into<f32>> Matrix<'a, T> {
     /// Each entry is at its [`Matrix::place`].
-    pub fn new(rows: usize, entries: &'a [T]) -> Self {
+    pub fn new(rows: usize, entries: &'a [f32]) -> Self {
         let is_whole = rows.is_multiple_of(RUN) && entries.len().is_multiple_of(rows * PANEL_COLUMNS);
         assert!(is_whole, "a matrix is whole runs and whole panels");
         Self { rows, entries }
@@ -50,18 +48,18 @@ impl<'a, T: Copy + Into<f32>> Matrix<'a, T> {
     }
 }
 
-struct Product<'a, T> {
-    matrix: Matrix<'a, T>,
+struct Product<'a> {
+    matrix: Matrix<'a>,
     columns: usize,
     vectors: &'a [f32],
     totals: &'a mut [f32],
 }
 
-impl<T: Copy + Into<f32>> Work for Product<'_, T> {
+impl Work for Product<'_> {
     #[inline(always)]
     fn run<L: Lanes>(mut self, simd: L) {
         let count = self.vectors.len() / self.matrix.rows;
-        let runs: &[[PanelRow<T>; RUN]] = self.matrix.entries.as_chunks().0.as_chunks().0.as_chunks().0;
+        let runs: &[[PanelRow; RUN]] = self.matrix.entries.as_chunks().0.as_chunks().0.as_chunks().0;
         for (panel, runs) in runs.chunks(self.matrix.rows / RUN).enumerate() {
             // A run of a panel stays in the first-level cache while all vectors pass by.
             for (number, run) in runs.iter().enumerate() {
@@ -88,13 +86,13 @@ struct Corner {
     column: usize,
 }
 
-impl<T: Copy + Into<f32>> Product<'_, T> {
+impl Product<'_> {
     /// Takes `N` vectors from the `first`, and `WIDTH` times 16 columns at a time.
     #[inline(always)]
     fn add_run<L: Lanes, const N: usize, const WIDTH: usize>(
         &mut self,
         simd: L,
-        run: &[PanelRow<T>; RUN],
+        run: &[PanelRow; RUN],
         corner: Corner,
         first: usize,
     ) {
@@ -108,11 +106,7 @@ impl<T: Copy + Into<f32>> Product<'_, T> {
             for (row, entries) in run.iter().enumerate() {
                 for (sums, vector) in sums.iter_mut().zip(vectors) {
                     for (sum, &entries) in sums.iter_mut().zip(&entries[offset..]) {
-                        *sum = simd.mul_add(
-                            simd.splat(vector[row]),
-                            simd.load(std::array::from_fn(|lane| entries[lane].into())),
-                            *sum,
-                        );
+                        *sum = simd.mul_add(simd.splat(vector[row]), simd.load(entries), *sum);
                     }
                 }
             }

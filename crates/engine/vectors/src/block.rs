@@ -161,8 +161,7 @@ impl<'a> Block<'a> {
             Rows::Passages(rows) => rows.most_promising(coded.passages(), wanted, count),
             Rows::Planar(rows) => {
                 let rows = rows.most_promising(coded.planar(), &self.rows_of(wanted), count).into_iter();
-                rows.map(|row| self.documents.map_or(row, |documents| documents[row as usize].into()))
-                    .collect()
+                rows.map(|row| self.document_of(row)).collect()
             }
         }
     }
@@ -185,6 +184,11 @@ impl<'a> Block<'a> {
             None => Some(document as usize),
             Some(documents) => documents.binary_search(&(document as u16)).ok(),
         }
+    }
+
+    #[inline]
+    pub(crate) fn document_of(&self, row: u32) -> u32 {
+        self.documents.map_or(row, |documents| documents[row as usize].into())
     }
 
     /// A bit for each row, given one for each document.
@@ -243,11 +247,20 @@ impl UpperBounds<'_> {
     /// Like [`Self::reaching`], with the [close bounds](Block::close_bounds). A sweep with a basis has those already.
     #[inline]
     pub fn closely_reaching(&self, threshold: f32, mut visit: impl FnMut(u32, [f32; 2])) {
+        self.closely_following(threshold, |document, bounds| {
+            visit(document, bounds);
+            threshold
+        });
+    }
+
+    /// The same, but `visit` returns the threshold from then on. That spares most close bounds in a scan's first rows.
+    #[inline]
+    pub fn closely_following(&self, threshold: f32, mut visit: impl FnMut(u32, [f32; 2]) -> f32) {
         match &self.bounds {
             Bounds::Whole(uppers) => {
-                uppers.closely_reaching(threshold, |row, bounds| visit(self.document(row), bounds))
+                uppers.closely_following(threshold, |row, bounds| visit(self.document(row), bounds))
             }
-            &Bounds::Close(row, bounds) if bounds[1] >= threshold => visit(self.document(row), bounds),
+            &Bounds::Close(row, bounds) if bounds[1] >= threshold => _ = visit(self.document(row), bounds),
             Bounds::Close(..) => {}
         }
     }

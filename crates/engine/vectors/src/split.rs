@@ -176,6 +176,18 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     lanes.iter().sum()
 }
 
+/// The sum of the components' sizes, for a vector of whole lines.
+#[inline(always)]
+pub fn total_size(vector: &[f64]) -> f64 {
+    let mut lanes = [0.0; LANES];
+    for values in vector.as_chunks::<LANES>().0 {
+        for i in 0..LANES {
+            lanes[i] += values[i].abs();
+        }
+    }
+    lanes.iter().sum()
+}
+
 #[inline(always)]
 pub fn largest(vector: &[f64]) -> f64 {
     // Sizes order as their bits do, and integers can be compared in any order.

@@ -2,9 +2,9 @@
 //!
 //! The fetches must be spread among the products. A Zen 5 drops most of a long burst, and other processors stall on it.
 
-use super::{GROUP_ROWS, Plane};
-use crate::prefetch_address;
+use super::{GROUP_ROWS, Measures, Plane};
 use crate::tiles::Line;
+use crate::{LINE_BYTES, prefetch, prefetch_address};
 
 /// The lines that one call of a kernel is to fetch.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +18,13 @@ pub struct Ahead<'a> {
 pub fn first_lines(planes: &[Plane]) -> impl Iterator<Item = *const Line> {
     (0..GROUP_ROWS)
         .flat_map(move |row| planes.iter().map(move |plane| plane.codes.as_ptr().wrapping_add(row)))
+}
+
+#[inline(always)]
+pub fn fetch_measures(planes: &[Plane], group: usize) {
+    for measures in planes.iter().filter_map(|it| it.measures.as_chunks::<GROUP_ROWS>().0.get(group)) {
+        measures.iter().step_by(LINE_BYTES / size_of::<Measures>()).for_each(prefetch);
+    }
 }
 
 impl<'a> Ahead<'a> {

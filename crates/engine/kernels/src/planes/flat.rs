@@ -8,11 +8,10 @@ use std::array;
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use super::ahead::{Ahead, first_lines};
+use super::ahead::{Ahead, fetch_measures, first_lines};
 use super::kernel::{FLAT_PACK, FlatFactors, Kernel};
 use super::pairs::Pairs;
-use super::scan::{fetch_measures, for_each_bit};
-use super::{GROUP_ROWS, Pair, Plane, PlaneRequest};
+use super::{GROUP_ROWS, Pair, Plane, PlaneRequest, for_each_bit};
 use crate::Isa;
 use crate::tiles::Line;
 

@@ -7,7 +7,8 @@
 //! query's integers · row's codes  +  tail factor × tail  +  loss factor × loss
 //! ```
 //!
-//! where the product runs up to the cut. The caller chooses those numbers so that this bounds a score. Nothing here rounds.
+//! where the product runs up to the cut, and may weight each cut's part of it. The caller chooses those numbers so that this
+//! bounds a score. Nothing here rounds a bound down.
 //!
 //! A scan has two parts. The *dense* part multiplies 64 rows by several queries' *rough* integers, up to a cut that was
 //! [planned](plan) for each query, and tests once. The few [`pairs`] of a row and a query that pass start over with the
@@ -98,6 +99,15 @@ pub struct Survivor {
     pub row: usize,
     /// The close product less the terms of the two measures, and plus them.
     pub bounds: [i32; 2],
+}
+
+/// Calls `visit` with the place of each set bit, in a set of which this `word` has this `number`.
+#[inline(always)]
+fn for_each_bit(number: usize, mut word: u64, mut visit: impl FnMut(usize)) {
+    while word != 0 {
+        visit(number * u64::BITS as usize + word.trailing_zeros() as usize);
+        word &= word - 1;
+    }
 }
 
 impl Isa {

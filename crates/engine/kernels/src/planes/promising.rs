@@ -2,12 +2,9 @@
 
 use std::cmp::Reverse;
 
-use super::scan::for_each_bit;
-use super::{GROUP_ROWS, Plane, PlaneQuery, kernel};
-use crate::prefetch;
-
-/// A row is fetched this many rows before it is multiplied.
-const ROWS_AHEAD: usize = 48;
+use super::kernel::{self, FirstFactors};
+use super::{GROUP_ROWS, Plane, PlaneQuery, for_each_bit};
+use crate::Line;
 
 impl PlaneQuery {
     /// The `count` wanted rows with the largest close products in the `first` plane, in no order.
@@ -20,35 +17,34 @@ impl PlaneQuery {
                 _ => for_each_bit(group, word, |row| rows.push(row as u32)),
             }
         }
-        let mut best = Vec::with_capacity(2 * count + 1);
-        self.isa.vectorize(
-            #[inline(always)]
-            || {
-                let (values, excess, mut least) = (self.close[0].values, self.close[0].excess, i32::MIN);
-                for (place, &row) in rows.iter().enumerate() {
-                    prefetch(&first.codes[*rows.get(place + ROWS_AHEAD).unwrap_or(&row) as usize]);
-                    let line = &first.codes[row as usize];
-                    let product = kernel::product(line, &values) + excess * i32::from(line[0]);
-                    if product > least {
-                        best.push((product, row));
-                        if best.len() > 2 * count {
-                            least = keep_best(&mut best, count);
-                        }
-                    }
-                }
-            },
-        );
-        if best.len() > count {
-            keep_best(&mut best, count);
+        let best = self.best_products(&[first.codes], &rows, count);
+        best.into_iter().map(|(_, place)| rows[place as usize]).collect()
+    }
+
+    /// The `count` largest close products with these `rows` of the first few planes, in no order, each with its place among
+    /// the rows.
+    pub fn best_products(&self, planes: &[&[Line]], rows: &[u32], count: usize) -> Vec<(i32, u32)> {
+        let mut products = vec![0; rows.len()];
+        kernel::first_products(self.isa, FirstFactors { query: &self.close, planes, rows }, &mut products);
+        let (mut best, mut kept, mut least) = (vec![(0, 0); products.len().min(2 * count + 1)], 0, i32::MIN);
+        // Whether a row is kept can't be predicted. So it is written in any case, and counted if it is.
+        for (place, &product) in (0..).zip(&products) {
+            best[kept] = (product, place);
+            kept += usize::from(product > least);
+            if kept > 2 * count {
+                (least, kept) = (move_best_first(&mut best, count), count);
+            }
         }
-        best.into_iter().map(|(_, row)| row).collect()
+        if kept > count {
+            move_best_first(&mut best[..kept], count);
+        }
+        best.truncate(kept.min(count));
+        best
     }
 }
 
-/// Returns the largest product that it has dropped.
+/// Returns the largest product after the best `count`.
 #[inline(never)]
-fn keep_best(rows: &mut Vec<(i32, u32)>, count: usize) -> i32 {
-    let (dropped, _) = *rows.select_nth_unstable_by_key(count, |&(product, _)| Reverse(product)).1;
-    rows.truncate(count);
-    dropped
+fn move_best_first(rows: &mut [(i32, u32)], count: usize) -> i32 {
+    rows.select_nth_unstable_by_key(count, |&(product, _)| Reverse(product)).1.0
 }

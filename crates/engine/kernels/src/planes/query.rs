@@ -1,6 +1,6 @@
 //! A query as the integers that a scan by planes multiplies, and the limits that keep every sum within 31 bits.
 
-use bytemuck::cast;
+use bytemuck::{Pod, Zeroable, cast, cast_slice};
 
 use super::{CUT_DIMENSIONS, Forecast, Measures, PLANE_DIMENSIONS};
 use crate::{CODE_BIAS, Isa, prefetch, prefetch_whole};
@@ -9,6 +9,9 @@ use crate::{CODE_BIAS, Isa, prefetch, prefetch_whole};
 const BEYOND_BOUNDS: i32 = 1 << 30;
 /// The dense part seldom goes deeper.
 const USUAL_CUTS: usize = 8;
+
+/// A weight has so many bits after the point.
+pub(super) const WEIGHT_BITS: u32 = 12;
 
 /// What a row's measures at one cut are multiplied by. Neither is negative.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +27,9 @@ pub struct Integers {
     pub values: Vec<i32>,
     /// For each cut.
     pub factors: Vec<Factors>,
+    /// For each cut, the share of the unit that its values are in, out of [`Self::WHOLE_WEIGHT`]. Rough ones for narrow
+    /// sums have less than the whole, and all others have the whole.
+    pub weights: Vec<i32>,
 }
 
 /// What the dense kernel of an instruction set can multiply.
@@ -31,8 +37,9 @@ pub struct Integers {
 pub struct RoughLimits {
     /// The largest size of an integer.
     pub value: i32,
-    /// A row whose product is this far below the ceiling, or farther, may pass the dense test needlessly.
-    pub span: u32,
+    /// If sums are narrow, a row may pass the dense test needlessly if its product is this far below the ceiling, or
+    /// farther. That is so for each cut before it is weighted, and for all of them afterwards.
+    pub span: Option<u32>,
 }
 
 pub struct PlaneQuery {
@@ -46,15 +53,29 @@ pub struct PlaneQuery {
     pub(super) forecast: Forecast,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
 pub(super) struct RoughCut {
-    /// What the bias in the rows' bytes adds to a product.
+    /// What the bias in the rows' bytes adds to a wide sum.
     pub bias: i32,
     /// The tail's factor in the low 16 bits, and the loss's in the high ones.
     pub factors: i32,
-    /// No row's product is above this, with the bias.
-    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    /// For narrow sums, the weighted ceilings up to here, rounded up.
     pub ceiling: i32,
+    /// The same with the bias, times the whole weight, and so exact modulo 2^32.
+    pub biased_ceiling: i32,
+}
+
+/// The words of one cut, for narrow sums. Each has the same 16 bits twice.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct NarrowCut {
+    /// The integers of two dimensions each.
+    pub pairs: [i32; CUT_DIMENSIONS / 2],
+    /// That of this cut alone, with the bias, modulo 2^16.
+    pub ceiling: i32,
+    /// Out of 2^16.
+    pub weight: i32,
 }
 
 #[repr(C, align(64))]
@@ -69,8 +90,8 @@ pub(super) struct ClosePlane {
 impl Isa {
     pub fn rough_limits(self) -> RoughLimits {
         match self.has_narrow_sums() {
-            true => RoughLimits { value: 64, span: 1 << 16 },
-            false => RoughLimits { value: 127, span: u32::MAX },
+            true => RoughLimits { value: 64, span: Some(1 << 16) },
+            false => RoughLimits { value: 127, span: None },
         }
     }
 
@@ -90,8 +111,8 @@ impl PlaneQuery {
     /// The most that the sizes of a query's integers may add up to.
     pub const MAX_TOTAL: i32 = 1 << 22;
 
-    /// A unit of `rough` is `2^shift` units of `close`. For each cut, no row's product with `rough` may exceed that
-    /// cut's entry in `ceilings`.
+    /// A unit of `rough` is `2^shift` units of `close`. If sums are narrow, no row's product with the values of
+    /// `rough` in one cut, before they are weighted, may exceed that cut's entry in `ceilings`.
     #[inline(always)]
     pub fn new(
         isa: Isa,
@@ -105,16 +126,15 @@ impl PlaneQuery {
             close.fit(1, Self::MAX_CLOSE_VALUE, Self::MAX_CLOSE_FACTOR) && shift < 30,
             "close sums are exact"
         );
-        let words = match isa.has_narrow_sums() {
-            true => Vec::from_iter(rough.values.as_chunks().0.iter().map(|&[a, b]| word([a, b, a, b]))),
-            false => Vec::from_iter(rough.values.as_chunks().0.iter().map(|&four| word(four))),
+        let is_whole = |&weight: &i32| weight == Integers::WHOLE_WEIGHT;
+        assert!(close.weights.iter().all(is_whole), "only rough integers are weighted");
+        let (words, rough) = match isa.has_narrow_sums() {
+            true => rough.for_narrow_sums(ceilings),
+            false => {
+                assert!(rough.weights.iter().all(is_whole), "only narrow sums are weighted");
+                rough.for_wide_sums()
+            }
         };
-        let rough_cut = |((bias, factors), &ceiling): ((i32, &Factors), &i32)| RoughCut {
-            bias,
-            factors: factors.tail | factors.loss << 16,
-            ceiling: bias + ceiling.min(Self::MAX_TOTAL * i32::from(CODE_BIAS)),
-        };
-        let rough = rough.biases().into_iter().zip(&rough.factors).zip(ceilings).map(rough_cut).collect();
         let ends = close.biases().into_iter().zip(&close.factors).skip(1).step_by(2);
         let close = close.values.as_chunks().0.iter().zip(ends);
         let close = close.map(|(values, (bias, &factors))| ClosePlane::new(values, bias, factors)).collect();
@@ -126,6 +146,11 @@ impl PlaneQuery {
     pub(super) fn prefetch(&self) {
         prefetch_whole(&self.rough[..self.rough.len().min(USUAL_CUTS)]);
         prefetch(&self.words[0]);
+    }
+
+    /// What the bias in a row's bytes adds to its close product in so many planes.
+    pub fn bias(&self, planes: usize) -> i32 {
+        self.close[planes - 1].bias
     }
 
     /// The least rough bound that reaches a close `threshold`.
@@ -152,7 +177,54 @@ impl ClosePlane {
     }
 }
 
+impl Factors {
+    #[inline(always)]
+    fn packed(self) -> i32 {
+        self.tail | self.loss << 16
+    }
+}
+
 impl Integers {
+    pub const WHOLE_WEIGHT: i32 = 1 << WEIGHT_BITS;
+
+    #[inline(always)]
+    fn for_wide_sums(&self) -> (Vec<i32>, Vec<RoughCut>) {
+        let cut = |(bias, factors): (i32, &Factors)| RoughCut {
+            bias,
+            factors: factors.packed(),
+            ..RoughCut::default()
+        };
+        let cuts = self.biases().into_iter().zip(&self.factors).map(cut).collect();
+        (self.values.as_chunks().0.iter().map(|&four| word(four)).collect(), cuts)
+    }
+
+    #[inline(always)]
+    fn for_narrow_sums(&self, ceilings: &[i32]) -> (Vec<i32>, Vec<RoughCut>) {
+        let twice = |half: i32| cast([half as u16; 2]);
+        let (mut words, mut cuts) = (Vec::with_capacity(ceilings.len()), Vec::with_capacity(ceilings.len()));
+        let (mut total, mut biased_ceiling) = (0i64, 0i32);
+        for (cut, values) in self.values.as_chunks::<CUT_DIMENSIONS>().0.iter().enumerate() {
+            let weight = self.weights[cut];
+            assert!((0..Self::WHOLE_WEIGHT).contains(&weight), "a weight fits 16 bits");
+            // No code is larger in size than the bias.
+            let ceiling =
+                ceilings[cut].min(i32::from(CODE_BIAS) * values.iter().map(|it| it.abs()).sum::<i32>());
+            let biased = ceiling + i32::from(CODE_BIAS) * values.iter().sum::<i32>();
+            let mut pairs = [0; CUT_DIMENSIONS / 2];
+            pairs.iter_mut().zip(values.as_chunks().0).for_each(|(pair, &[a, b])| *pair = word([a, b, a, b]));
+            words.push(NarrowCut {
+                pairs,
+                ceiling: twice(biased),
+                weight: twice(weight << (16 - WEIGHT_BITS)),
+            });
+            total += i64::from(weight) * i64::from(ceiling);
+            biased_ceiling = biased_ceiling.wrapping_add(weight.wrapping_mul(biased));
+            let (factors, ceiling) = (self.factors[cut].packed(), -(-total >> WEIGHT_BITS) as i32);
+            cuts.push(RoughCut { bias: 0, factors, ceiling, biased_ceiling });
+        }
+        (cast_slice(&words).to_vec(), cuts)
+    }
+
     /// Whether they keep to the kernels' limits. Each from the `first` on must be within `value`.
     #[inline(always)]
     fn fit(&self, first: usize, value: i32, factor: i32) -> bool {

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use super::ahead::{Ahead, first_lines};
+use super::ahead::{Ahead, fetch_measures, first_lines};
 use super::flat::{self, Flat, FlatSlot};
 use super::kernel::{Kernel, Pack, Slot};
 use super::pairs::Pairs;
 use super::plan::{Demand, Start, overlap, plan};
-use super::{GROUP_ROWS, Measures, Plane, PlaneRequest, Shape, Survivor};
+use super::{GROUP_ROWS, Plane, PlaneRequest, Shape, Survivor, for_each_bit};
+use crate::Isa;
 use crate::tiles::Line;
-use crate::{Isa, LINE_BYTES, prefetch};
 
 /// The dense part stops after so many groups, so that the pairs that it left find their rows in the cache.
 const WINDOW_GROUPS: usize = 8;
@@ -274,22 +274,6 @@ impl Scan<'_> {
         if !groups.is_empty() {
             self.pairs.advance();
         }
-    }
-}
-
-/// Calls `visit` with the place of each set bit, in a set of which this `word` has this `number`.
-#[inline(always)]
-pub(super) fn for_each_bit(number: usize, mut word: u64, mut visit: impl FnMut(usize)) {
-    while word != 0 {
-        visit(number * u64::BITS as usize + word.trailing_zeros() as usize);
-        word &= word - 1;
-    }
-}
-
-#[inline(always)]
-pub(super) fn fetch_measures(planes: &[Plane], group: usize) {
-    for measures in planes.iter().filter_map(|it| it.measures.as_chunks::<GROUP_ROWS>().0.get(group)) {
-        measures.iter().step_by(LINE_BYTES / size_of::<Measures>()).for_each(prefetch);
     }
 }
 

@@ -59,9 +59,14 @@ impl Rows {
         array::from_fn(|plane| Plane { codes: &self.codes[plane], measures: &self.measures[plane] })
     }
 
-    fn product(&self, row: usize, query: &Integers, depth: usize) -> i32 {
+    /// In one cut, before it is weighted.
+    fn cut_product(&self, row: usize, query: &Integers, cut: usize) -> i32 {
         let code = |i: usize| i32::from(self.codes[i / 64][row][i % 64]) - i32::from(CODE_BIAS);
-        (0..depth * CUT_DIMENSIONS).map(|i| code(i) * query.values[i]).sum()
+        (cut * CUT_DIMENSIONS..(cut + 1) * CUT_DIMENSIONS).map(|i| code(i) * query.values[i]).sum()
+    }
+
+    fn product(&self, row: usize, query: &Integers, depth: usize) -> i32 {
+        weighted(query, (0..depth).map(|cut| self.cut_product(row, query, cut)))
     }
 
     fn bounds(&self, row: usize, query: &Integers, depth: usize) -> [i32; 2] {
@@ -73,6 +78,13 @@ impl Rows {
     }
 }
 
+/// The sum of a value for each of the first cuts, with the query's weights, rounded up.
+fn weighted(query: &Integers, values: impl Iterator<Item = i32>) -> i32 {
+    let sum: i64 =
+        values.zip(&query.weights).map(|(value, &weight)| i64::from(value) * i64::from(weight)).sum();
+    (sum as f64 / f64::from(Integers::WHOLE_WEIGHT)).ceil() as i32
+}
+
 impl Query {
     /// With the smallest integers no narrow sum wraps. With the largest, every sum of two products is full.
     fn new(chance: &mut Chance, isa: Isa, rows: &Rows) -> Self {
@@ -80,10 +92,17 @@ impl Query {
         let same = chance.one_of(&[None, None, Some(size), Some(-size)]);
         let values = Vec::from_iter((0..CUTS * CUT_DIMENSIONS).map(|_| same.unwrap_or(chance.within(size))));
         let most = chance.one_of(&[10, 300, PlaneQuery::MAX_ROUGH_FACTOR]) as usize;
+        let heaviest = chance.one_of(&[1, 40, 400, Integers::WHOLE_WEIGHT - 1]);
+        let weight = |_| match isa.rough_limits().span {
+            Some(_) => (heaviest - chance.below(2 * heaviest as usize) as i32 / 3).max(1),
+            None => Integers::WHOLE_WEIGHT,
+        };
+        let weights = (0..CUTS).map(weight).collect();
         let mut factor = || chance.below(most + 1) as i32;
         let rough = Integers {
             values,
             factors: (0..CUTS).map(|_| Factors { tail: factor(), loss: factor() }).collect(),
+            weights,
         };
         let shift = chance.below(5) as u32;
         let mut close = Integers {
@@ -93,14 +112,15 @@ impl Query {
                 .iter()
                 .map(|it| Factors { tail: it.tail << shift, loss: it.loss })
                 .collect(),
+            weights: vec![Integers::WHOLE_WEIGHT; CUTS],
         };
         close.values[0] *= chance.one_of(&[1, 1, 999]);
         for size in [PlaneQuery::MAX_CLOSE_VALUE, 128, 127] {
             close.values[chance.below(CUTS * CUT_DIMENSIONS)] = chance.one_of(&[size, -size]);
         }
         let ceiling =
-            |depth| (0..rows.codes[0].len()).map(|row| rows.product(row, &rough, depth)).max().unwrap();
-        let ceilings = Vec::from_iter((1..=CUTS).map(ceiling));
+            |cut| (0..rows.codes[0].len()).map(|row| rows.cut_product(row, &rough, cut)).max().unwrap();
+        let ceilings = Vec::from_iter((0..CUTS).map(ceiling));
         let radii = Vec::from_iter((0..CUTS).map(|_| chance.below(1 << 16) as f32));
         let forecast = Forecast::new(chance.one_of(&[1e2, 1e4, 1e6]), &radii, &radii);
         let coded = PlaneQuery::new(isa, [&rough, &close], shift, &ceilings, forecast);
@@ -141,10 +161,18 @@ fn check_dense_test(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel) {
     kernel.end_window();
     for ((query, threshold), passing) in queries.iter().zip(thresholds).zip(passing) {
         for row in GROUP_ROWS..2 * GROUP_ROWS {
-            let reaches = rows.bounds(row, &query.rough, depth)[1] << query.shift >= threshold;
-            let shortfall = query.ceilings[depth - 1].abs_diff(rows.product(row, &query.rough, depth));
-            let span = isa.rough_limits().span;
-            let may_pass = reaches || (span < u32::MAX && !(1..span).contains(&shortfall));
+            let bound = rows.bounds(row, &query.rough, depth)[1];
+            let reaches = bound << query.shift >= threshold;
+            let shortfalls =
+                (0..depth).map(|cut| query.ceilings[cut] - rows.cut_product(row, &query.rough, cut));
+            // Narrow sums round once for each cut, and once for the ceiling.
+            let (total, rounding) = (weighted(&query.rough, shortfalls.clone()), depth as i32 + 1);
+            let is_excused = |span: u32| {
+                (bound + rounding) << query.shift >= threshold
+                    || total <= rounding
+                    || shortfalls.clone().chain([total + rounding]).any(|it| it >= span as i32)
+            };
+            let may_pass = reaches || isa.rough_limits().span.is_some_and(is_excused);
             let passes = passing >> (row % GROUP_ROWS) & 1 == 1;
             assert!(if passes { may_pass } else { !reaches }, "{isa:?}, depth {depth}, row {row}");
         }
@@ -238,6 +266,13 @@ proptest! {
             assert!(found.iter().all(is_wanted));
             let all = products((0..5 * GROUP_ROWS).filter(is_wanted).collect());
             assert_eq!(products(found), all[..count.min(all.len())]);
+            let scattered = Vec::from_iter((0..chance.below(70)).map(|_| chance.below(5 * GROUP_ROWS) as u32));
+            let planes = [&rows.codes[0][..], &rows.codes[1]];
+            let product = |place: u32| rows.product(scattered[place as usize] as usize, &query.close, 4) + query.coded.bias(2);
+            let best = query.coded.best_products(&planes, &scattered, count);
+            assert!(best.len() == count.min(scattered.len()) && best.iter().all(|&(it, place)| it == product(place)));
+            let others = (0..scattered.len() as u32).filter(|place| best.iter().all(|it| it.1 != *place));
+            assert!(others.map(product).all(|other| best.iter().all(|it| it.0 >= other)));
         }
     }
 }

@@ -15,6 +15,9 @@
 //!
 //! Each side's error meets the other side, so the distortion is
 //! `skew + error(M) × growth(C) + error(C) × growth(M) + error(M) × error(C)`.
+//!
+//! A query is multiplied in integers, which has no such error. But `error(M)` must stay in the distortion, since `columns.rs`
+//! bounds a stored row's length by it.
 
 use tideline_kernels::{Isa, Matrix};
 
@@ -58,11 +61,14 @@ impl Dual {
 
 impl Measures {
     fn new(width: usize, rows: &[f32]) -> Self {
-        let norm = Isa::best().exact_dot(rows, rows).sqrt();
-        let roundings = (Matrix::roundings(width) + 4) as f64;
-        let error = roundings * f64::from(f32::EPSILON) / 2.0 * (norm + 1.0);
+        let error = error(width, Isa::best().exact_dot(rows, rows).sqrt());
         Self { growth: (1.0 + skew(width, rows, rows)).sqrt(), error }
     }
+}
+
+/// That of a matrix with this Frobenius `norm`.
+pub fn error(width: usize, norm: f64) -> f64 {
+    (Matrix::roundings(width) + 4) as f64 * f64::from(f32::EPSILON) / 2.0 * (norm + 1.0)
 }
 
 /// The Frobenius norm of `ABᵀ − I`.

@@ -1,6 +1,7 @@
 //! What the planar codes of many segments share: a [`Rotation`] that puts most of a vector's length in its first
 //! dimensions, and the [`Grid`] on which rotated rows are coded. Its bytes are those of the two, in that order.
 
+mod columns;
 mod dual;
 mod fit;
 mod grid;

@@ -19,6 +19,7 @@ use tideline_kernels::{Isa, Matrix};
 use tideline_model::{Error, Result};
 
 use super::Basis;
+use super::columns::Columns;
 use super::dual::Dual;
 use crate::layout::width;
 use crate::split::{ROUNDING, dot, inverse_or_zero, take_axis};
@@ -38,6 +39,8 @@ pub struct Rotation {
     lines: Vec<Line>,
     /// It is computed on first use, since only the coding of rows needs it.
     dual: OnceLock<Dual>,
+    /// Likewise for queries.
+    columns: OnceLock<Columns>,
 }
 
 /// A vector that is `along * axis` and a rest, with that rest rotated.
@@ -45,7 +48,7 @@ pub struct Rotated {
     pub along: f64,
     /// The length of the vector.
     pub whole: f64,
-    /// The length of the rest, before it was rotated.
+    /// The length of the rest, before it was rotated. A query has more, for what its rotation loses.
     pub rest: f64,
     /// The size of `axis · rest`, which rounding keeps from being 0.
     pub skew: f64,
@@ -105,7 +108,7 @@ impl Rotation {
     }
 
     fn of_lines(dimensions: usize, lines: Vec<Line>) -> Self {
-        Self { dimensions, lines, dual: OnceLock::new() }
+        Self { dimensions, lines, dual: OnceLock::new(), columns: OnceLock::new() }
     }
 
     pub fn byte_length(dimensions: usize) -> usize {
@@ -145,12 +148,9 @@ impl Rotation {
 
     pub fn rotate_query(&self, isa: Isa, query: &[f32]) -> Rotated {
         let mut query = self.split(isa, query, isa.exact_dot(query, self.axis()));
-        rotate_rests(
-            isa,
-            Matrix::new(width(self.dimensions), self.entries()),
-            std::slice::from_mut(&mut query),
-        );
-        query.values.iter_mut().zip(self.steps()).for_each(|(value, &step)| *value *= f64::from(step));
+        let columns =
+            self.columns.get_or_init(|| Columns::new(self.entries(), self.steps(), self.dimensions));
+        query.rest += columns.rotate(isa, self.steps(), &mut query.values);
         query
     }
 
@@ -194,7 +194,7 @@ impl Rotation {
 }
 
 /// Each vector is scaled to length 1 for the multiplication, so that `f32` neither overflows nor loses anything that matters to underflow.
-fn rotate_rests<T: Copy + Into<f32>>(isa: Isa, matrix: Matrix<T>, vectors: &mut [Rotated]) {
+fn rotate_rests(isa: Isa, matrix: Matrix, vectors: &mut [Rotated]) {
     let Some(width) = vectors.first().map(|vector| vector.values.len()) else { return };
     let mut units = Vec::with_capacity(vectors.len() * width);
     for Rotated { rest, values, .. } in &*vectors {

@@ -109,6 +109,14 @@ impl Passages {
         self.starts[document as usize]
     }
 
+    /// Each entry's document.
+    pub fn owners(&self) -> Vec<u32> {
+        let owners = (0..).zip(self.starts.windows(2));
+        owners
+            .flat_map(|(document, ends)| std::iter::repeat_n(document, (ends[1] - ends[0]) as usize))
+            .collect()
+    }
+
     pub fn block<'a>(&'a self, codes: &'a dyn Entries, number: u32) -> Block<'a> {
         let (rows, first) = (self.rows(codes, number), (number * BLOCK_ROWS) as usize);
         let count = rows.documents() as usize;
@@ -150,7 +158,7 @@ impl Rows<'_> {
             });
             self.codes.block_of_entries(number).sweep(isa, &Vec::from_iter(of_entries), |place, uppers| {
                 let progress = &mut all[place];
-                uppers.closely_reaching(progress.threshold, |entry, bounds| {
+                uppers.closely_following(progress.threshold, |entry, bounds| {
                     let entry = number * BLOCK_ROWS + entry;
                     let document = self.owner(entry);
                     if bounds[0] <= progress.threshold && progress.waiting.len() < MAX_WAITING {
@@ -160,6 +168,7 @@ impl Rows<'_> {
                             self.with_siblings(requests[place].coded.passages(), document, entry, bounds);
                         progress.raise(visit(place, document, bounds));
                     }
+                    progress.threshold
                 });
                 progress.threshold
             });

@@ -4,7 +4,7 @@
 //! `q·x = αβ + p·r + α(u·r)`. The last term, which only rounding keeps from being 0, is covered by `|q| × slack`, as in `whole`.
 //!
 //! **The rotation.** `y` and `z` are `r` and `p` as the basis rotated them, errors and all. `basis/dual.rs` measures a
-//! distortion with `|z·y − p·r| ≤ distortion × |p||r|`, so nothing below needs the basis to be orthogonal, or to have anything
+//! distortion with `|z·y − p·r| ≤ distortion × |p||r|`, once `basis/columns.rs` has added to `|p|`. So nothing below needs the basis to be orthogonal, or to have anything
 //! to do with the rows. A row is coded only if its slack and its `distortion × |r|` are within the grid's limits.
 //!
 //! **The coordinates** of the row are `Y = (Y₀, Y₁, y)`, where `Y₀ + Y₁ / 16 = (β − centre) / weight`. Those of the query are
@@ -14,8 +14,8 @@
 //! |q·x − base − Z·Y| ≤ margin,   where base = α × centre and margin = max(|p|, |z|) × distorted + |q| × slack
 //! ```
 //!
-//! **The codes.** `Yᵢ = stepᵢ × cᵢ + eᵢ` and `Zᵢ × stepᵢ = unit × (kᵢ + fᵢ)`, where `c` and `k` are integers, and `e` and `f` are
-//! what is left, in real numbers. A code that was clipped only has a larger `e`. Cut each vector into a head `h` and a tail `t`:
+//! **The codes.** `Yᵢ = stepᵢ × cᵢ + eᵢ` and `Zᵢ × stepᵢ = unit × (kᵢ + fᵢ)`, where `c` is an integer, `k` is an integer times
+//! its cut's weight, which is at most 1, and `e` and `f` are what is left, in real numbers. A code that was clipped only has a larger `e`. Cut each vector into a head `h` and a tail `t`:
 //!
 //! ```text
 //! Z·Y = unit × (kₕ·cₕ + fₕ·cₕ) + Zₕ·eₕ + Zₜ·Yₜ
@@ -28,7 +28,7 @@
 //! a ≥ |Zₜ| × tail unit / unit       b ≥ |Zₕ| × loss unit / unit + |fₕ| × kept unit
 //! ```
 //!
-//! By Cauchy-Schwarz, three times, `|Z·Y / unit − kₕ·cₕ| ≤ aT + bL`. Those are the integers that the kernels compute, exactly.
+//! By Cauchy-Schwarz, three times, `|Z·Y / unit − kₕ·cₕ| ≤ aT + bL`. That is what the kernels compute, exactly or rounded up.
 //! A query has two units, a rough and a close one, and this holds for each.
 //!
 //! **Rounding.** All else is computed in `f64`, with at most 2,050 terms in a sum. So each length is off by less than `2^-40`
@@ -46,23 +46,23 @@
 //! score. A score that reaches a threshold was rounded from something above the `f32` before that threshold. So that one is what
 //! becomes an integer, rounded down.
 //!
-//! **The ceiling,** which AVX2 needs, is `kₕ·cₕ = Σ (kᵢ / stepᵢ)(stepᵢ × cᵢ) ≤ |(k / step)ₕ| × length`, since a row is coded only
-//! if its steps times its codes are within the grid's length. It gains 1, as in the second kind of error.
+//! **A ceiling,** which AVX2 needs for each cut's integers `n`, is `n·c = Σ (nᵢ / stepᵢ)(stepᵢ × cᵢ) ≤ |n / step| × length`, since
+//! a row is coded only if its steps times its codes are within the grid's length. It gains 1, as in the second kind of error.
 
 use std::sync::OnceLock;
 
-use tideline_kernels::{CUT_DIMENSIONS, Factors, Forecast, Integers, Isa, PlaneQuery};
+use tideline_kernels::{CODE_BIAS, CUT_DIMENSIONS, Factors, Forecast, Integers, Isa, PlaneQuery};
 use tideline_model::Digest;
 
 use crate::basis::{Grid, MAGNIFICATION, Rotated, Units};
-use crate::split::{ROUNDER, ROUNDING, dot, largest};
+use crate::split::{ROUNDER, ROUNDING, dot, largest, total_size};
 use crate::{Basis, whole};
 
 const LEAST_UNIT: f64 = 1e-120;
 /// A rough unit is at most so many doublings of a close one.
 const MAX_SHIFT: u32 = 16;
 /// A narrow sum has room for products down to so many deviations below 0. The rows below that are followed up needlessly.
-const SPANNED_DEVIATIONS: f64 = 3.5;
+const SPANNED_DEVIATIONS: f64 = 6.0;
 /// If the tails add more deviations than this to a bound, the rows that it lets through are mostly far from winning.
 const MAX_USEFUL_RADIUS: f64 = 2.0;
 const _: () = assert!(Basis::MAX_DIMENSIONS <= 2048, "the rounding argument counts on it");
@@ -93,9 +93,19 @@ struct Coordinates<'a> {
     stepped: Vec<f64>,
     /// For each cut, `|Zₜ| × tail unit` and `|Zₕ| × loss unit`.
     terms: Vec<[f64; 2]>,
-    length: f64,
+    /// Each coded coordinate.
+    values: Vec<f64>,
     /// That of its scores.
     deviation: f64,
+}
+
+/// The units of a query's two codings.
+struct Scales {
+    rough: f64,
+    /// For each cut, the weight of its rough integers.
+    weights: Vec<i32>,
+    /// How often the rough unit is halved for the close one.
+    shift: u32,
 }
 
 impl RotatedQuery {
@@ -105,9 +115,10 @@ impl RotatedQuery {
             #[inline(always)]
             || {
                 let query = Coordinates::new(&basis.grid, &rotated);
-                let (rough_unit, shift) = query.units(isa);
+                let Scales { rough: rough_unit, weights, shift } = query.scales(isa);
                 let scale = Scale::new(&basis.grid, &rotated, rough_unit, shift);
-                let (rough, close) = (query.integers(rough_unit), query.integers(scale.unit));
+                let close = query.integers(scale.unit, vec![Integers::WHOLE_WEIGHT; weights.len()]);
+                let rough = query.integers(rough_unit, weights);
                 let deviation = (query.deviation / scale.unit) as f32;
                 let forecast = Forecast::new(
                     deviation,
@@ -169,39 +180,56 @@ impl<'a> Coordinates<'a> {
         }
         all[0] = along;
         let stepped = all.iter().zip(&grid.steps).map(|(value, step)| value * step).collect();
-        Self {
-            grid,
-            stepped,
-            terms,
-            length: (tail + along * along).sqrt(),
-            deviation: grid.deviation_of_scores(&all),
-        }
+        Self { grid, stepped, terms, deviation: grid.deviation_of_scores(&all), values: all }
     }
 
-    /// The finest rough unit that the kernel can take, and how often it can be halved for the close one. Half of a
-    /// factor's limit is left for `|fₕ| × kept unit`, which is at most `√512 × 256` in any unit.
+    /// The finest units that the kernel can take. Half of a factor's limit is left for `|fₕ| × kept unit`, which is at most
+    /// `√512 × 256` in any unit.
     #[inline(always)]
-    fn units(&self, isa: Isa) -> (f64, u32) {
+    fn scales(&self, isa: Isa) -> Scales {
         let limits = isa.rough_limits();
         let term = largest(self.terms.as_flattened());
         let finest = |values: &[f64], limit: i32, factors: i32| {
-            (largest(values) / f64::from(limit)).max(2.0 * term / f64::from(factors))
+            (largest(values) / f64::from(limit)).max(2.0 * term / f64::from(factors)).max(LEAST_UNIT)
         };
-        let highest = self.length * self.grid.limits.length;
-        let span = highest + highest.min(SPANNED_DEVIATIONS * self.deviation);
-        let rough = finest(&self.stepped, limits.value, PlaneQuery::MAX_ROUGH_FACTOR)
-            .max(span / f64::from(limits.span))
-            .max(LEAST_UNIT);
-        let total = self.stepped.iter().map(|value| value.abs()).sum::<f64>();
+        let rough = finest(&self.stepped, limits.value, PlaneQuery::MAX_ROUGH_FACTOR);
+        let (rough, weights) = match limits.span {
+            None => (rough, vec![Integers::WHOLE_WEIGHT; self.terms.len()]),
+            Some(span) => self.narrow_scales(rough, limits.value.into(), span.into()),
+        };
+        let total = total_size(&self.stepped);
         let room = f64::from(PlaneQuery::MAX_TOTAL) - self.stepped.len() as f64;
-        let close = finest(&self.stepped[1..], PlaneQuery::MAX_CLOSE_VALUE, PlaneQuery::MAX_CLOSE_FACTOR)
-            .max(total / room)
-            .max(LEAST_UNIT);
-        (rough, ((rough / close) as u32).max(1).ilog2().min(MAX_SHIFT))
+        let close = finest(&self.stepped[1..], PlaneQuery::MAX_CLOSE_VALUE, PlaneQuery::MAX_CLOSE_FACTOR);
+        let shift = ((rough / close.max(total / room)) as u32).max(1).ilog2().min(MAX_SHIFT);
+        Scales { rough, weights, shift }
+    }
+
+    /// A unit of at least `least`, and weights. With those no integer exceeds the `limit`, and nearly all rows keep within
+    /// the `span`, in each cut and in all together. Only the first matters to a bound.
+    #[inline(always)]
+    fn narrow_scales(&self, least: f64, limit: f64, span: f64) -> (f64, Vec<i32>) {
+        let (mut units, mut ceilings) = (vec![0.0; self.terms.len()], 0.0);
+        for (cut, unit) in units.iter_mut().enumerate() {
+            let [stepped, values, deviations] = [&self.stepped, &self.values, &self.grid.deviations]
+                .map(|all| &all.as_chunks::<CUT_DIMENSIONS>().0[cut]);
+            let mut spreads = [0.0; CUT_DIMENSIONS];
+            for i in 0..CUT_DIMENSIONS {
+                spreads[i] = values[i] * deviations[i];
+            }
+            let ceiling = (total_size(stepped) * f64::from(CODE_BIAS))
+                .min(dot(values, values).sqrt() * self.grid.limits.length);
+            let lowest = ceiling.min(SPANNED_DEVIATIONS * dot(&spreads, &spreads).sqrt());
+            *unit = ((ceiling + lowest) / span).max(largest(stepped) / limit);
+            ceilings += ceiling;
+        }
+        let whole = f64::from(Integers::WHOLE_WEIGHT);
+        let lowest = ceilings.min(SPANNED_DEVIATIONS * self.deviation);
+        let unit = least.max((ceilings + lowest) / span).max(largest(&units) * whole / (whole - 2.0));
+        (unit, units.iter().map(|it| (it / unit * whole) as i32 + 1).collect())
     }
 
     #[inline(always)]
-    fn integers(&self, unit: f64) -> Integers {
+    fn integers(&self, unit: f64, weights: Vec<i32>) -> Integers {
         let per_unit = 1.0 / unit;
         let mut values = vec![0; self.stepped.len()];
         let mut factors = Vec::with_capacity(self.terms.len());
@@ -212,18 +240,22 @@ impl<'a> Coordinates<'a> {
             .0
             .iter()
             .zip(values.as_chunks_mut::<CUT_DIMENSIONS>().0);
-        for (((stepped, values), [tail, loss]), units) in cuts.zip(&self.terms).zip(&self.grid.units) {
+        for (cut, (stepped, values)) in cuts.enumerate() {
+            let ([tail, loss], units) = (self.terms[cut], self.grid.units[cut]);
+            // It and its products with the integers are exact.
+            let weight = f64::from(weights[cut]) / f64::from(Integers::WHOLE_WEIGHT);
+            let per_weight = per_unit / weight;
             let mut lost = [0.0; CUT_DIMENSIONS];
             for i in 0..CUT_DIMENSIONS {
-                let rounded = stepped[i] * per_unit + ROUNDER;
+                let rounded = stepped[i] * per_weight + ROUNDER;
                 values[i] = rounded.to_bits() as i32;
-                lost[i] = stepped[i] * per_unit - (rounded - ROUNDER);
+                lost[i] = stepped[i] * per_unit - weight * (rounded - ROUNDER);
             }
             squared_loss += dot(&lost, &lost);
             let loss = loss * per_unit + squared_loss.sqrt() * units.kept;
             factors.push(Factors { tail: (tail * per_unit).ceil() as i32, loss: loss.ceil() as i32 });
         }
-        Integers { values, factors }
+        Integers { values, factors, weights }
     }
 
     fn least_planes(&self) -> usize {
@@ -244,11 +276,10 @@ fn usual_radii(grid: &Grid, integers: &Integers, shift: u32) -> Vec<f32> {
     integers.factors.iter().zip(&grid.units).map(radius).collect()
 }
 
-/// For each cut, what no row's product with these integers exceeds.
+/// For each cut, what no row's product with its integers exceeds.
 #[inline(always)]
 fn ceilings(grid: &Grid, integers: &Integers) -> Vec<i32> {
     let mut ceilings = Vec::with_capacity(integers.factors.len());
-    let mut squares = 0.0;
     for (values, steps) in
         integers.values.as_chunks::<CUT_DIMENSIONS>().0.iter().zip(grid.steps.as_chunks::<CUT_DIMENSIONS>().0)
     {
@@ -256,8 +287,7 @@ fn ceilings(grid: &Grid, integers: &Integers) -> Vec<i32> {
         for i in 0..CUT_DIMENSIONS {
             ratios[i] = f64::from(values[i]) / steps[i];
         }
-        squares += dot(&ratios, &ratios);
-        ceilings.push((squares.sqrt() * grid.limits.length + 1.0) as i32);
+        ceilings.push((dot(&ratios, &ratios).sqrt() * grid.limits.length + 1.0) as i32);
     }
     ceilings
 }

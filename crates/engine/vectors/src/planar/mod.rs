@@ -81,6 +81,10 @@ impl<'a> Rows<'a> {
         Ok(Self { basis, planes, first, count, outliers, outlier_codes })
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     /// Its rows in the planes, with their padding.
     pub fn place(&self) -> Range<usize> {
         self.first..self.first + self.count.next_multiple_of(GROUP_ROWS)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::cast_slice;
 use bytes::Bytes;
-use tideline_kernels::{Measures, PLANE_DIMENSIONS, Plane};
+use tideline_kernels::{Line, Measures, PLANE_DIMENSIONS, Plane};
 use tideline_model::{Error, Result};
 
 /// One plane of some rows: 64 bytes of codes for each, and four of measures.
@@ -66,6 +66,11 @@ impl Planes {
             |it: &PlaneBytes| [0..it.codes.len(), 0..it.measures.len()] == PlaneBytes::ranges(0..rows);
         let are_whole = (least..=planes).contains(&self.pinned.len()) && self.pinned.iter().all(is_whole);
         are_whole.then_some(()).ok_or_else(|| Error::corrupt("codes: the planes are of other rows"))
+    }
+
+    /// The codes of all rows in the first `count` planes, as far as those are pinned.
+    pub(crate) fn first(&self, count: usize) -> Vec<&[Line]> {
+        self.pinned.iter().take(count).map(|plane| cast_slice(&plane.codes)).collect()
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {

@@ -140,8 +140,9 @@ impl Rows<'_> {
         let of_outliers =
             of_outliers.map(|(&it, wanted)| whole::Request { coded: it.coded.for_outliers(), wanted });
         codes.sweep(isa, &Vec::from_iter(of_outliers), |place, uppers| {
-            uppers.closely_reaching(requests[place].threshold, |outlier, bounds| {
+            uppers.closely_following(requests[place].threshold, |outlier, bounds| {
                 requests[place].threshold = visit(place, self.outliers[outlier as usize].into(), bounds);
+                requests[place].threshold
             });
         });
     }

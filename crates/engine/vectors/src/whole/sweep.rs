@@ -112,13 +112,13 @@ impl UpperBounds<'_> {
         );
     }
 
-    /// Like [`Self::reaching`], with the close bounds.
+    /// Like [`Self::reaching`], with the close bounds. `visit` returns the threshold from then on.
     #[inline]
-    pub fn closely_reaching(&self, threshold: f32, mut visit: impl FnMut(u32, [f32; 2])) {
-        self.reaching(threshold, |row, _| {
-            let bounds = self.block.close_bounds(self.coded, row as usize);
-            if bounds[1] >= threshold {
-                visit(row, bounds);
+    pub fn closely_following(&self, mut threshold: f32, mut visit: impl FnMut(u32, [f32; 2]) -> f32) {
+        self.reaching(threshold, |row, rough| {
+            let bounds = (rough >= threshold).then(|| self.block.close_bounds(self.coded, row as usize));
+            if let Some(bounds) = bounds.filter(|&[_, upper]| upper >= threshold) {
+                threshold = visit(row, bounds);
             }
         });
     }

@@ -1,25 +1,29 @@
 //! AVX2. The sums of 32 rows and six queries fill twelve registers, and stay in 16 bits, since widening them would take
-//! a second multiplication.
+//! a second multiplication. So that the integers need not be coarse, each cut is summed by itself, and then weighted.
 //!
-//! **No row is lost to that.** The integers are at most 64 in size, so each sum of two products is exact. Adding those up
-//! wraps, which leaves the product right modulo 2^16. A row's *shortfall* is the cut's ceiling less its product, and is not
-//! negative. So the shortfall modulo 2^16 is at most the true one. A row fails only if even that is more than it can
-//! afford. What it can afford is computed in 32 bits, and then clamped: up to 0, which fails fewer rows, and down to
-//! 2^16 - 1, which fails none.
+//! **No row is lost to that.** A row's *shortfall* in a cut is the cut's ceiling less its product there, and is not negative.
+//! The integers are at most 64 in size, so each sum of two products is exact. Every later step can only lower a shortfall:
+//! subtracting those sums wraps, which takes it modulo 2^16, weighting rounds it down, and adding up the cuts saturates.
+//! A row fails only if even that total is more than it can afford. What it can afford is computed in 32 bits from the
+//! weighted ceilings, rounded up, and then clamped: up to 0, which fails fewer rows, and down to 2^16 - 1, which fails none.
 
 use std::arch::x86_64::*;
 
-use bytemuck::cast;
+use bytemuck::{cast, cast_slice};
 
 use super::transposed::Instructions;
-use super::{Ahead, CloseFactors, FlatFactors, FlatSums, Kernel, Pack, Pair, Shape, Slot, lines};
+use super::{
+    Ahead, CloseFactors, FirstFactors, FlatFactors, FlatSums, Kernel, Pack, Pair, Shape, Slot, lines,
+};
 use crate::avx2::pinned;
+use crate::planes::query::{NarrowCut, WEIGHT_BITS};
 use crate::planes::{GROUP_ROWS, Measures, PLANE_DIMENSIONS};
 use crate::tiles::Line;
 
 /// The rows that are multiplied at a time, which is half a group.
 const ROWS: usize = 32;
 const PLANE_WORDS: usize = PLANE_DIMENSIONS / 2;
+const CUT_WORDS: usize = PLANE_WORDS / 2;
 
 /// The same two dimensions of 32 rows. A register has the rows 0-3, 8-11, 4-7 and 12-15, as packing orders them.
 type Words = [__m256i; 2];
@@ -28,7 +32,7 @@ pub struct Avx2;
 
 impl Instructions for Avx2 {
     const PACK: usize = 6;
-    const CUT_NS: f32 = 0.18;
+    const CUT_NS: f32 = 0.2;
     const FETCHES_PER_CUT: usize = 16;
     const PLANE_WORDS: usize = PLANE_WORDS;
     type Words = [Words; 2];
@@ -65,18 +69,21 @@ impl Instructions for Avx2 {
         let (measures, cut) = pack.measures();
         let passing: &mut [[u32; 2]] = bytemuck::cast_slice_mut(&mut passing[..N]);
         for (half, measures) in measures.as_chunks().0.iter().enumerate() {
-            let sums = multiply(words, half, slots, pack.ahead.part(half, 2));
+            let mut totals = [[_mm256_setzero_si256(); 2]; N];
+            add_shortfalls(words, half, slots, pack.ahead.part(half, 2), &mut totals);
             let measures = widened(measures, cut);
             for slot in 0..N {
-                passing[slot][half] &= passing_rows(sums[slot], &slots[slot], measures);
+                passing[slot][half] &= passing_rows(totals[slot], &slots[slot], measures);
             }
         }
     }
 }
 
 /// For one query, adding up each row's lanes takes a third of the instructions that transposing the rows does.
+/// Its sums are wide, so the shortfall is taken modulo 2^32 only once, and then rounded down and saturated.
 pub struct Lone {
-    query: Vec<[__m256i; 2]>,
+    /// For each cut of each plane, the integers and the weight.
+    query: Vec<[[__m256i; 2]; 2]>,
 }
 
 impl Lone {
@@ -94,8 +101,11 @@ impl Kernel for Lone {
 
     fn arrange(&mut self, slots: &[Slot]) {
         assert!(slots.len() <= 1, "it holds one query");
-        let halves = Vec::from_iter(slots.iter().flat_map(|slot| slot.words).map(|&word| word as i16));
-        self.query = halves.as_chunks::<PLANE_WORDS>().0.iter().map(|&plane| cast(plane)).collect();
+        let cuts = slots.iter().flat_map(|slot| cast_slice::<_, NarrowCut>(slot.words));
+        let widen = |cut: &NarrowCut| {
+            [cast(cut.pairs.map(|pair| pair as i16)), cast([cut.weight as u16 >> (16 - WEIGHT_BITS); 16])]
+        };
+        self.query = Vec::from_iter(cuts.map(widen)).as_chunks().0.to_vec();
     }
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
@@ -105,74 +115,88 @@ impl Kernel for Lone {
 }
 
 #[target_feature(enable = "avx2")]
-fn test_lone(query: &[[__m256i; 2]], pack: &Pack) -> u64 {
+fn test_lone(query: &[[[__m256i; 2]; 2]], pack: &Pack) -> u64 {
     let mut eights = [_mm256_setzero_si256(); 8];
-    let mut fetched = 0;
-    for (eight, total) in eights.iter_mut().enumerate() {
+    let (mut fetched, ceiling) = (0, _mm256_set1_epi32(pack.slots[0].cut.biased_ceiling));
+    for (eight, shortfalls) in eights.iter_mut().enumerate() {
         let mut sums = [_mm256_setzero_si256(); 8];
-        for (plane, integers) in pack.planes.iter().zip(query) {
+        for (plane, cuts) in pack.planes.iter().zip(query) {
             for (sum, &line) in sums.iter_mut().zip(&lines(plane, pack.group).as_chunks::<8>().0[eight]) {
                 pack.ahead.fetch_one(fetched);
                 fetched += 1;
-                let [low, high]: [__m256i; 2] = cast(line);
-                *sum = _mm256_add_epi16(*sum, _mm256_maddubs_epi16(low, integers[0]));
-                *sum = _mm256_add_epi16(*sum, _mm256_maddubs_epi16(high, integers[1]));
+                let halves: [__m256i; 2] = cast(line);
+                for half in 0..2 {
+                    let [integers, weight] = cuts[half];
+                    let products = _mm256_madd_epi16(_mm256_maddubs_epi16(halves[half], integers), weight);
+                    *sum = _mm256_add_epi32(*sum, products);
+                }
             }
         }
-        for count in [4, 2, 1] {
-            for i in 0..count {
-                let (a, b) = (sums[i], sums[count + i]);
-                sums[i] = _mm256_add_epi16(_mm256_unpacklo_epi16(a, b), _mm256_unpackhi_epi16(a, b));
-            }
-        }
-        *total = sums[0];
+        let [low, high]: [[__m256i; 4]; 2] = cast(sums);
+        let products = cast([totals(low), totals(high)]);
+        *shortfalls = _mm256_srli_epi32::<{ WEIGHT_BITS as i32 }>(_mm256_sub_epi32(ceiling, products));
     }
     let (measures, cut) = pack.measures();
     let mut passing = [0u32; 2];
-    for ((passing, eights), measures) in passing.iter_mut().zip(eights.chunks(4)).zip(measures.as_chunks().0)
+    for ((passing, &[a, b, c, d]), measures) in
+        passing.iter_mut().zip(eights.as_chunks().0).zip(measures.as_chunks().0)
     {
-        let mut sums = [_mm256_setzero_si256(); 2];
-        for (sum, &[a, b]) in sums.iter_mut().zip(eights.as_chunks().0) {
-            let in_order = _mm256_add_epi16(
-                _mm256_permute2x128_si256::<0x20>(a, b),
-                _mm256_permute2x128_si256::<0x31>(a, b),
-            );
-            *sum = _mm256_permute4x64_epi64::<0b11_01_10_00>(in_order);
-        }
-        *passing = passing_rows(sums, &pack.slots[0], widened(measures, cut));
+        let shortfalls = [_mm256_packus_epi32(a, b), _mm256_packus_epi32(c, d)];
+        *passing = passing_rows(shortfalls, &pack.slots[0], widened(measures, cut));
     }
     cast(passing)
 }
 
+/// Adds each cut's weighted shortfalls to the `totals`, for one `half` of a group.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn multiply<const N: usize>(
+fn add_shortfalls<const N: usize>(
     words: &[[Words; 2]],
     half: usize,
     slots: &[Slot; N],
     ahead: Ahead,
-) -> [Words; N] {
-    let runs = words[..slots[0].words.len()].as_chunks::<4>().0;
-    let mut queries = [&[][..]; N];
+    totals: &mut [Words; N],
+) {
+    let cuts = &words.as_chunks::<CUT_WORDS>().0[..slots[0].depth];
+    let mut queries: [&[NarrowCut]; N] = [&[]; N];
     for slot in 0..N {
-        queries[slot] = &slots[slot].words.as_chunks::<4>().0[..runs.len()];
+        queries[slot] = &cast_slice(slots[slot].words)[..cuts.len()];
     }
-    let mut sums = [[_mm256_setzero_si256(); 2]; N];
-    for (run, words) in runs.iter().enumerate() {
-        ahead.fetch_one(2 * run);
-        ahead.fetch_one(2 * run + 1);
-        for (word, halves) in words.iter().enumerate() {
-            let rows = halves[half % 2];
-            for slot in 0..N {
-                // SAFETY: each query was cut to the length of `runs`.
-                let integers = _mm256_set1_epi32(unsafe { queries[slot].get_unchecked(run)[word] });
-                for (sum, rows) in sums[slot].iter_mut().zip(rows) {
-                    *sum = pinned(_mm256_add_epi16(*sum, _mm256_maddubs_epi16(rows, integers)));
+    for (cut, words) in cuts.iter().enumerate() {
+        // SAFETY: each query was cut to the length of `cuts`.
+        let query = |slot: usize| unsafe { queries[slot].get_unchecked(cut) };
+        let mut sums = [[_mm256_setzero_si256(); 2]; N];
+        for slot in 0..N {
+            sums[slot] = [_mm256_set1_epi32(query(slot).ceiling); 2];
+        }
+        // A loop of so few rounds would spend a tenth of its time on beginning and ending.
+        macro_rules! multiply_runs {
+            ($($run:literal)*) => {$(
+            ahead.fetch_one(2 * (CUT_WORDS / 4 * cut + $run));
+            ahead.fetch_one(2 * (CUT_WORDS / 4 * cut + $run) + 1);
+            for word in (0..4).map(|word| 4 * $run + word) {
+                let rows = words[word][half % 2];
+                for slot in 0..N {
+                    let integers = _mm256_set1_epi32(query(slot).pairs[word]);
+                    for stripe in 0..2 {
+                        let products = _mm256_maddubs_epi16(rows[stripe], integers);
+                        sums[slot][stripe] = pinned(_mm256_sub_epi16(sums[slot][stripe], products));
+                    }
                 }
+            }
+        )*};
+        }
+        multiply_runs!(0 1 2 3);
+        for slot in 0..N {
+            let weight = _mm256_set1_epi32(query(slot).weight);
+            for stripe in 0..2 {
+                let total = &mut totals[slot][stripe];
+                let sum = _mm256_adds_epu16(*total, _mm256_mulhi_epu16(sums[slot][stripe], weight));
+                // SAFETY: it is a reference. A plain write would let the compiler keep the totals in registers.
+                unsafe { std::ptr::write_volatile(total, sum) };
             }
         }
     }
-    sums
 }
 
 /// Each row's tail and loss at one of the plane's two cuts, in 16 bits each.
@@ -189,7 +213,7 @@ fn widened(measures: &[Measures; ROWS], cut: usize) -> [__m256i; 4] {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn passing_rows(sums: Words, slot: &Slot, measures: [__m256i; 4]) -> u32 {
+fn passing_rows(shortfalls: Words, slot: &Slot, measures: [__m256i; 4]) -> u32 {
     let factors = _mm256_set1_epi32(slot.cut.factors);
     let room = _mm256_set1_epi32(slot.cut.ceiling + slot.start);
     let mut passes = [_mm256_setzero_si256(); 2];
@@ -198,7 +222,7 @@ fn passing_rows(sums: Words, slot: &Slot, measures: [__m256i; 4]) -> u32 {
             _mm256_add_epi32(room, _mm256_madd_epi16(measures[2 * stripe], factors)),
             _mm256_add_epi32(room, _mm256_madd_epi16(measures[2 * stripe + 1], factors)),
         );
-        let shortfall = _mm256_sub_epi16(_mm256_set1_epi16(slot.cut.ceiling as i16), sums[stripe]);
+        let shortfall = shortfalls[stripe];
         passes[stripe] = _mm256_cmpeq_epi16(_mm256_min_epu16(shortfall, affordable), shortfall);
     }
     let in_order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
@@ -208,16 +232,22 @@ fn passing_rows(sums: Words, slot: &Slot, measures: [__m256i; 4]) -> u32 {
 
 #[target_feature(enable = "avx2")]
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
-    let add = |sums: &mut __m256i, line: &Line, integers: &[i16; PLANE_DIMENSIONS]| {
-        let (codes, integers): ([__m128i; 4], [__m256i; 4]) = (cast(*line), cast(*integers));
-        for quarter in 0..4 {
-            *sums = _mm256_add_epi32(
-                *sums,
-                _mm256_madd_epi16(_mm256_cvtepu8_epi16(codes[quarter]), integers[quarter]),
-            );
-        }
-    };
-    factors.add_to(pairs, add, |sums| totals(sums));
+    factors.add_to(pairs, |sums, line, integers| add_line(sums, line, integers), |sums| totals(sums));
+}
+
+#[target_feature(enable = "avx2")]
+pub fn first_products(factors: FirstFactors, products: &mut [i32]) {
+    factors.multiply(products, |sums, line, integers| add_line(sums, line, integers), |sums| totals(sums));
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_line(sums: &mut __m256i, line: &Line, integers: &[i16; PLANE_DIMENSIONS]) {
+    let (codes, integers): ([__m128i; 4], [__m256i; 4]) = (cast(*line), cast(*integers));
+    for quarter in 0..4 {
+        let products = _mm256_madd_epi16(_mm256_cvtepu8_epi16(codes[quarter]), integers[quarter]);
+        *sums = _mm256_add_epi32(*sums, products);
+    }
 }
 
 #[target_feature(enable = "avx2")]

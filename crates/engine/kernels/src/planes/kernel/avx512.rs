@@ -7,7 +7,7 @@ use bytemuck::cast;
 
 use super::tiled::{SumTile, TILE_LINES};
 use super::transposed::Instructions;
-use super::{Ahead, CloseFactors, FlatFactors, FlatSums, Pack, Pair};
+use super::{Ahead, CloseFactors, FirstFactors, FlatFactors, FlatSums, Pack, Pair};
 use crate::planes::GROUP_ROWS;
 use crate::tiles::Line;
 
@@ -130,13 +130,21 @@ pub fn test_tiles(sums: &[SumTile; STRIPES], pack: &Pack, passing: &mut [u64]) {
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
-    let add = |sums: &mut __m512i, line: &Line, integers: &[i16; 64]| {
-        let (codes, integers): ([__m256i; 2], [__m512i; 2]) = (cast(*line), cast(*integers));
-        for half in 0..2 {
-            *sums = _mm512_dpwssd_epi32(*sums, _mm512_cvtepu8_epi16(codes[half]), integers[half]);
-        }
-    };
-    factors.add_to(pairs, add, |sums| totals(sums));
+    factors.add_to(pairs, |sums, line, integers| add_line(sums, line, integers), |sums| totals(sums));
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+pub fn first_products(factors: FirstFactors, products: &mut [i32]) {
+    factors.multiply(products, |sums, line, integers| add_line(sums, line, integers), |sums| totals(sums));
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+fn add_line(sums: &mut __m512i, line: &Line, integers: &[i16; 64]) {
+    let (codes, integers): ([__m256i; 2], [__m512i; 2]) = (cast(*line), cast(*integers));
+    for half in 0..2 {
+        *sums = _mm512_dpwssd_epi32(*sums, _mm512_cvtepu8_epi16(codes[half]), integers[half]);
+    }
 }
 
 /// Without `avx512vl`, adding up the lanes confines the sums to 16 registers, and they spill.

@@ -18,7 +18,6 @@ pub(crate) use amx::has_sound_amx;
 
 use bytemuck::Zeroable;
 
-pub(super) use portable::product;
 use transposed::Transposed;
 
 use super::ahead::Ahead;
@@ -166,6 +165,19 @@ pub(super) fn add_close_products(
     }
 }
 
+/// One product for each of the rows, with the bias.
+pub(super) fn first_products(isa: Isa, factors: FirstFactors, products: &mut [i32]) {
+    match isa.0 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `available` saw the features before it made `isa`.
+        Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::first_products(factors, products) },
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        Kind::Avx2 => unsafe { avx2::first_products(factors, products) },
+        _ => factors.multiply(products, portable::add_line, |sums| sums),
+    }
+}
+
 /// About what one plane of one pair costs in the flat part: twice the dense part's cost, since the integers are twice as wide.
 fn flat_plane_ns(isa: Isa) -> f32 {
     match isa.0 {
@@ -235,6 +247,51 @@ impl FlatFactors<'_> {
                 for side in 0..FLAT_PACK {
                     sums[tile * ROWS + row][side] = totals[side] + excesses[side] * first;
                 }
+            }
+        }
+    }
+}
+
+/// Scattered rows of the first few planes, and a query's close integers.
+#[derive(Clone, Copy)]
+pub(super) struct FirstFactors<'a> {
+    pub query: &'a [ClosePlane],
+    pub planes: &'a [&'a [Line]],
+    pub rows: &'a [u32],
+}
+
+impl FirstFactors<'_> {
+    /// `add` and `totals` are as for [`CloseFactors::add_to`].
+    #[inline(always)]
+    fn multiply<Lanes: Zeroable>(
+        self,
+        products: &mut [i32],
+        add: impl Fn(&mut Lanes, &Line, &[i16; size_of::<Line>()]),
+        totals: impl Fn([Lanes; SIDE_BY_SIDE]) -> [i32; SIDE_BY_SIDE],
+    ) {
+        let Self { query, planes, rows } = self;
+        // The last row stands in for those beyond the end.
+        let row = |place: usize| rows[place.min(rows.len() - 1)] as usize;
+        let ahead = LINES_AHEAD / planes.len();
+        for lines in planes {
+            rows.iter()
+                .take(ahead)
+                .for_each(|&row| prefetch_address(lines.as_ptr().wrapping_add(row as usize)));
+        }
+        for (start, products) in (0..).step_by(SIDE_BY_SIDE).zip(products.chunks_mut(SIDE_BY_SIDE)) {
+            let (mut now, mut later) = ([0; SIDE_BY_SIDE], [0; SIDE_BY_SIDE]);
+            for side in 0..SIDE_BY_SIDE {
+                (now[side], later[side]) = (row(start + side), row(start + side + ahead));
+            }
+            let mut lanes = <[Lanes; SIDE_BY_SIDE]>::zeroed();
+            for (lines, query) in planes.iter().zip(query) {
+                for side in 0..SIDE_BY_SIDE {
+                    prefetch_address(lines.as_ptr().wrapping_add(later[side]));
+                    add(&mut lanes[side], &lines[now[side]], &query.values);
+                }
+            }
+            for ((product, total), row) in products.iter_mut().zip(totals(lanes)).zip(now) {
+                *product = total + query[0].excess * i32::from(planes[0][row][0]);
             }
         }
     }

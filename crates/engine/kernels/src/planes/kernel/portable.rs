@@ -41,7 +41,12 @@ pub fn passing_rows(pack: &Pack, slot: usize, sum: impl Fn(usize) -> i32) -> u64
 }
 
 pub fn add_close_products(factors: CloseFactors, pairs: &mut [Pair]) {
-    factors.add_to(pairs, |sum: &mut i32, line, integers| *sum += product(line, integers), |sums| sums);
+    factors.add_to(pairs, add_line, |sums| sums);
+}
+
+#[inline(always)]
+pub fn add_line(sum: &mut i32, line: &[u8; PLANE_DIMENSIONS], integers: &[i16; PLANE_DIMENSIONS]) {
+    *sum += product(line, integers);
 }
 
 pub fn flat_products(factors: FlatFactors, sums: &mut FlatSums) {
@@ -51,6 +56,6 @@ pub fn flat_products(factors: FlatFactors, sums: &mut FlatSums) {
 
 /// It never wraps. A check for that would keep the loop from being vectorized.
 #[inline(always)]
-pub fn product(line: &[u8; PLANE_DIMENSIONS], integers: &[i16; PLANE_DIMENSIONS]) -> i32 {
+fn product(line: &[u8; PLANE_DIMENSIONS], integers: &[i16; PLANE_DIMENSIONS]) -> i32 {
     line.iter().zip(integers).fold(0, |sum, (&x, &k)| sum.wrapping_add(i32::from(x) * i32::from(k)))
 }

@@ -283,7 +283,7 @@ pub fn agrees_with_twin(unit: impl TileUnit) -> bool {
         let planes = [PLANES, 2, 1][request / PACK];
         let words = &words[3 * request..][..planes * TILE_LINES];
         let bias = 128 * bytemuck::cast_slice::<_, i8>(words).iter().map(|&it| i32::from(it)).sum::<i32>();
-        let cut = super::RoughCut { bias, factors: 0x0003_0001 * request as i32, ceiling: 0 };
+        let cut = super::RoughCut { bias, factors: 0x0003_0001 * request as i32, ..Default::default() };
         Slot { request, depth: 2 * planes, words, cut, start: -bias }
     }));
     run_trial(Tiled::new(unit), &planes, &slots) == run_trial(Tiled::plain(Twin::default()), &planes, &slots)

@@ -34,10 +34,15 @@ fn grid(term: Term) -> Grid {
 }
 
 /// The coordinates of a row, and those of a query that makes the `term` tight at this cut.
-fn tight_pair(chance: &mut Chance, grid: &mut Grid, term: Term, cut: usize) -> [Vec<f64>; 2] {
+fn tight_pair(isa: Isa, chance: &mut Chance, grid: &mut Grid, term: Term, cut: usize) -> [Vec<f64>; 2] {
     let head = (cut + 1) * CUT_DIMENSIONS;
     let (mut row, mut query) = (vec![0.0; WIDTH + 2], vec![0.0; WIDTH + 2]);
-    for place in if term == Term::Tail { head..WIDTH + 2 } else { 2..head } {
+    let places = match term {
+        Term::Tail => head..WIDTH + 2,
+        Term::Ceiling => (cut * CUT_DIMENSIONS).max(2)..head,
+        Term::RowLoss | Term::QueryLoss => 2..head,
+    };
+    for place in places {
         let step = grid.steps[place.min(WIDTH - 1)];
         let code = f64::from(chance.random_range(-100..=100));
         let lost = if term == Term::RowLoss { step * chance.random_range(-0.49..0.49) } else { 0.0 };
@@ -48,8 +53,10 @@ fn tight_pair(chance: &mut Chance, grid: &mut Grid, term: Term, cut: usize) -> [
             Term::QueryLoss => code / 100.0 * 0.49 / step,
         };
     }
-    // This one sets the rough unit, in which all the others round to 0.
-    query[0] = if term == Term::QueryLoss { 127.0 / grid.steps[0] } else { 0.0 };
+    // These set each cut's rough unit, in which all the others round to 0.
+    for place in (0..head).step_by(CUT_DIMENSIONS).filter(|_| term == Term::QueryLoss) {
+        (row[place], query[place]) = (0.0, f64::from(isa.rough_limits().value) / grid.steps[place]);
+    }
     grid.limits.length = 1.02 * row.iter().map(|it| it * it).sum::<f64>().sqrt();
     [row, query]
 }
@@ -57,7 +64,7 @@ fn tight_pair(chance: &mut Chance, grid: &mut Grid, term: Term, cut: usize) -> [
 /// Whether the rough bounds, the close bounds and the ceiling hold for such a pair.
 fn hold(isa: Isa, chance: &mut Chance, term: Term, cut: usize, plant: Plant) -> bool {
     let mut grid = grid(term);
-    let [row, query] = tight_pair(chance, &mut grid, term, cut);
+    let [row, query] = tight_pair(isa, chance, &mut grid, term, cut);
     let product: f64 = row.iter().zip(&query).map(|(a, b)| a * b).sum();
     let along = grid.limits.centre + row[0] * grid.limits.weight;
     let row = RotatedRow { along, values: row[2..].to_vec(), distorted: 0.0, slack: 0.0 };
@@ -72,16 +79,20 @@ fn hold(isa: Isa, chance: &mut Chance, term: Term, cut: usize, plant: Plant) -> 
     assert!(grid.encode(isa, &row, &mut codes, &mut measures), "{term:?}");
     plant(&mut grid, &mut measures);
     let coordinates = Coordinates::new(&grid, &query);
-    let (rough_unit, shift) = coordinates.units(isa);
-    [rough_unit, rough_unit / f64::from(1 << shift)].into_iter().all(|unit| {
-        let integers = coordinates.integers(unit);
+    let Scales { rough, weights, shift } = coordinates.scales(isa);
+    let whole = vec![Integers::WHOLE_WEIGHT; CUTS];
+    [(rough, weights), (rough / f64::from(1 << shift), whole)].into_iter().all(|(unit, weights)| {
+        let integers = coordinates.integers(unit, weights);
         let products =
             integers.values.iter().zip(codes).map(|(&k, c)| k * (i32::from(c) - i32::from(CODE_BIAS)));
-        let sum: i32 = products.take((cut + 1) * CUT_DIMENSIONS).sum();
+        let sums =
+            Vec::from_iter(Vec::from_iter(products).chunks(CUT_DIMENSIONS).map(|it| it.iter().sum::<i32>()));
+        let weighted = (0..=cut).map(|it| f64::from(sums[it]) * f64::from(integers.weights[it]));
+        let sum = weighted.sum::<f64>() / f64::from(Integers::WHOLE_WEIGHT);
         let (Factors { tail, loss }, Measures { tails, losses }) = (integers.factors[cut], measures[cut / 2]);
         let radius = tail * i32::from(tails[cut % 2]) + loss * i32::from(losses[cut % 2]);
-        (product / unit - f64::from(sum)).abs() <= f64::from(radius + 1)
-            && sum <= ceilings(&grid, &integers)[cut]
+        (product / unit - sum).abs() <= f64::from(radius + 1)
+            && sums.iter().zip(ceilings(&grid, &integers)).all(|(&sum, ceiling)| sum <= ceiling)
     })
 }
 
