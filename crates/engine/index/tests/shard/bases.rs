@@ -114,6 +114,25 @@ fn a_useless_basis_is_fitted_only_once_after_a_start() {
 }
 
 #[test]
+fn a_basis_that_saves_little_is_used_only_by_a_large_shard() {
+    let mut rng = tideline_corpus::SeededRng::new(&[0]);
+    let mut changes = corpus(0, Shape::Plain).write(0..3 * FILE_DOCUMENTS).changes;
+    for change in &mut changes {
+        let Change::Upsert(document) = change else { continue };
+        // Such a spectrum costs about 0.7.
+        let values = document.vector.iter_mut().flatten().zip(0u8..);
+        values.for_each(|(x, dimension)| *x = rng.normal() * 0.9965f32.powi(dimension.into()));
+    }
+    let has_basis = |least| {
+        let shard = open(&MemoryDisk::default(), least).unwrap();
+        save(&shard, &changes);
+        while shard.merge_once().unwrap() {}
+        digests(&shard)[0].is_some()
+    };
+    assert_eq!([1000, 500].map(has_basis), [false, true]);
+}
+
+#[test]
 fn a_change_of_model_gets_a_basis_of_its_own() {
     let shard = open(&MemoryDisk::default(), 1000).unwrap();
     for (file, model) in (0..).zip([3, 3, 4, 4, 3]) {
