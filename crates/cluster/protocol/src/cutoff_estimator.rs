@@ -1,5 +1,6 @@
 //! Chooses cutoffs: from the best scores in the part of the corpus that has been scanned, it predicts a score that
-//! the k-th best of the whole corpus will reach. `journal/early-cutoffs.md` has the design.
+//! the k-th best of the whole corpus will reach. `journal/early-cutoffs.md` has the design. Before that, the nodes'
+//! seeds give a cutoff with no prediction: the k-th best of them all.
 //!
 //! A cutoff is only advice, so nothing here can change an answer.
 
@@ -23,6 +24,11 @@ pub(crate) struct CutoffEstimator {
     shards: u32,
     /// The latest report of each attempt that has not ended. A report that arrives twice therefore counts once.
     reports: BTreeMap<u32, ScanProgress>,
+    /// The seeds of each attempt. They may be among its later reports too, so the two are never added up.
+    seeds: BTreeMap<u32, Vec<Score>>,
+    /// How many shards have sent seeds, and whether those have had their cutoff.
+    seeded: u64,
+    has_used_seeds: bool,
     /// The most shards that any report spoke for, or 0 if none has come.
     most_shards: u32,
     /// How much the reports and the endings cover, where a shard counts [`ScanProgress::ALL`].
@@ -47,6 +53,13 @@ impl CutoffEstimator {
     }
 
     pub fn hear(&mut self, attempt: u32, report: ScanProgress) {
+        if report.scanned == 0 && !self.is_over {
+            self.most_shards = self.most_shards.max(report.shards);
+            if self.seeds.insert(attempt, report.scores).is_none() {
+                self.seeded += u64::from(report.shards);
+            }
+            return;
+        }
         if self.is_over || report.scanned <= self.reports.get(&attempt).map_or(0, |latest| latest.scanned) {
             return;
         }
@@ -87,14 +100,18 @@ impl CutoffEstimator {
         let is_last = self.swept >= all_but_one_node.clamp(usual, last).max(1);
         let is_passed = |&&it: &&u16| self.scanned as f64 >= QUORUM * f64::from(it) * f64::from(self.shards);
         let milestones = ScanProgress::MILESTONES.iter().filter(is_passed).count();
-        if !is_last && milestones <= self.milestones {
+        let are_seeds_due = !self.has_used_seeds && self.seeded >= usual.max(1);
+        if !is_last && !are_seeds_due && milestones <= self.milestones {
             return None;
         }
+        self.has_used_seeds |= are_seeds_due;
         self.milestones = milestones;
         // Another replica reports the scores of an attempt that was given up, so they would count twice.
         let given_up = Vec::from_iter(self.reports.keys().copied().filter(|&attempt| !is_running(attempt)));
         given_up.into_iter().for_each(|attempt| self.forget(attempt));
-        let risen_to = self.predict(k, ended).filter(|&score| Some(score) > self.cutoff);
+        self.seeds.retain(|&attempt, _| is_running(attempt));
+        let of_seeds = nth_best(self.seeds.values().flatten().copied(), k);
+        let risen_to = self.predict(k, ended).max(of_seeds).filter(|&score| Some(score) > self.cutoff);
         self.cutoff = self.cutoff.max(risen_to);
         if is_last {
             *self = Self { cutoff: self.cutoff, is_over: true, ..Self::default() };
@@ -111,11 +128,15 @@ impl CutoffEstimator {
 
     fn predict(&self, k: u32, ended: impl Iterator<Item = Score>) -> Option<Score> {
         let share = self.scanned as f64 / (f64::from(ScanProgress::ALL) * f64::from(self.shards));
-        let place = winners_among_scanned(k, share, self.shards / self.most_shards).checked_sub(1)? as usize;
-        let mut scores =
-            Vec::from_iter(self.reports.values().flat_map(|it| &it.scores).copied().chain(ended));
-        (place < scores.len()).then(|| *scores.select_nth_unstable_by(place, |a, b| b.cmp(a)).1)
+        let rank = winners_among_scanned(k, share, self.shards / self.most_shards);
+        nth_best(self.reports.values().flat_map(|it| &it.scores).copied().chain(ended), rank)
     }
+}
+
+/// The `rank` counts from 1.
+fn nth_best(scores: impl Iterator<Item = Score>, rank: u32) -> Option<Score> {
+    let (mut scores, place) = (Vec::from_iter(scores), rank.checked_sub(1)? as usize);
+    (place < scores.len()).then(|| *scores.select_nth_unstable_by(place, |a, b| b.cmp(a)).1)
 }
 
 fn scanned(report: &ScanProgress) -> u64 {
@@ -124,4 +145,43 @@ fn scanned(report: &ScanProgress) -> u64 {
 
 fn swept(report: &ScanProgress) -> u64 {
     if report.scanned == ScanProgress::ALL { report.shards.into() } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn report(scanned: u16, scores: &[f32]) -> ScanProgress {
+        ScanProgress { shards: 1, scanned, scores: scores.iter().copied().map(Score::new).collect() }
+    }
+
+    fn advice(estimator: &mut CutoffEstimator, is_running: fn(u32) -> bool) -> Option<f32> {
+        estimator.next_advice(3, is_running, std::iter::empty())?.risen_to.map(Score::value)
+    }
+
+    #[test]
+    fn the_kth_best_seed_is_a_cutoff_once_most_shards_have_sent_theirs() {
+        let mut estimator = CutoffEstimator::new(5);
+        let mut after = |(attempt, seeds): (u32, [f32; 2])| {
+            estimator.hear(attempt, report(0, &seeds));
+            advice(&mut estimator, |_| true)
+        };
+        let seeds = [(0, [9.0, 8.0]), (0, [9.0, 8.0]), (1, [2.0, 1.0]), (2, [4.0, 0.0]), (3, [3.0, 3.0])];
+        assert_eq!(
+            seeds.map(&mut after),
+            [None, None, None, None, Some(4.0)],
+            "a repeated report counts once"
+        );
+    }
+
+    #[test]
+    fn a_seed_never_counts_again_as_a_score_of_the_scan_or_of_another_replica() {
+        let mut estimator = CutoffEstimator::new(1);
+        for attempt in [0, 1] {
+            estimator.hear(attempt, report(0, &[9.0, 8.0, 1.0]));
+        }
+        assert_eq!(advice(&mut estimator, |attempt| attempt == 1), Some(1.0));
+        estimator.hear(1, report(ScanProgress::ALL / 2, &[9.0, 8.0]));
+        assert_eq!(advice(&mut estimator, |attempt| attempt == 1), None);
+    }
 }

@@ -22,6 +22,8 @@ pub struct NodeScan {
     report: Option<(ShardId, ScanProgress)>,
     /// A score that `limit` of those in the report reach.
     least_reported: Option<Score>,
+    /// Seeds take the place of the first milestone's report.
+    is_seeded: bool,
 }
 
 impl NodeScan {
@@ -39,7 +41,7 @@ impl NodeScan {
             && (could_pay() || ask.is_watched && limit <= MAX_WATCHED_HITS);
         let first = ask.shard_requests.first().filter(|_| reports);
         let report = first.map(|request| (request.shard, ScanProgress { shards, ..ScanProgress::default() }));
-        Self { attempt, pruning: ask.pruning.clone(), limit, report, least_reported: None }
+        Self { attempt, pruning: ask.pruning.clone(), limit, report, least_reported: None, is_seeded: false }
     }
 
     /// The most hits to keep, for all the shards together.
@@ -81,14 +83,24 @@ impl NodeScan {
         u32::from_le_bytes(*digest.0.first_chunk().expect("a digest has more than four bytes"))
     }
 
+    /// Returns the report of these seeds, unless there are none or nobody wants it.
+    pub fn report_seeds(&mut self, seeds: impl Iterator<Item = Score>) -> Option<Reply> {
+        let &(shard, ScanProgress { shards, .. }) = self.report.as_ref()?;
+        let mut scores = Vec::from_iter(seeds);
+        scores.sort_unstable_by(|a, b| b.cmp(a));
+        scores.truncate(self.limit as usize);
+        self.is_seeded = !scores.is_empty();
+        self.is_seeded.then_some(Reply::Progress(shard, ScanProgress { shards, scanned: 0, scores }))
+    }
+
     /// Takes the scores of newly found candidates and the fraction of the scan that is `done`. Returns a report if
     /// that has passed a milestone.
     pub fn report(&mut self, found: impl Iterator<Item = Score>, done: f32) -> Option<Reply> {
         self.collect(found, 2 * self.limit as usize);
         let scanned = (done * f32::from(ScanProgress::ALL)).ceil() as u16;
         let passed = self.report.as_ref()?.1.scanned + 1..=scanned;
-        let is_due =
-            scanned < ScanProgress::ALL && ScanProgress::MILESTONES.iter().any(|it| passed.contains(it));
+        let milestones = &ScanProgress::MILESTONES[self.is_seeded.into()..];
+        let is_due = scanned < ScanProgress::ALL && milestones.iter().any(|it| passed.contains(it));
         if is_due { self.report_at(scanned) } else { None }
     }
 

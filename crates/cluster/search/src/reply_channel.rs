@@ -111,6 +111,11 @@ impl Advisor for ScanAdvisor {
         }
     }
 
+    fn report_seeds(&self, seeds: &mut dyn Iterator<Item = Score>) {
+        let report = self.reports.then(|| self.channel.scan.lock().report_seeds(seeds)).flatten();
+        report.into_iter().for_each(|report| self.channel.send(report));
+    }
+
     fn seed(&self) -> u32 {
         if self.reports { self.channel.scan.lock().seed() } else { 0 }
     }

@@ -50,6 +50,10 @@ pub trait Advisor: Send + Sync {
     /// `done` of the documents, from 0 to 1.
     fn report(&self, found: &mut dyn Iterator<Item = Score>, done: f32);
 
+    /// Reports the estimates of some different documents that were picked for being good, before any other report.
+    /// They are no fair sample, and later reports may have them again.
+    fn report_seeds(&self, _seeds: &mut dyn Iterator<Item = Score>) {}
+
     /// A random number, by which the scan chooses where to begin. It differs between the nodes of a search.
     fn seed(&self) -> u32 {
         0

@@ -555,9 +555,16 @@ impl SegmentView {
         self.segment.dots(isa, query, ordinals)
     }
 
-    /// Like [`Self::dots`], but it leaves the reading of what isn't cached to the caller, and so never waits.
-    pub fn begin_dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<crate::Dots> {
-        self.segment.begin_dots(isa, query, ordinals)
+    /// Like [`Self::dots`], but it leaves the reading of what isn't cached to the caller, and so never waits. It
+    /// reads only the passages that are `contenders`.
+    pub fn begin_dots(
+        &self,
+        isa: Isa,
+        query: &[f32],
+        ordinals: &[u32],
+        contenders: &tideline_vectors::Contenders,
+    ) -> Result<crate::Dots> {
+        self.segment.begin_dots(isa, query, ordinals, contenders)
     }
 
     /// Calls `visit` with each of these documents whose vectors are few, cached and intact, checked copies of them all

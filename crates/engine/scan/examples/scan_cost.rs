@@ -3,7 +3,7 @@
 //!     cargo run --release -p tideline-scan --example scan_cost -- FOLDER SHAPE DOCUMENTS THREADS [WORDS [ROWS.f32 QUERIES.f32]]
 //!
 //! The shard is built in the folder once and then used again. Only lines with one of the words, which `|` separates, are
-//! run. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them. All planes are pinned,
+//! run, and `&` joins words that a line must all have. `TIMES=5` runs five times as many searches. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them. All planes are pinned,
 //! unless `NO_SPARE_MEMORY` is set. `PASSAGES=7` gives each document seven vectors.
 
 use std::fs::File;
@@ -54,14 +54,9 @@ async fn main() -> Result<()> {
     let view = shard.view(shard.applied());
     let threads = argument(4).parse().expect("threads");
     let planes = corpus.settings().dimensions as usize / PLANE_DIMENSIONS;
+    let deep = Mix { kinds: vec![(Kind::Vector, 1)], depths: vec![(10_000, 1)], in_one_matter_percent: 0 };
     for _ in (0..planes).filter(|_| std::env::var_os("NO_SPARE_MEMORY").is_none()) {
-        run(
-            &Engine::new(threads),
-            &view,
-            vec![query(&corpus, &queries, &view, Kind::Vector, 0, None, 10_000)?],
-            1,
-        )
-        .await?;
+        run(&Engine::new(threads), &view, vec![query(&corpus, &queries, &view, &deep, 0, None)?], 1).await?;
         shard.pin_wanted(|_| true)?;
     }
     let matter = Filter::In { attribute: "matter".into(), values: [Value::Keyword("m018".into())].into() };
@@ -73,17 +68,29 @@ async fn main() -> Result<()> {
         ("1% by date", Some(dates)),
         ("30% by date", Some(years)),
     ];
-    for (isa, kind) in
-        Isa::available().flat_map(|isa| [Kind::Vector, Kind::Text, Kind::Sum].map(|it| (isa, it)))
-    {
+    let only =
+        |kind, limit| Mix { kinds: vec![(kind, 1)], depths: vec![(limit, 1)], in_one_matter_percent: 0 };
+    let with_vectors = vec![(Kind::Vector, 4), (Kind::Sum, 1)];
+    let mix =
+        |in_one_matter_percent| Mix { kinds: with_vectors.clone(), in_one_matter_percent, ..Mix::default() };
+    let mut cases = vec![("the mix".to_owned(), mix(50), None), ("the matters' mix".into(), mix(100), None)];
+    for kind in [Kind::Vector, Kind::Text, Kind::Sum] {
+        for (filter, limit) in
+            [(0, 10), (0, 100), (0, 1000), (0, 10_000), (1, 10), (2, 10), (3, 10), (3, 3000)]
+        {
+            let (name, filter) = filters[filter].clone();
+            cases.push((format!("{kind:?}, {name}, k = {limit}"), only(kind, limit), filter));
+        }
+    }
+    let times = std::env::var("TIMES").map_or(1, |it| it.parse().expect("a number"));
+    for isa in Isa::available() {
         let engine = Engine::with_settings(tideline_scan::Settings { isa, threads, ..Default::default() });
-        for (filter, limit) in [(0, 10), (0, 1000), (0, 10_000), (1, 10), (2, 10), (3, 3000)] {
-            for (together, searches) in [(1, 48), (96, 960)] {
-                let (name, filter) = &filters[filter];
-                let line = format!("{isa:?} {kind:?}, {name}, k = {limit}, {together} at a time:");
-                if argument(5).split('|').any(|word| line.contains(word)) {
-                    let query = |number| query(&corpus, &queries, &view, kind, number, filter.clone(), limit);
-                    let queries = (0..searches).map(query).collect::<Result<_>>()?;
+        for (name, mix, filter) in &cases {
+            for (together, searches) in [(1, 48 * times), (96, 960 * times)] {
+                let line = format!("{isa:?} {name}, {together} at a time:");
+                if argument(5).split('|').any(|words| words.split('&').all(|word| line.contains(word))) {
+                    let query = |number| query(&corpus, &queries, &view, mix, number, filter.clone());
+                    let queries: Vec<ShardQuery> = (0..searches).map(query).collect::<Result<_>>()?;
                     let start = Instant::now();
                     let cpu_before = cpu_time();
                     let digest = run(&engine, &view, queries, together).await?;
@@ -149,15 +156,13 @@ fn query(
     corpus: &Corpus,
     queries: &Vectors,
     view: &View,
-    kind: Kind,
+    mix: &Mix,
     number: u64,
     filter: Option<Filter>,
-    limit: u32,
 ) -> Result<ShardQuery> {
-    let (_, search) = corpus.search(&Mix { kinds: vec![(kind, 1)], ..Mix::default() }, number);
-    let Query::Ranked(mut ranking) = view.schema().validate_search(search)?.query else {
-        unreachable!("no fusion by rank was asked for")
-    };
+    let search = view.schema().validate_search(corpus.search(mix, number).1)?;
+    let (limit, filter) = (search.k, filter.or(search.filter));
+    let Query::Ranked(mut ranking) = search.query else { unreachable!("no fusion by rank was asked for") };
     if let (Ranking::Vector(vector) | Ranking::Sum { vector, .. }, Some(other)) =
         (&mut ranking, queries.get(corpus, number))
     {

@@ -18,6 +18,8 @@ pub struct Plan {
     pub slices: Vec<Slice>,
     /// The number of documents in all slices.
     pub documents: u64,
+    /// For each segment, the documents of all its slices.
+    pub passing: Vec<DocSet>,
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
@@ -77,7 +79,7 @@ impl Plan {
             Ranking::Listing | Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
         };
         let mut slices = Vec::new();
-        for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(passing) {
+        for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(&passing) {
             let codes =
                 reader.codes().filter(|_| matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. }));
             Slicer { segment, reader, codes, rows: span }.cut(&passing.documents, span, &mut slices);
@@ -85,7 +87,7 @@ impl Plan {
         // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.
         slices.sort_by_key(|slice| slice.position.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
-        Ok(Self { slices, documents })
+        Ok(Self { slices, documents, passing: passing.into_iter().map(|it| it.documents).collect() })
     }
 }
 

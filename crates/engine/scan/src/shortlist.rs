@@ -70,10 +70,23 @@ impl Leaders {
     #[inline]
     pub fn add(&mut self, estimates: impl IntoIterator<Item = f32>) -> Option<f32> {
         self.best.extend(estimates);
-        let reached =
-            (self.best.len() > self.rank + self.rank / 8).then(|| nth_highest(&mut self.best, self.rank))?;
+        (self.best.len() > self.rank + self.rank / 8).then(|| self.settle())
+    }
+
+    /// Like [`Self::add`], but it returns that estimate whenever there is one.
+    pub fn add_and_settle(&mut self, estimates: impl IntoIterator<Item = f32>) -> Option<f32> {
+        self.best.extend(estimates);
+        (self.best.len() > self.rank).then(|| self.settle())
+    }
+
+    fn settle(&mut self) -> f32 {
+        let reached = nth_highest(&mut self.best, self.rank);
         self.best.truncate(self.rank);
-        Some(reached)
+        reached
+    }
+
+    pub fn rank(&self) -> usize {
+        self.rank
     }
 
     /// The estimate at a higher rank, counting from 0.

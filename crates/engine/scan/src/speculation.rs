@@ -9,14 +9,14 @@
 //! other speculative cutoff. It is too high only if every slice swept so far was richer in hits than the average.
 //! Until there is such a score, a sample of the slice stands in for it.
 //!
-//! Before the first sweep, a job scouts for an estimate to begin with.
+//! Before the first sweep, a job scouts for seeds, or else for an estimate to begin with.
 //!
 //! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
 //! under one is remembered as unproven. At the end of the scan either a proven cutoff has reached the
 //! speculative one, and so covers all that was left out, or those documents are swept again.
 
 use crate::plan::{ScanPosition, Slice};
-use crate::shortlist::{Leaders, Shortlist, nth_highest};
+use crate::shortlist::{Leaders, Shortlist, Survivor, nth_highest};
 
 /// A slice that is expected to hold fewer hits is too small a sample, and has too little to save.
 const MIN_EXPECTED_HITS: f64 = 8.0;
@@ -37,6 +37,7 @@ pub struct Speculation {
     /// The highest estimates so far, and one that more than the limit of them reach.
     leaders: Leaders,
     reached: Option<f32>,
+    seeded: Option<Seeded>,
     /// How many hits the slices so far would hold if all were alike, and the estimate at a generous multiple of that.
     expected_hits: f64,
     early: Option<f32>,
@@ -52,8 +53,20 @@ pub struct Speculation {
     unproven: Vec<UnprovenSlice>,
 }
 
-/// An estimate that was found before the first sweep.
+/// A document's segment and ordinal, and its estimate.
+pub type Estimated = ((u32, u32), f32);
+
+/// The highest estimates among the seeds and all that has been swept. Those are no fair sample, so they predict nothing.
+struct Seeded {
+    /// In ascending order. The sweep meets them again, and must not count them twice.
+    seeds: Vec<Estimated>,
+    leaders: Leaders,
+}
+
+/// What was found before the first sweep.
 pub enum Scouted {
+    /// More than the limit of different documents, in ascending order.
+    Seeds(Vec<Estimated>),
     /// More than the limit of the documents reach it.
     Reached(f32),
     /// It has the [`early_rank`] among documents that would hold so many hits.
@@ -92,6 +105,11 @@ impl Speculation {
     /// An early estimate is given up once a few times as many documents have been swept, in case those were unusually good.
     pub fn begin_with(&mut self, scouted: Scouted) {
         match scouted {
+            Scouted::Seeds(seeds) => {
+                let mut leaders = Leaders::new(self.leaders.rank());
+                self.reached = leaders.add_and_settle(seeds.iter().map(|&(_, estimate)| estimate));
+                self.seeded = Some(Seeded { seeds, leaders });
+            }
             Scouted::Reached(estimate) => self.reached = Some(estimate),
             Scouted::Early { estimate, expected_hits } => {
                 self.scouted = Some((estimate, EARLY_EXCESS * expected_hits))
@@ -123,8 +141,10 @@ impl Speculation {
     /// If a sample of the slice is to set its speculative cutoff, the rank in that sample whose estimate does.
     pub fn rank_to_sample(&self, limit: u32, expected_hits: f64) -> Option<u32> {
         let rank = likely_hits(SAMPLED_EXCESS * expected_hits / f64::from(SAMPLED_ONE_IN)) as u32;
-        let lacks_level =
-            (self.lowest.is_none() || self.is_suspended) && self.scouted.is_none() && !self.is_over;
+        let lacks_level = (self.lowest.is_none() || self.is_suspended)
+            && self.scouted.is_none()
+            && self.seeded.is_none()
+            && !self.is_over;
         (lacks_level && expected_hits >= MIN_EXPECTED_HITS && rank * SAMPLED_ONE_IN < limit).then_some(rank)
     }
 
@@ -137,6 +157,14 @@ impl Speculation {
         let reached = self.reached;
         self.reached =
             self.leaders.add(estimates.iter().copied().filter(|&it| Some(it) > reached)).or(reached);
+        if let Some(Seeded { seeds, leaders }) = &mut self.seeded {
+            let is_new =
+                |it: &Survivor| seeds.binary_search_by_key(&(it.segment, it.ordinal), |it| it.0).is_err();
+            let all = list.survivors().iter().zip(&*estimates);
+            let new =
+                all.filter(|&(survivor, &it)| Some(it) > reached && is_new(survivor)).map(|(_, &it)| it);
+            self.reached = leaders.add(new).filter(|&it| Some(it) > self.reached).or(self.reached);
+        }
         self.expected_hits += expected_hits;
         self.scouted.take_if(|&mut (_, until)| until <= self.expected_hits);
         self.early = None;
@@ -256,6 +284,19 @@ mod tests {
         let mut speculation = scouted();
         speculation.take_missed(NO_CUTOFF, &[]);
         assert_eq!(speculative(&speculation), None, "a second sweep is final");
+    }
+
+    #[test]
+    fn seeds_begin_the_cutoff_and_count_once_when_the_sweep_meets_them() {
+        let mut speculation = Speculation::new(2);
+        speculation.begin_with(Scouted::Seeds(vec![((0, 1), 9.0), ((0, 2), 8.0), ((0, 3), 1.0)]));
+        let mut after = |found: &[(u32, f32)]| {
+            let mut list = Shortlist::new(2, NO_CUTOFF);
+            found.iter().for_each(|&(ordinal, score)| list.push(survivor(ordinal, score, score)));
+            speculation.learn(&slice(), 0.0, &list, &mut Vec::from_iter(found.iter().map(|it| it.1)));
+            speculation.shortlist(2, NO_CUTOFF, 0.0).speculative_threshold()
+        };
+        assert_eq!([&[][..], &[(1, 9.0)], &[(7, 5.0)]].map(&mut after), [Some(1.0), Some(1.0), Some(5.0)]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! Their documents are drawn from the real shard's own curve of scores by rank. Above its best few hits that curve is
 //! extrapolated with a normal tail. They scan in step with the real shard, and their estimates are as far off as its own.
+//! Their seeds have the same share of their best documents as its own do.
 
 use tideline_corpus::SeededRng;
 use tideline_model::{NodeId, RankKey, Score, ShardId};
@@ -54,15 +55,21 @@ impl Others {
         (rank <= scores.len()).then(|| *scores.select_nth_unstable_by(rank - 1, |a, b| b.cmp(a)).1)
     }
 
-    /// What `ranker` orders once the scans have got to each milestone, and to their end.
-    pub fn play(&self, mut ranker: Ranker, shortfall: Shortfall) -> Vec<(u16, Order)> {
+    /// What `ranker` orders once the scans have got to each milestone, and to their end. If they send seeds first, those
+    /// have the share `seeded` of their best documents.
+    pub fn play(&self, mut ranker: Ranker, shortfall: Shortfall, seeded: Option<f32>) -> Vec<(u16, Order)> {
         let shards = ranker.dispatch().shard_count();
         let round = ranker.dispatch().round();
         let mut orders = Vec::new();
-        for scanned in ScanProgress::MILESTONES.into_iter().chain([ScanProgress::ALL]) {
+        let mut milestones = ScanProgress::MILESTONES;
+        milestones[0] = seeded.map_or(milestones[0], |_| 0);
+        for scanned in milestones.into_iter().chain([ScanProgress::ALL]) {
+            let seen = seeded
+                .filter(|_| scanned == 0)
+                .map_or(scanned, |it| (it * f32::from(ScanProgress::ALL)) as u16);
             let shortfall = if scanned == ScanProgress::ALL { shortfall.last } else { shortfall.early };
             let mut reports = vec![ScanProgress { shards: 1, scanned, scores: Vec::new() }; shards as usize];
-            for document in self.0.iter().filter(|it| it.scanned < scanned) {
+            for document in self.0.iter().filter(|it| it.scanned < seen) {
                 reports[document.shard as usize].scores.push(Score::new(document.score - shortfall));
             }
             for (number, report) in (0..).zip(reports) {

@@ -85,6 +85,7 @@ impl Scan {
         let deep = ShardQuery { limit: KNOWN_HITS + 2 * k / shards, ..query.clone() };
         let (known, shortfall) =
             explore(shard, NodeRequest { task: encode(&Task::ScanWhole(deep)), ..request.clone() }).await?;
+        let seeded = seeded_share(shard, &request, shards, &known, shortfall).await?;
         let others = Others::like(&known, k, shards, &mut SeededRng::new(&[seed]));
         let handed = modes.iter().filter_map(|&mode| match mode {
             Mode::Handed(multiple) => {
@@ -106,7 +107,7 @@ impl Scan {
             known,
             last_score,
             handed,
-            orders: others.play(ranker, shortfall),
+            orders: others.play(ranker, shortfall, seeded),
         })
     }
 
@@ -150,9 +151,7 @@ impl Scan {
 async fn explore(shard: &Shard, request: NodeRequest) -> Result<(Vec<RankKey>, Shortfall)> {
     let watch = |cutoff| {
         let pruning = Pruning::Advised { cutoff, shards: 1, is_streamed: true };
-        let advise =
-            |report: &ScanProgress| (report.scanned == ScanProgress::ALL).then_some(Order::LastCutoff(None));
-        shard.ask(NodeRequest { pruning, is_watched: true, ..request.clone() }, Duration::ZERO, advise)
+        shard.ask(NodeRequest { pruning, is_watched: true, ..request.clone() }, Duration::ZERO, end_the_wait)
     };
     let unadvised = watch(None).await?;
     let early = shortfall(&unadvised);
@@ -164,6 +163,30 @@ async fn explore(shard: &Shard, request: NodeRequest) -> Result<(Vec<RankKey>, S
         None => early,
     };
     Ok((unadvised.hits, Shortfall { early, last }))
+}
+
+/// If the real shard sends seeds, their share of its `known` hits that score as much as the last of them.
+async fn seeded_share(
+    shard: &Shard,
+    request: &NodeRequest,
+    shards: u32,
+    known: &[RankKey],
+    shortfall: Shortfall,
+) -> Result<Option<f32>> {
+    let request = NodeRequest {
+        pruning: Pruning::Advised { cutoff: None, shards, is_streamed: true },
+        ..request.clone()
+    };
+    let reports = shard.ask(request, Duration::ZERO, end_the_wait).await?.reports;
+    Ok(reports.iter().find(|it| it.scanned == 0).and_then(|ScanProgress { scores, .. }| {
+        let last = scores.iter().min()?.value() + shortfall.early;
+        let reaching = known.iter().filter(|it| it.score.value() >= last).count();
+        Some(scores.len() as f32 / reaching.max(scores.len()) as f32)
+    }))
+}
+
+fn end_the_wait(report: &ScanProgress) -> Option<Order> {
+    (report.scanned == ScanProgress::ALL).then_some(Order::LastCutoff(None))
 }
 
 fn shortfall(Scanned { reports, hits, .. }: &Scanned) -> f32 {

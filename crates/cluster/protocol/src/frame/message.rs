@@ -270,7 +270,8 @@ fn is_zero(number: &u64) -> bool {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScanProgress {
     pub shards: u32,
-    /// The share of their documents that the scores come from, out of [`Self::ALL`].
+    /// The share of their documents that the scores come from, out of [`Self::ALL`]. With 0 they are *seeds*: documents
+    /// that were picked for being good, before the scan.
     pub scanned: u16,
     /// The best scores so far, in any order. They may be estimates.
     pub scores: Vec<Score>,

@@ -11,6 +11,7 @@ use tideline_container::StoredSection;
 use tideline_kernels::{Isa, READ_ROWS, prefetch};
 use tideline_model::{Document, Result};
 use tideline_runtime::{FileRange, read_many_here};
+use tideline_vectors::Contenders;
 
 use super::Segment;
 use super::content::out_of_range;
@@ -86,17 +87,26 @@ impl Segment {
         Ok(known[number].get_or_init(|| Store { pinned, stored, row_bytes }))
     }
 
-    /// Begins to find the largest dot product of `query` with a vector of each of `ordinals`. It never waits.
-    pub fn begin_dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Dots> {
+    /// Begins to find the largest dot product of `query` with a vector of each of `ordinals`, among the passages that
+    /// are `contenders`. It never waits.
+    pub fn begin_dots(
+        &self,
+        isa: Isa,
+        query: &[f32],
+        ordinals: &[u32],
+        contenders: &Contenders,
+    ) -> Result<Dots> {
         let (mut best, mut unread) = (vec![None; ordinals.len()], VecDeque::new());
         let mut locator = self.row_locator()?;
         let stores = vec![OnceCell::new(); locator.stores()];
         let mut at_hand = Vec::with_capacity(ordinals.len());
         let run_rows = RUN_BYTES.div_ceil(self.rows.vector_bytes().max(1));
         for (place, (store, all)) in locator.locate_all(ordinals)? {
-            let (store, mut rows) = (self.store(&stores, &locator, store)?, all.start..all.start);
-            while rows.end < all.end {
-                rows = rows.end..(rows.end + run_rows).min(all.end);
+            let store = self.store(&stores, &locator, store)?;
+            let contends = |row: &usize| contenders.contains(place, row - all.start);
+            let mut rows = all.start..all.start;
+            while let Some(start) = (rows.end..all.end).find(contends) {
+                rows = start..start + (start..all.end).take(run_rows).take_while(contends).count();
                 match store.at_hand(rows.clone(), place) {
                     Some(rows) => at_hand.extend(rows),
                     None => {
@@ -111,7 +121,7 @@ impl Segment {
 
     /// Like [`Self::begin_dots`], but it waits for the disk on this thread.
     pub fn dots(&self, isa: Isa, query: &[f32], ordinals: &[u32]) -> Result<Vec<f64>> {
-        let mut dots = self.begin_dots(isa, query, ordinals)?;
+        let mut dots = self.begin_dots(isa, query, ordinals, &Contenders::default())?;
         while !dots.are_complete() {
             let reads = Vec::from_iter(dots.reads().take(RUNS_AT_ONCE));
             read_many_here(reads).into_iter().try_for_each(|read| dots.add(isa, query, read))?;

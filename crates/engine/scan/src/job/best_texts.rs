@@ -5,7 +5,6 @@
 use parking_lot::Mutex;
 use tideline_model::{Held, Result, Room, Score, score};
 use tideline_postings::{DocSet, Scored};
-use tideline_vectors::BLOCK_ROWS;
 
 use super::Job;
 use crate::filtering::{Passing, Progress};
@@ -20,13 +19,6 @@ pub struct BestText {
     pub segment: u32,
     pub ordinal: u32,
     pub units: u64,
-}
-
-impl BestText {
-    /// Its segment, and the number of its block of codes there.
-    pub fn block(&self) -> (u32, u32) {
-        (self.segment, self.ordinal / BLOCK_ROWS)
-    }
 }
 
 /// Every document that passes the filter and matches the text with at least `least` units.

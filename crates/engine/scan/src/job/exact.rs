@@ -3,12 +3,13 @@
 //! Vectors that are cached are scored at once. For the others the job parks, with one batch for all segments.
 
 use tideline_index::Dots;
-use tideline_model::{Result, Score};
+use tideline_model::{Ranking, Result, Score};
 use tideline_runtime::read_in_passing;
-use tideline_vectors::BLOCK_ROWS;
+use tideline_vectors::{BLOCK_ROWS, Contenders};
 
 use super::Job;
 use super::collector::Collector;
+use super::sweep::vector_too_low;
 use crate::shortlist::Survivor;
 
 /// The most that one batch reads.
@@ -91,11 +92,20 @@ impl Job {
             admitted[start..].sort_unstable_by_key(|it| it.0);
         }
         admitted.retain(|(_, it)| collector.admits(it.ordinal, Score::new(it.upper)));
-        let ordinals = Vec::from_iter(admitted.chunk_by(|a, b| a.0 == b.0).map(|copies| copies[0].0));
-        Ok(Rescoring {
-            dots: segment.begin_dots(self.settings.isa, self.vector(), &ordinals)?,
-            survivors: admitted,
-        })
+        let originals = admitted.chunk_by(|a, b| a.0 == b.0).map(|copies| &copies[0]);
+        let ordinals = Vec::from_iter(originals.clone().map(|&(ordinal, _)| ordinal));
+        let reached = originals.map(|(ordinal, survivor)| (*ordinal, self.vector_reached(survivor)));
+        let (isa, query) = (self.settings.isa, self.vector());
+        let contenders = Contenders::find(codes, isa, query, &self.rotated, reached);
+        Ok(Rescoring { dots: segment.begin_dots(isa, query, &ordinals, &contenders)?, survivors: admitted })
+    }
+
+    /// A score that the survivor's vector surely reaches.
+    fn vector_reached(&self, survivor: &Survivor) -> f32 {
+        match self.query.ranking {
+            Ranking::Sum { .. } => vector_too_low(self, survivor.text, survivor.lower),
+            _ => survivor.lower,
+        }
     }
 
     fn offer_exact(&self, Rescoring { survivors, dots }: &Rescoring, mut collector: Collector) -> Result<()> {

@@ -6,6 +6,7 @@ mod odd_vectors;
 mod passages;
 mod prefixes;
 mod running;
+mod seeds;
 mod sharing;
 mod sorted;
 mod twin;

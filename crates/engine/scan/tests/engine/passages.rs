@@ -1,10 +1,14 @@
 //! Passages, `similar` and `_written` against the reference. A shard that counted passages, took a lesser one for the
 //! score, or let an estimate decide `similar`, would report a floor that no proof could refute.
 
+use std::sync::Arc;
+
 use tideline_corpus::{Adversary, Corpus, Kind, Mix, SeededRng, Shape};
 use tideline_model::{
-    Change, Document, Filter, Metric, Passage, Ranking, Schema, Score, Search, Snapshot, Write,
+    Change, Document, Filter, Metric, NoAdvice, Passage, Ranking, Schema, Score, Search, Snapshot, TextQuery,
+    Weights, Write,
 };
+use tideline_runtime::Disk;
 
 use crate::against_reference::{check_search, live_against};
 use crate::twin::{Twin, engines};
@@ -74,6 +78,43 @@ async fn a_document_with_the_best_passages_is_one_candidate_with_its_best_score(
     }
     let zero = Search::top(10, Ranking::Vector(vec![0.0; vectors[0].len()]));
     check_search(&engines, &twin, zero, SNAPSHOT, adversary, "all passages tie").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_passages_that_may_be_the_best_are_read() {
+    const PASSAGES: usize = 7;
+    let (corpus, mut twin) = (corpus(), Twin::new(&schema()));
+    let mut write = corpus.write(0..DOCUMENTS / 4);
+    let mut vectors = (DOCUMENTS..).map(|number| corpus.document(number).vector.unwrap());
+    for change in &mut write.changes {
+        let Change::Upsert(Document { vector, passages, .. }) = change else { continue };
+        let own = vectors.by_ref().take(PASSAGES).map(|vector| Passage { start: 0, end: 0, vector });
+        (*vector, *passages) = (None, own.collect());
+    }
+    let Change::Upsert(best) = write.changes[9].clone() else { unreachable!("the corpus only upserts") };
+    twin.write(&schema().validate_write(write).unwrap());
+    twin.reopen();
+    while twin.shard.merge_once().unwrap() {}
+    // Reading any other passage of that document would fail the search.
+    for passage in best.passages.iter().enumerate().filter(|&(place, _)| place != 4).map(|it| it.1) {
+        let bytes = Vec::from_iter(passage.vector.iter().flat_map(|value| value.to_le_bytes()));
+        let places = twin.disk.files().into_iter().filter_map(|(path, _)| {
+            let offset =
+                twin.disk.read(&path).unwrap().unwrap().windows(bytes.len()).position(|it| it == bytes)?;
+            Some((path, offset))
+        });
+        let (path, offset) = places.last().unwrap();
+        twin.disk.flip_bit(&path, 8 * offset as u64);
+    }
+    let vector = best.passages[4].vector.clone();
+    let (text, weights) = (TextQuery::new("absent"), Weights { text: 1.0, vector: 3.0 });
+    for ranking in [Ranking::Vector(vector.clone()), Ranking::Sum { text, vector, weights }] {
+        let case = twin.case(&Search::top(1, ranking), Snapshot(1)).unwrap();
+        for engine in engines() {
+            let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
+            assert_eq!(answer.unwrap(), case.unadvised());
+        }
+    }
 }
 
 /// Its bound is some document's very score, or the next f32.

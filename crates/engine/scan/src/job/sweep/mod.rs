@@ -20,6 +20,7 @@ use crate::speculation::SAMPLED_ONE_IN;
 use crate::top::reaches;
 pub use parts::{Sweep, Swept};
 use sum::SumScan;
+pub use sum::vector_too_low;
 
 /// Every word of a block's bits.
 const ALL_WORDS: Range<usize> = 0..BLOCK_ROWS as usize / 64;
@@ -111,8 +112,9 @@ fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput], words: Range<usize>
         let query = &queries[place];
         let output = &mut outputs[place];
         match &mut output.sum {
-            None => uppers.closely_reaching(output.shortlist.threshold(), |row, bounds| {
+            None => uppers.closely_following(output.shortlist.threshold(), |row, bounds| {
                 query.list(query.base + row, Score::ZERO, bounds, &mut output.shortlist);
+                output.shortlist.threshold()
             }),
             Some(sum) => sum.take(&uppers, query, &mut output.shortlist),
         }

@@ -154,7 +154,7 @@ fn list_best_texts(query: &SweepQuery, shortlist: &mut Shortlist) {
 /// A vector score whose sum with `text` falls short of `threshold`, and nearly the highest such, or else minus
 /// infinity. It is found by algebra and then checked, so rounding can't make it too high.
 #[inline]
-fn vector_too_low(job: &Job, text: Score, threshold: f32) -> f32 {
+pub fn vector_too_low(job: &Job, text: Score, threshold: f32) -> f32 {
     let Ranking::Sum { weights, .. } = job.query.ranking else { unreachable!("only a sum has best texts") };
     let rest = f64::from(threshold.next_down()) - f64::from(weights.text) * f64::from(text.value());
     let vector = ((rest / f64::from(weights.vector)) as f32).next_down();

@@ -16,6 +16,8 @@ use crate::shortlist::Survivor;
 const LATE_READ_NS: f64 = 240.0;
 const SHARED_READ_NS: f64 = 300.0;
 const SCORE_NS: f64 = 55.0;
+/// Bounding a passage, by which a search at its end finds the one or two of a document that it must read.
+const BOUND_NS: f64 = 40.0;
 /// A search would read about this many rows at its end, for each hit.
 const READS_PER_HIT: f64 = 1.3;
 /// Fewer survivors than this are seldom of the same rows.
@@ -26,7 +28,9 @@ type Listing = (u16, u16);
 
 /// For the survivors of the part that has just been swept, which had these `words` of the block's bits.
 pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput], words: Range<usize>) {
-    let savings = queries.iter().zip(&*outputs).map(|(query, output)| saving_ns(query, output, &words));
+    let passages = queries[0].passages_per_document();
+    let savings =
+        queries.iter().zip(&*outputs).map(|(query, output)| saving_ns(query, output, &words, passages));
     let deep = Vec::from_iter(savings.enumerate().filter(|&(_, saving)| saving > 0.0));
     if deep.iter().map(|&(place, _)| outputs[place].latest().len()).sum::<usize>() < MIN_SURVIVORS {
         return;
@@ -39,17 +43,26 @@ pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput], word
     }));
     let rows = (0..BLOCK_ROWS).filter(|&row| !by_row.of(row).is_empty());
     let ordinals = Vec::from_iter(rows.map(|row| queries[0].base + row));
-    if ordinals.len() as f64 * SHARED_READ_NS < deep.iter().map(|&(_, saving)| saving).sum() {
+    if ordinals.len() as f64 * passages * SHARED_READ_NS < deep.iter().map(|&(_, saving)| saving).sum() {
         score(queries, outputs, &by_row, &ordinals);
     }
 }
 
 /// What the query would save if others read its rows for it.
-fn saving_ns(query: &SweepQuery, output: &SweepOutput, part: &Range<usize>) -> f64 {
+fn saving_ns(query: &SweepQuery, output: &SweepOutput, part: &Range<usize>, passages: f64) -> f64 {
     let (listed, words) = (output.latest().len() as f64, query.words());
     let share = (words.start.max(part.start)..words.end.min(part.end)).len() as f64 / words.len() as f64;
     let reads = READS_PER_HIT * share * query.job.expected_hits(query.slice);
-    listed.min(reads) * LATE_READ_NS - listed * SCORE_NS
+    listed.min(reads) * (LATE_READ_NS + (passages - 1.0) * BOUND_NS) - listed * passages * SCORE_NS
+}
+
+impl SweepQuery<'_> {
+    /// The mean, in the slice's bounds.
+    fn passages_per_document(&self) -> f64 {
+        let (codes, bounds) =
+            (self.segment.codes().expect("the plan checked the dimensions"), self.slice.passing.bounds());
+        (codes.entries_of(bounds.clone()).len() as f64 / bounds.len() as f64).max(1.0)
+    }
 }
 
 impl SweepOutput {
