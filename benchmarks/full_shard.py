@@ -65,6 +65,7 @@ class Step:
 
 def bench(arguments: argparse.Namespace, node: Node, *options: object) -> str:
     corpus = ["--documents", arguments.documents, "--shape", "embedding", "--shards", 1]
+    corpus += ["--passages", arguments.passages] if arguments.passages > 1 else []
     command = pinned(node.rig.spare_cores, node.rig.program, "bench", "--url", node.url, *corpus, *options)
     report = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
     assert "WRONG ANSWER" not in report, report
@@ -185,6 +186,7 @@ def main() -> None:
     parser.add_argument("--one-at-a-time", action="store_true")
     parser.add_argument("--cores", type=int, default=4, help="for the node; the clients get the rest")
     parser.add_argument("--documents", type=int, default=5_000_000)
+    parser.add_argument("--passages", type=int, default=1, help="vectors a document; mail has 7. It needs 0.9")
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--checks", type=int, default=32)

@@ -4,7 +4,7 @@
     benchmarks/passages.py EMBEDDINGS DATA [--program FILE] [--baseline FILE]
 
 EMBEDDINGS is the folder that `embeddings/make.py` writes. The first run loads them into DATA twice: one vector a
-document, and four. Each kind of search is timed in turn, alone and on a saturated node, and checked against NumPy.
+document, and seven. Each kind of search is timed in turn, alone and on a saturated node, and checked against NumPy.
 """
 
 import argparse
@@ -24,7 +24,7 @@ import numpy as np
 
 from harness.rig import ROOT, Node, Rig
 
-DIMENSIONS, PASSAGES, WRITE_ROWS, BATCH, AT_ONCE, TURNS = 768, 4, 4000, 500, 256, 3
+DIMENSIONS, PASSAGES, WRITE_ROWS, BATCH, AT_ONCE, TURNS = 768, 7, 4000, 500, 256, 3
 CORES, SECONDS = 3, 1.2
 #: So many documents pass a narrow `similar`, and a wide one.
 FEW, MANY = 20, 20_000
@@ -154,6 +154,7 @@ def main() -> None:
         np.fromfile(options.embeddings / name, np.float32).reshape(-1, DIMENSIONS)
         for name in ("documents.f32", "texts.f32")
     )
+    rows = rows[: len(rows) // PASSAGES * PASSAGES]
     scores, cores, cases = queries[:BATCH] @ rows.T, sorted(os.sched_getaffinity(0))[:CORES], {}
     for length in (1, PASSAGES):
         threads = np.array([thread(row) for row in rows[::length]])

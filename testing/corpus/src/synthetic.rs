@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tideline_model::{
-    AttributeKind, Change, DocId, Document, Metric, Schema, TokenRule, Value, Write, score,
+    AttributeKind, Change, DocId, Document, Metric, Passage, Schema, TokenRule, Value, Write, score,
 };
 
 use crate::embedding::{Embeddings, Role};
@@ -112,6 +112,8 @@ pub struct Corpus {
     /// The centre of each topic's vectors, including the common mean.
     centres: Vec<Vec<f32>>,
     embeddings: Option<Embeddings>,
+    /// The mean number of a document's vectors.
+    passages: u32,
 }
 
 impl Corpus {
@@ -134,6 +136,7 @@ impl Corpus {
             ),
             centres: Vec::new(),
             embeddings: None,
+            passages: 1,
         };
         if settings.shape == Shape::Embedding {
             corpus.embeddings =
@@ -141,6 +144,11 @@ impl Corpus {
         }
         corpus.centres = (0..=TOPICS).map(|topic| corpus.centre(topic)).collect();
         corpus
+    }
+
+    /// Gives each document from one to `2 × mean - 1` passages about its topic, in place of its vector, if `mean` is above 1.
+    pub fn with_passages(self, mean: u32) -> Self {
+        Self { passages: mean, ..self }
     }
 
     pub fn settings(&self) -> Settings {
@@ -223,8 +231,15 @@ impl Corpus {
     fn compose(&self, number: u64, mut rng: SeededRng) -> Document {
         let (attributes, topic) = self.attributes_and_topic(number, &mut rng);
         let text = self.text(topic, &mut rng);
-        let vector = self.vector(Role::Document, topic, &mut rng);
-        Document { id: Self::id(number), text, vector, attributes, passages: Vec::new() }
+        let (mut vector, mut passages) = (None, Vec::new());
+        if self.passages > 1 {
+            let count = 1 + rng.below(2 * u64::from(self.passages) - 1);
+            let vectors = (0..count).filter_map(|_| self.vector(Role::Document, topic, &mut rng));
+            passages.extend(vectors.map(|vector| Passage { start: 0, end: 0, vector }));
+        } else {
+            vector = self.vector(Role::Document, topic, &mut rng);
+        }
+        Document { id: Self::id(number), text, vector, attributes, passages }
     }
 
     /// For a document that is a copy, `rng` becomes that of its family.

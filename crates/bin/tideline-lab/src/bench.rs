@@ -93,6 +93,9 @@ struct CorpusArguments {
     /// The kind of corpus: plain, embedding, hard, winners-last or winners-in-one-matter
     #[arg(long, default_value = "plain")]
     shape: Shape,
+    /// The mean number of a document's vectors. Mail that is cut into passages has about 7
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=64))]
+    passages: u32,
     /// The seed from which documents and searches are generated
     #[arg(long, default_value_t = Settings::default().seed)]
     seed: u64,
@@ -207,8 +210,11 @@ async fn connect_and_measure(arguments: Arguments) -> Result<()> {
 
 impl CorpusArguments {
     fn corpus(&self) -> Arc<Corpus> {
-        let Self { documents, dimensions, words, shape, seed, .. } = *self;
-        Arc::new(Corpus::new(Settings { seed, documents: documents.get(), dimensions, words, shape }))
+        let Self { documents, dimensions, words, shape, passages, seed, .. } = *self;
+        Arc::new(
+            Corpus::new(Settings { seed, documents: documents.get(), dimensions, words, shape })
+                .with_passages(passages),
+        )
     }
 
     fn firm(&self) -> Option<Firm> {
