@@ -46,6 +46,8 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
 - [A full shard, measured again](full-shard-measured-again.md): the new codes and format beside 0.6.0, and the targets that they miss.
 - [Scouting](scouting.md): a cutoff before the first sweep, and the profile of a full shard.
+- [The seeded cutoff](seeded-cutoff.md): cells, and what their seeds gain.
+- [Weighted cuts](weighted-cuts.md): finer integers for AVX2, a basis for small shards, and reading fewer passages.
 - [Flat deep searches](flat-deep-searches.md): sweeps in parts, the flat part, and the first run with AMX.
 - [Columns by ordinal](columns-by-ordinal.md): a matter pays only for its own values and purges.
 - [Patterns in a matter](patterns-in-a-matter.md): zones, signatures and literals for patterns without a prefix.

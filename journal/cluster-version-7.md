@@ -45,11 +45,12 @@ One that changes what a file means waits for version 7, and makes the file forma
 
 | sections | what they hold | needs version 7 |
 |---|---|---|
-| `cells/*` | Centroids, and the rows of each, for a seeded cutoff | No |
 | `columns/*` | For each attribute, a value's number by ordinal | No |
 | `terms/*` | What lets a pattern skip other scopes' words | No |
 | `erased/lives` | For each scope, the snapshots that showed its erased versions | No |
 | [Saved patch logs](saved-patch-logs.md) | Each segment's settled patches, in a derived file that only the replica's own manifest lists | Yes |
+
+The cells for [a seeded cutoff](seeded-cutoff.md) have no section, since they are made from the codes when a file is opened.
 
 ## Archives and receipts
 

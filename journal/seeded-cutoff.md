@@ -1,0 +1,59 @@
+# The seeded cutoff
+
+A vector search reads a few rows from the cells nearest to its query, and begins with the cutoff that those give. Nodes send these seeds in place of their first report, and the coordinator takes the k-th best of them all.
+The cutoff is then reached by two to four times k rows, but reading the seeds takes back most of what that saves on a lone node.
+
+*Real* is 200,000 mpnet embeddings from `benchmarks/embeddings/make.py` with short texts as queries, and *shape* is the corpus `embedding`. A *rank* is how many rows reach the seeded cutoff, in multiples of k, as a geometric mean.
+
+## The problem
+
+With the final cutoff known from the start, a full shard cost 2.46 ms in place of 3.29 ([Scouting](scouting.md)). A count on real rows had found a rank of 1.0 to 1.6 from 0.5% of the rows, with 1,024 centroids in 128 dimensions.
+
+## Stored, or made when a file is opened?
+
+Sections for cells had been agreed. We make them from the first two planes instead, whenever codes are read. Old files then have cells without a rewrite, nothing new can be damaged or forged, and a purge reaches them with no rule of its own.
+The price is CPU at each start. That rules out a flat k-means with thousands of centroids, so there are two levels: 64 or 128 regions, and up to 64 cells of about 32 rows in each.
+
+## Which cells?
+
+These were counted in NumPy for the top 10 of 200,000 rows of the shape, reading 0.5% of them. The cells of all regions were ranked. The best 49 rows were chosen by their exact scores, or by their first dimensions.
+
+| cells | dimensions | exact | by 64 | by 128 |
+|---|---|---|---|---|
+| 64 regions | 64 | 4.4 | 6.5 | 4.6 |
+| 1,024 flat | 64 | 3.0 | 4.3 | 3.1 |
+| 64 regions | 128 | 2.5 | 4.0 | 2.6 |
+| 256 regions | 128 | 1.7 | 2.8 | 1.8 |
+| 256 flat | 128 | 3.3 | 4.6 | 3.4 |
+| 1,024 flat | 128 | 1.5 | 2.4 | 1.6 |
+
+**Our first build used one plane,** since it has most of the scores' variance. Its rank was 8.4 for 300,000 rows. But the best rows are alike in their weak dimensions too, so cells and seeds both take two planes.
+A query ranks only the cells of its best regions. With 128 regions:
+
+| centroids | the regions hold so many times the rows read | shape | real |
+|---|---|---|---|
+| Means | 8 | 3.3 | 1.9 |
+| Means | 24 | 2.7 | 1.7 |
+| Stretched to one length | 8 | 2.6 | 1.8 |
+| Stretched to one length | 24 | 2.2 | 1.7 |
+
+So a centroid is stretched to the length of its rows, and the choice is 16 times. **The synthetic topics don't flatter the seeds:** real rows do better. Eight rounds of k-means in place of three gained nothing.
+
+In the engine, before the stretching, the top 10 had ranks of 3.2 and 4.3 for 33,000 and 300,000 rows of the shape, and 2.0 and 2.3 for 33,000 and 200,000 real ones.
+With six planes in memory the last was 3.4, since estimates are then low.
+
+## What it gains on a lone node
+
+Little. A scan's own speculation already averages a rank of about 3.5, and a sweep's time grows only with the sixth root of the rank. In one profile of the real top 10, seeds took 12% off the dense part and 14% off the pairs, and cost nearly as much.
+These are CPU µs from `scan_cost` with AVX2, 96 searches at a time, the least of three runs on an AMD EPYC that ran eight such processes. Seeds then read `3 √n + 24 k` rows, from means.
+
+| the shape | without seeds | with seeds | with the final cutoff |
+|---|---|---|---|
+| Top 10 of 33,000 | 221 | 228 | 172 |
+| Top 100 of 33,000 | 424 | 470 | 309 |
+| Top 10 of 700,000 | 1,780 | 1,720 | 1,450 |
+| Top 100 of 700,000 | 2,870 | 2,660 | 2,120 |
+| Top 1,000 of 700,000 | 6,720 | 7,580 | 5,220 |
+
+So a search takes seeds only if it has 2,048 documents for each hit, and reads about half as many rows as it did there. Reading more than twice as many was 10% slower.
+A filter that passes under 6% of a segment keeps the old scout, since most members of a cell would be of no use to it. A sum's seeds are its best texts.
