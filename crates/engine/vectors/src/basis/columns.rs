@@ -1,9 +1,13 @@
 //! Rotates a query in integers, which takes half the time that `f32` does.
 //!
 //! The query's rest is `p = p' + l`, where `p'` is a step times integers of 16 bits, and `l` is what that has lost. The result
-//! is `z = p'M`, with only two roundings of `f64` in each component. So `|z·y − p'·r| ≤ distortion × |p'||r|`, as in `dual.rs`.
-//! What is left is `|l·r| ≤ |l||r|`. No distortion is less than `error(M)`, so that is at most `|l| / error(M) × distortion × |r|`.
-//! Both together are what the bound allows for a rest of the length `|p| + |l| + |l| / error(M)`, so that is the length it is told.
+//! is `z = p'M`, with only two roundings of `f64` in each component, so `error(M)` is not needed for it. By `dual.rs`,
+//!
+//! ```text
+//! |z·y − p·r| ≤ (distortion − error(M)) × |p'||r| + |l||r| ≤ distortion × length × |r|
+//! ```
+//!
+//! for any `length` that is at least `|p| + |l|` and `|l| / error(M)`. The bound takes that for the length of the rest.
 
 use tideline_kernels::{CODE_BIAS, Isa, Matrix};
 
@@ -35,8 +39,8 @@ impl Columns {
         Self { codes, error: dual::error(width, squares.sqrt()) }
     }
 
-    /// Rotates a `rest` in place. Returns what must be added to its length.
-    pub fn rotate(&self, isa: Isa, steps: &[f32], rest: &mut [f64]) -> f64 {
+    /// Rotates a `rest` in place. Given its `length`, it returns the one that the bound must take.
+    pub fn rotate(&self, isa: Isa, steps: &[f32], rest: &mut [f64], length: f64) -> f64 {
         let mut integers = vec![0; rest.len()];
         let (step, lost) = isa.vectorize(
             #[inline(always)]
@@ -52,7 +56,7 @@ impl Columns {
         for ((value, codes), &own) in rest.iter_mut().zip(self.codes.chunks(steps.len())).zip(steps) {
             *value = f64::from(isa.code_dot(codes, &integers)) * step * f64::from(own);
         }
-        lost + lost / self.error
+        (length + lost).max(lost / self.error)
     }
 }
 
@@ -93,7 +97,7 @@ mod tests {
         let columns = Columns::new(&vec![i8::MIN; width * width], &steps, width);
         for isa in Isa::available() {
             let mut rest = vec![-1.0; width];
-            columns.rotate(isa, &steps, &mut rest);
+            columns.rotate(isa, &steps, &mut rest, 0.0);
             assert!(rest.iter().all(|value| (value / (128 * width) as f64 - 1.0).abs() < 1e-12), "{isa:?}");
         }
     }

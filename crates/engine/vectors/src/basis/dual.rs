@@ -17,7 +17,7 @@
 //! `skew + error(M) × growth(C) + error(C) × growth(M) + error(M) × error(C)`.
 //!
 //! A query is multiplied in integers, which has no such error. But `error(M)` must stay in the distortion, since `columns.rs`
-//! bounds a stored row's length by it.
+//! spends it on what those integers lose.
 
 use tideline_kernels::{Isa, Matrix};
 

@@ -48,7 +48,7 @@ pub struct Rotated {
     pub along: f64,
     /// The length of the vector.
     pub whole: f64,
-    /// The length of the rest, before it was rotated. A query has more, for what its rotation loses.
+    /// The length of the rest, before it was rotated. A query may have more, for what its rotation loses.
     pub rest: f64,
     /// The size of `axis · rest`, which rounding keeps from being 0.
     pub skew: f64,
@@ -150,7 +150,7 @@ impl Rotation {
         let mut query = self.split(isa, query, isa.exact_dot(query, self.axis()));
         let columns =
             self.columns.get_or_init(|| Columns::new(self.entries(), self.steps(), self.dimensions));
-        query.rest += columns.rotate(isa, self.steps(), &mut query.values);
+        query.rest = columns.rotate(isa, self.steps(), &mut query.values, query.rest);
         query
     }
 
