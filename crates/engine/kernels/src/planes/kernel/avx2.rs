@@ -166,8 +166,8 @@ fn add_shortfalls<const N: usize>(
         // SAFETY: each query was cut to the length of `cuts`.
         let query = |slot: usize| unsafe { queries[slot].get_unchecked(cut) };
         let mut sums = [[_mm256_setzero_si256(); 2]; N];
-        for slot in 0..N {
-            sums[slot] = [_mm256_set1_epi32(query(slot).ceiling); 2];
+        for (slot, sums) in sums.iter_mut().enumerate() {
+            *sums = [_mm256_set1_epi32(query(slot).ceiling); 2];
         }
         // A loop of so few rounds would spend a tenth of its time on beginning and ending.
         macro_rules! multiply_runs {
