@@ -95,7 +95,7 @@ impl Codes {
         }
         parts.finish()?;
         codes.planes.check(codes.basis().map_or(0, |basis| basis.planes()), rows)?;
-        let cells = codes.basis().map(|basis| Cells::new(basis, &codes.planes.first(Cells::PLANES), members));
+        let cells = codes.basis().map(|basis| Cells::new(basis, &codes.planes.guessing(), members));
         Ok(Self { starts, cells, ..codes })
     }
 
@@ -167,7 +167,7 @@ impl Codes {
     ) -> Vec<(f32, u32)> {
         let Some((basis, cells)) = self.basis().zip(self.cells.as_ref()) else { return Vec::new() };
         let query = rotated.by(isa, query, basis);
-        let planes = self.planes.first(Cells::PLANES);
+        let planes = self.planes.guessing();
         let seeds = cells.seeds(&query.integers, &planes, effort, is_wanted).into_iter();
         let guess = |product| query.scale.scores([product - query.integers.bias(planes.len()); 2])[0];
         seeds.map(|(product, document)| (guess(product), document)).collect()

@@ -1,15 +1,15 @@
-//! Guesses a query's best rows from their first plane, in which the scores of text embeddings have most of their variance.
+//! Guesses a query's best rows from their first planes, in which the scores of text embeddings have most of their variance.
 
 use std::cmp::Reverse;
 
 use super::kernel::{self, FirstFactors};
-use super::{GROUP_ROWS, Plane, PlaneQuery, for_each_bit};
+use super::{GROUP_ROWS, PlaneQuery, for_each_bit};
 use crate::Line;
 
 impl PlaneQuery {
-    /// The `count` wanted rows with the largest close products in the `first` plane, in no order.
-    pub fn most_promising(&self, first: Plane, wanted: &[u64], count: usize) -> Vec<u32> {
-        let wanted = &wanted[..wanted.len().min(first.codes.len() / GROUP_ROWS)];
+    /// The `count` wanted rows with the largest close products in the first few `planes`, in no order.
+    pub fn most_promising(&self, planes: &[&[Line]], wanted: &[u64], count: usize) -> Vec<u32> {
+        let wanted = &wanted[..wanted.len().min(planes[0].len() / GROUP_ROWS)];
         let mut rows = Vec::with_capacity(wanted.iter().map(|word| word.count_ones() as usize).sum());
         for (group, &word) in wanted.iter().enumerate() {
             match word {
@@ -17,7 +17,7 @@ impl PlaneQuery {
                 _ => for_each_bit(group, word, |row| rows.push(row as u32)),
             }
         }
-        let best = self.best_products(&[first.codes], &rows, count);
+        let best = self.best_products(planes, &rows, count);
         best.into_iter().map(|(_, place)| rows[place as usize]).collect()
     }
 

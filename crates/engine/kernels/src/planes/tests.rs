@@ -261,7 +261,7 @@ proptest! {
                 products.sort_unstable();
                 products
             };
-            let found = query.coded.most_promising(rows.planes()[0], &wanted, count);
+            let found = query.coded.most_promising(&[&rows.codes[0]], &wanted, count);
             let found = Vec::from_iter(found.into_iter().map(|row| row as usize));
             assert!(found.iter().all(is_wanted));
             let all = products((0..5 * GROUP_ROWS).filter(is_wanted).collect());

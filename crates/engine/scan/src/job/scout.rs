@@ -31,12 +31,12 @@ const MIN_DOCUMENTS_PER_HIT: u64 = 2048;
 const MIN_PASSING_SHARE: f64 = 0.06;
 /// A shorter scan would be over before a cutoff came back.
 const MIN_REPORTING_SLICES: u32 = 4;
-/// Without seeds, a vector search looks at the first plane of so many documents. It does that alone, so more cost more than they save.
+/// Without seeds, a vector search looks at the first planes of so many documents. It does that alone, so more cost more than they save.
 const SCOUTED: u32 = 2048;
 const MAX_SCOUTED_SLICES: usize = 4;
 /// It estimates this many of those for each rank that it needs. If that is over one in so many, a sweep does as well.
-const VECTORS_PER_RANK: usize = 3;
-const MIN_SCOUTED_PER_ESTIMATE: usize = 24;
+const VECTORS_PER_RANK: usize = 2;
+const MIN_SCOUTED_PER_ESTIMATE: usize = 8;
 /// A sum estimates this many of its best texts for each hit, or one in so many if that is more, and at most so many in all.
 const TEXTS_PER_HIT: usize = 8;
 const TEXTS_PER_SEED: usize = 4;
@@ -56,7 +56,7 @@ impl Job {
         let seeds = seeds.or_else(|| (!is_advised).then(|| self.seeds_from_cells(plan))?);
         let seeds =
             seeds.map(|seeds| self.estimated(seeds, plan)).filter(|it| it.len() > self.query.limit as usize);
-        seeds.map(Scouted::Seeds).or_else(|| (!is_advised).then(|| self.scout_first_plane(plan))?)
+        seeds.map(Scouted::Seeds).or_else(|| (!is_advised).then(|| self.scout_first_planes(plan))?)
     }
 
     /// There are none unless most of the documents are in cells that are worth a look.
@@ -128,7 +128,7 @@ impl Job {
         seeds
     }
 
-    fn scout_first_plane(&self, plan: &Plan) -> Option<Scouted> {
+    fn scout_first_planes(&self, plan: &Plan) -> Option<Scouted> {
         let mut lacking = SCOUTED;
         let parts = plan.slices.iter().take(MAX_SCOUTED_SLICES).map_while(|slice| {
             let part = (lacking > 0).then(|| slice.beginning(lacking))?;

@@ -1,9 +1,18 @@
 //! Deep searches in company, whose sweeps stop between parts, multiply flatly, and score their survivors together.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use futures::future::join_all;
 use tideline_corpus::{Corpus, Kind, Mix, Shape};
 use tideline_kernels::Isa;
-use tideline_model::{Change, Document, Filter, Passage, Search, Snapshot};
+use tideline_model::{
+    Advisor, Change, Document, ErrorCode, Filter, Passage, RankKey, Score, Search, Snapshot,
+};
 use tideline_scan::{Engine, Settings};
+use tideline_scheduler::{Account, RequestContext};
 
 use crate::sharing::run_together;
 use crate::twin::Twin;
@@ -43,5 +52,79 @@ async fn deep_searches_that_share_their_sweeps_lose_no_hit() {
         let (threads, slice_rows) = [(1, 4096), (3, 1024)][seed as usize % 2];
         let engine = Engine::with_settings(Settings { threads, isa, slice_rows, ..Settings::small() });
         run_together(&engine, &cases, seed).await;
+    }
+}
+
+/// So many deep searches make a sweep of three parts.
+const COMPANY: usize = 40;
+/// It is far longer than a turn.
+const PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+struct Company {
+    has_arrived: AtomicBool,
+    /// How many of its searches have begun their sweep.
+    sweeping: AtomicUsize,
+}
+
+/// A search asks it for the cutoff once as it scouts, and next as its sweep begins.
+struct Member {
+    company: Arc<Company>,
+    questions: AtomicUsize,
+    stays: bool,
+}
+
+impl Advisor for Member {
+    fn cutoff(&self) -> Option<RankKey> {
+        while !self.company.has_arrived.load(SeqCst) {
+            std::thread::sleep(PAUSE);
+        }
+        if self.questions.fetch_add(1, SeqCst) == 1
+            && self.company.sweeping.fetch_add(1, SeqCst) + 1 == COMPANY
+        {
+            std::thread::sleep(PAUSE);
+        }
+        None
+    }
+
+    fn report(&self, _: &mut dyn Iterator<Item = Score>, _: f32) {}
+
+    fn is_cancelled(&self) -> bool {
+        !self.stays && self.company.sweeping.load(SeqCst) == COMPANY
+    }
+}
+
+/// All but one of the searches are cancelled in the sweep's first part, which also uses up the turn. Each has a user of
+/// its own, and only its leader's user resumes a sweep.
+#[tokio::test]
+async fn a_paused_sweep_is_ended_although_its_leader_has_been_cancelled() {
+    let corpus =
+        Corpus::new(tideline_corpus::Settings { documents: 500, dimensions: 8, ..Default::default() });
+    let (schema, mix) = (
+        corpus.schema(),
+        Mix { kinds: vec![(Kind::Vector, 1)], depths: vec![(5000, 1)], in_one_matter_percent: 0 },
+    );
+    let mut twin = Twin::new(&schema);
+    twin.write(&schema.validate_write(corpus.write(0..500)).unwrap());
+    let case = twin.case(&schema.validate_search(corpus.search(&mix, 0).1).unwrap(), Snapshot(1)).unwrap();
+    for staying in [0, COMPANY / 2, COMPANY - 1] {
+        let engine = Engine::with_settings(Settings { threads: 1, slice_rows: 512, ..Settings::small() });
+        let company = Arc::<Company>::default();
+        let searches = join_all((0..COMPANY).map(|user| {
+            let member = Member { company: company.clone(), questions: 0.into(), stays: user == staying };
+            let context = RequestContext::new(Account { user: user as u64, ..Account::default() });
+            context.scope(engine.search(case.view.clone(), case.query.clone(), Arc::new(member)))
+        }));
+        let let_in = async {
+            tokio::time::sleep(PAUSE).await;
+            company.has_arrived.store(true, SeqCst);
+        };
+        let (answers, ()) = tokio::join!(tokio::time::timeout(Duration::from_secs(60), searches), let_in);
+        for (user, answer) in answers.expect("a sweep was left paused").into_iter().enumerate() {
+            match answer {
+                Ok(answer) => assert_eq!(answer, case.unadvised()),
+                Err(error) => assert!(user != staying && error.code == ErrorCode::Incomplete, "{error}"),
+            }
+        }
     }
 }

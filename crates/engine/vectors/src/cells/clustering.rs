@@ -5,11 +5,11 @@ use std::mem::replace;
 
 use tideline_kernels::{CODE_BIAS, Isa, Line, Matrix, PLANE_DIMENSIONS, prefetch};
 
-use super::Cells;
 use crate::Basis;
+use crate::planar::GUESSING_PLANES;
 use crate::split::largest;
 
-const DIMENSIONS: usize = Cells::PLANES * PLANE_DIMENSIONS;
+const DIMENSIONS: usize = GUESSING_PLANES * PLANE_DIMENSIONS;
 const ROUNDS: usize = 3;
 /// A round takes one row in so many, but no fewer for each cluster than the second number, and no more than the third.
 const SAMPLED_ONE_IN: usize = 8;
@@ -52,7 +52,7 @@ impl Cluster {
 
     /// The codes of its mean, stretched to the length of its points. A loose cluster has a short mean, but its best
     /// points are no worse than a tight one's.
-    fn centroid(&self, weights: &Point) -> [Line; Cells::PLANES] {
+    fn centroid(&self, weights: &Point) -> [Line; GUESSING_PLANES] {
         let (mean, mut of_mean, mut of_points) = (self.mean(), f32::MIN_POSITIVE, 0.0);
         for (dimension, weight) in weights.iter().enumerate() {
             of_mean += weight * mean[dimension].powi(2);
@@ -74,7 +74,7 @@ impl<'a> Clustering<'a> {
 
     /// Sorts the `members`, each of which begins with its row, into at most so many `clusters`, 256 at most. Returns the
     /// centroid and the size of each, in that order. None is empty.
-    pub fn split(&self, members: &mut [[u32; 2]], clusters: usize) -> Vec<([Line; Cells::PLANES], usize)> {
+    pub fn split(&self, members: &mut [[u32; 2]], clusters: usize) -> Vec<([Line; GUESSING_PLANES], usize)> {
         let [least, most] = SAMPLED_PER_CLUSTER.map(|each| each * clusters);
         let sample = Vec::from_iter(spaced(members, (members.len() / SAMPLED_ONE_IN).clamp(least, most)));
         let mut centroids = Vec::from_iter(spaced(members, clusters).map(|[row, _]| self.point(row)));

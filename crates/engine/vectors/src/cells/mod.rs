@@ -49,9 +49,6 @@ pub struct Effort {
 }
 
 impl Cells {
-    /// One plane tells the best rows from the good ones too poorly.
-    pub const PLANES: usize = 2;
-
     /// `members` has each vector's row in the `planes`, and its document.
     pub fn new(basis: &Basis, planes: &[&[Line]], mut members: Vec<[u32; 2]>) -> Self {
         let clustering = Clustering::new(basis, planes);

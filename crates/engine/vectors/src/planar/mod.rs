@@ -24,7 +24,7 @@ use tideline_model::Result;
 
 use bound::RotatedQuery;
 pub use encoder::Encoder;
-pub use planes::{LatePlanes, PlaneBytes, Planes};
+pub use planes::{GUESSING_PLANES, LatePlanes, PlaneBytes, Planes};
 pub use sweep::Request;
 
 use crate::Probe;
@@ -118,8 +118,8 @@ impl<'a> Rows<'a> {
     }
 
     pub fn most_promising(&self, coded: &CodedQuery, wanted: &[u64], count: usize) -> Vec<u32> {
-        let first = self.planes.pinned[0].rows(self.place());
-        let mut rows = coded.rotated.integers.most_promising(first, wanted, count);
+        let planes = Vec::from_iter(self.planes.guessing().into_iter().map(|lines| &lines[self.place()]));
+        let mut rows = coded.rotated.integers.most_promising(&planes, wanted, count);
         rows.retain(|&row| (row as usize) < self.count);
         rows
     }

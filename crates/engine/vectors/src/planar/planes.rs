@@ -7,6 +7,9 @@ use bytes::Bytes;
 use tideline_kernels::{Line, Measures, PLANE_DIMENSIONS, Plane};
 use tideline_model::{Error, Result};
 
+/// A query's best rows are guessed from so many planes. One tells the best from the good too poorly.
+pub const GUESSING_PLANES: usize = 2;
+
 /// One plane of some rows: 64 bytes of codes for each, and four of measures.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PlaneBytes {
@@ -68,9 +71,9 @@ impl Planes {
         are_whole.then_some(()).ok_or_else(|| Error::corrupt("codes: the planes are of other rows"))
     }
 
-    /// The codes of all rows in the first `count` planes, as far as those are pinned.
-    pub(crate) fn first(&self, count: usize) -> Vec<&[Line]> {
-        self.pinned.iter().take(count).map(|plane| cast_slice(&plane.codes)).collect()
+    /// The codes of all rows in the [`GUESSING_PLANES`], as far as those are pinned.
+    pub(crate) fn guessing(&self) -> Vec<&[Line]> {
+        self.pinned.iter().take(GUESSING_PLANES).map(|plane| cast_slice(&plane.codes)).collect()
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {

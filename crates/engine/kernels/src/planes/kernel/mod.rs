@@ -184,7 +184,7 @@ fn flat_plane_ns(isa: Isa) -> f32 {
         #[cfg(target_arch = "x86_64")]
         Kind::Amx | Kind::Avx512Vnni => 0.35,
         #[cfg(target_arch = "x86_64")]
-        Kind::Avx2 => 0.75,
+        Kind::Avx2 => 0.9,
         _ => 1.5,
     }
 }
