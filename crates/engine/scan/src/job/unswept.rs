@@ -4,7 +4,7 @@
 //! small segment has of a matter, which cost less to read than the query costs to code. No bound is involved.
 
 use tideline_model::{Ranking, Result, Score};
-use tideline_vectors::BLOCK_ROWS;
+use tideline_vectors::{BLOCK_ROWS, Contenders};
 
 use super::Job;
 use crate::plan::Slice;
@@ -14,6 +14,8 @@ use crate::top::reaches;
 /// A sweep, and the reads that follow it, cost as much as reading so many rows for each hit and so many more.
 const ROWS_PER_HIT: f64 = 1.75;
 const ROWS_PER_SWEEP: f64 = 8.0;
+/// So does rotating the query, once for all slices with a basis.
+const ROWS_PER_ROTATION: f64 = 96.0;
 
 impl Job {
     /// Whether the slice is better scored without a sweep, in a plan of so many `documents`.
@@ -23,9 +25,11 @@ impl Job {
             return false;
         };
         let rows = codes.entries_of(slice.passing.bounds()).len() as f64 * slice.share_passing();
-        let hits = f64::from(slice.documents) * (f64::from(self.query.limit) / documents as f64).min(1.0);
+        let share = f64::from(slice.documents) / documents as f64;
+        let hits = share * u64::from(self.query.limit).min(documents) as f64;
+        let fixed = ROWS_PER_SWEEP + codes.basis().map_or(0.0, |_| share * ROWS_PER_ROTATION);
         // Reading more rows than that would make too long a turn.
-        rows <= (ROWS_PER_HIT * hits + ROWS_PER_SWEEP).min(self.settings.most_unswept_rows.into())
+        rows <= (ROWS_PER_HIT * hits + fixed).min(self.settings.most_unswept_rows.into())
     }
 
     /// Returns false, and has scanned nothing, if some of the vectors are not cached.
@@ -35,7 +39,7 @@ impl Job {
         let block = codes.block(slice.passing.bounds().start / BLOCK_ROWS);
         let has_vector = |&it: &u32| block.presence()[(it % BLOCK_ROWS / 64) as usize] >> (it % 64) & 1 == 1;
         let ordinals = Vec::from_iter(slice.passing.iter().filter(has_vector));
-        let dots = segment.begin_dots(self.settings.isa, self.vector(), &ordinals)?;
+        let dots = segment.begin_dots(self.settings.isa, self.vector(), &ordinals, &Contenders::default())?;
         if !dots.are_complete() {
             return Ok(false);
         }
