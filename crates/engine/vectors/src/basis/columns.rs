@@ -80,7 +80,7 @@ mod tests {
         query[0] = 1.0;
         for isa in Isa::available() {
             let (rotated, coded) =
-                (rotation.rotate_query(isa, &query), &rotation.rotate(isa, &[row.clone()])[0]);
+                (rotation.rotate_query(isa, &query), &rotation.rotate(isa, std::slice::from_ref(&row))[0]);
             let missed = (isa.exact_dot(&query, &row) - dot(&rotated.values, &coded.values)).abs();
             assert!(missed <= rotated.rest * coded.distorted, "{isa:?}");
             assert!(

@@ -85,8 +85,9 @@ impl<'a> Clustering<'a> {
         let (nearest, clusters) = self.assign(members, &centroids);
         let mut places =
             Vec::from_iter(clusters.iter().scan(0, |end, it| Some(replace(end, *end + it.count))));
-        for (place, member) in members.to_vec().into_iter().enumerate() {
-            let next = &mut places[usize::from(nearest[place])];
+        let unsorted = members.to_vec();
+        for (member, cluster) in unsorted.into_iter().zip(nearest) {
+            let next = &mut places[usize::from(cluster)];
             members[replace(next, *next + 1)] = member;
         }
         clusters.iter().filter(|it| it.count > 0).map(|it| (it.centroid(&self.weights), it.count)).collect()
