@@ -98,12 +98,12 @@ async fn only_the_passages_that_may_be_the_best_are_read() {
     // Reading any other passage of that document would fail the search.
     for passage in best.passages.iter().enumerate().filter(|&(place, _)| place != 4).map(|it| it.1) {
         let bytes = Vec::from_iter(passage.vector.iter().flat_map(|value| value.to_le_bytes()));
-        let places = twin.disk.files().into_iter().filter_map(|(path, _)| {
+        let mut places = twin.disk.files().into_iter().filter_map(|(path, _)| {
             let offset =
                 twin.disk.read(&path).unwrap().unwrap().windows(bytes.len()).position(|it| it == bytes)?;
             Some((path, offset))
         });
-        let (path, offset) = places.last().unwrap();
+        let (path, offset) = places.next().unwrap();
         twin.disk.flip_bit(&path, 8 * offset as u64);
     }
     let vector = best.passages[4].vector.clone();
