@@ -12,9 +12,11 @@ use crate::segment::{Column, MembershipBits};
 use crate::values::{LOOKUP_HOLDERS, Layer};
 
 /// Looking a value up and counting it takes about as long as walking past this many holders.
-const COUNTING_HOLDERS: usize = 3 * LOOKUP_HOLDERS;
+const COUNTING_HOLDERS: usize = 8 * LOOKUP_HOLDERS;
 /// What a value takes while it is counted, and then in the list.
 const LISTED_BYTES: usize = 12;
+/// Seeking a key in the column takes about as long as reading this many listed ones.
+const LISTED_PER_SOUGHT: usize = 8;
 const KEYS_AT_ONCE: usize = 32;
 /// The effort of finding where a period ends, in the units of [`Pacer::spend`].
 const PERIOD_EFFORT: usize = 500;
@@ -61,6 +63,15 @@ impl Counter {
             (TallySelection::Only(keys), Members::Walked(members)) => {
                 let counted = |place| (column.key(place), members.count(self.holders_of(place..place + 1)));
                 Box::new(column.places_among(keys).into_iter().map(counted).filter(|entry| entry.1 > 0))
+            }
+            (TallySelection::Only(keys), Members::Listed(listed))
+                if keys.len() * LISTED_PER_SOUGHT < listed.len() =>
+            {
+                let counted = |place: usize| {
+                    let index = listed.binary_search_by_key(&place, |it| it.0 as usize).ok()?;
+                    Some((column.key(place), listed[index].1.into()))
+                };
+                Box::new(column.places_among(keys).into_iter().filter_map(counted))
             }
             _ => self.counts_from(0),
         }

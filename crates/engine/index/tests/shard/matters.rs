@@ -77,6 +77,21 @@ fn filters_and_facets_in_a_matter_take_no_more_steps_beside_other_matters() {
 }
 
 #[test]
+fn a_matter_counts_just_the_few_values_that_are_asked_for() {
+    let scope = Scope { attribute: "matter".into(), value: Value::Keyword("own".into()) };
+    let view = shard_beside(5000).within(Some(&scope));
+    for (family, counts) in [("f3", vec![2]), ("f300", vec![]), ("absent", vec![])] {
+        let selection = TallySelection::Only([(Value::key_of_keyword(family), 1)].into_iter().collect());
+        let columns =
+            vec![TallyColumn { source: TallySource::Attribute("family".into()), period: None, selection }];
+        let query = TallyQuery { columns, ..TallyQuery::default() };
+        let tallies =
+            run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false);
+        assert_eq!(Vec::from_iter(tallies.unwrap()[0].counts.iter().map(|entry| entry.1)), counts);
+    }
+}
+
+#[test]
 fn a_filter_is_evaluated_once_until_a_purge_clears_what_is_remembered() {
     let shard = store_beside(20_000);
     let own = Filter::In { attribute: "matter".into(), values: [Value::Keyword("own".into())].into() };
