@@ -51,6 +51,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Flat deep searches](flat-deep-searches.md): sweeps in parts, the flat part, and the first run with AMX.
 - [Columns by ordinal](columns-by-ordinal.md): a matter pays only for its own values and purges.
 - [Patterns in a matter](patterns-in-a-matter.md): zones, signatures and literals for patterns without a prefix.
+- [Remembered matches](remembered-matches.md): a page evaluates its filter once, later pages name their families, and shards cut the excerpts.
 - [Excerpts of term lists](excerpts-of-term-lists.md): filing phrases by their last word, and finding the passage of a proximity.
 - [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
 - [What a full shard has left](what-a-full-shard-has-left.md): its last measurement, the profiles of the missed targets, and trials that gained nothing.

@@ -3,6 +3,8 @@
 A column is inverted: its values in order, each with its documents. One matter's values lie all over it, so facets, families,
 sorts, ranges and `like` walked every other matter's too. A review page in a matter of 880 took 28 ms in a shard of 2 million.
 
+Facets and families have since stopped copying: see [remembered matches](remembered-matches.md).
+
 ## Options
 
 | option | verdict |

@@ -22,7 +22,7 @@ A node's CPU in ms for 50 hits of 100 KB of real text. The machine was very busy
 | Excerpts if no term occurs, so that each text is read to its end | | 131 |
 | All highlights for 500 terms | | 239 |
 
-Whole texts still travel to the coordinator.
+Whole texts still travelled to the coordinator then. [Now the shards cut the excerpts](remembered-matches.md).
 
 ## The passage
 
