@@ -21,6 +21,11 @@ how a backup notices a missing file.
 
 A renewal keeps the old file of idempotency keys, so a collection gets one whole backup when those have ended.
 
+## Runs under a timer
+
+At an interval of 30 s a busy shard gets 2,880 runs a day, and each backup lists them all and rewrites their manifest. So under a timer, 32 small runs in a row become one gap, which the cluster fills as it
+does after a purge. Merging the files themselves would need the secret key. A run is small below an eighth of a full one, so a merge rewrites at most that much old content for every 31 backups. Tiers would rewrite less, for more code.
+
 ## What still grows
 
-Each backup of a busy collection adds two files for each shard, and fetches all its idempotency keys of the last day. At short intervals the manifest grows by thousands of runs a day. Merging runs is not built.
+Each backup of a changed collection fetches all its idempotency keys of the last day, about 1.7 million at 20 writes a second. Keeping them in pieces needs a new version of the manifest.

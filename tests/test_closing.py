@@ -12,11 +12,13 @@ from pathlib import Path
 
 import httpx
 import pytest
+from playwright.sync_api import expect
 
 import tideline
 from support import TIMEOUT_S, Cluster, eventually
 from test_archives import Case
 from test_archives_that_change import lone_node  # noqa: F401
+from test_console import visit  # noqa: F401
 from test_disclose import PUBLIC_KEY, SECRET_KEY
 from test_s3 import bucket, store  # noqa: F401
 
@@ -428,3 +430,9 @@ def test_a_node_closes_and_opens_by_itself_but_only_with_its_own_archives(tmp_pa
             collection.search()
         collection.open()
         assert matter.everything() == before
+
+
+def test_the_console_names_a_closed_collection_and_lists_it_last(lone_node, visit):  # noqa: F811
+    _, bolt = [lone_node.client().create_collection(name) for name in ("acme", "bolt")]
+    lone_node.run("collection", "close", "acme", *COLD)
+    expect(visit(lone_node, bolt).locator("#collection option")).to_have_text(["bolt", "acme (closed)"])

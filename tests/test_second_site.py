@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -175,6 +176,30 @@ def test_between_two_batches_a_follower_answers_as_of_its_last_whole_backup(site
     with relay(sites.second, look) as url, sites.following("--url", url):
         eventually("the last batch", lambda: last in seen)
     assert set(seen) == {(first, 1), last}
+
+
+def test_a_timer_merges_small_runs_while_a_follower_reads_them(sites):
+    case, ids = Case(sites.first, shards=1), [f"d{number:02}" for number in range(40)]
+
+    def manifest():
+        file = case.folder / "manifest.json"
+        return json.loads(file.read_text()) if file.exists() else {"seal": {}}
+
+    timer = sites.first.spawn("backup", *ALL, "--every", "10ms", stdout=subprocess.DEVNULL)
+    try:
+        with sites.following():
+            for name in ids:
+                write = case.write(name, f"secret-{name}")
+                eventually("a backup", lambda write=write: manifest()["seal"].get("last_write") == write)
+            assert len(manifest()["runs"]) == 1 + len(ids) - 32
+            case.purge(ids[0])
+            eventually("the follower", lambda: sites.copy(case).found() == ids[1:])
+    finally:
+        timer.terminate()
+        timer.communicate(timeout=TIMEOUT_S)
+    sites.first.run("backup", *ALL)
+    sites.first.run("check-archive", *ALL)
+    assert f"secret-{ids[0]}" not in case.archived_text()
 
 
 @pytest.mark.parametrize("on_s3", [False, True])

@@ -57,6 +57,10 @@ pub struct BackupOptions {
     pub is_one_of_all: bool,
     /// Reads all old files, and replaces the damaged ones. Those that are missing or cut are replaced anyway.
     pub mends: bool,
+    // Gains: an archive that gets thousands of backups a day keeps a few dozen small runs for each shard. Off because it
+    // deletes files, which some stores forbid. A timer turns it on. See journal/backups-of-many.md.
+    /// Copies many small runs again as one.
+    pub merges: bool,
     /// A private folder outside the archive, without which an encrypted backup can't be resumed.
     pub own_keys: Option<PathBuf>,
     pub progress: Progress,
@@ -263,6 +267,11 @@ impl Backup<'_> {
             |base: &Manifest| if base.seal.chain == seal.chain { seal.last_write } else { last_change(base) };
         self.draft =
             saved.or_else(|| self.base.map(|it| Draft::new(it.runs.clone(), end(it)))).unwrap_or_default();
+        // A draft that is resumed may have gaps between its runs.
+        if self.options.merges && !self.summary.was_resumed {
+            let is_small = |run: &Run| self.copier.writer.is_small(run);
+            self.summary.replaced += self.draft.merge_small_runs(self.copier.plan.shards, is_small);
+        }
         let mut damaged = BTreeMap::new();
         match old {
             Some(old) if self.base.is_none() => self.summary.replaced = old.runs().len() as u64,

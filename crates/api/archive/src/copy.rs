@@ -15,6 +15,8 @@ use crate::wire::{CopiedRun, Message, PageEnd, PageRequest};
 
 /// A run ends at so many changes even if it is small, since a reader holds the heads of one for each partition.
 const RUN_CHANGES: u64 = 100_000;
+/// A run is small if it has less than this fraction of a full one.
+const SMALL_RATIO: u64 = 8;
 
 /// Where runs go, and how.
 pub struct RunWriter<'a> {
@@ -30,6 +32,11 @@ pub struct RunWriter<'a> {
 }
 
 impl RunWriter<'_> {
+    pub(crate) fn is_small(&self, run: &Run) -> bool {
+        let bytes: u64 = run.files().map(|(_, file)| file.bytes).sum();
+        bytes < self.run_bytes / SMALL_RATIO && run.changes < RUN_CHANGES / SMALL_RATIO
+    }
+
     /// Copies the first run of the request's stretch. A run ends only with a whole write.
     pub async fn copy<F>(
         &self,

@@ -4,7 +4,7 @@
 //! file and a purge all become gaps, so one loop serves them all. The draft is saved in the archive now and then, and
 //! a backup that finds its own goes on from there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Snapshot};
@@ -14,6 +14,8 @@ use crate::partition::Partition;
 use crate::wire::{CopiedRun, Stretch};
 
 pub const DRAFT: &str = "unfinished-backup";
+/// So many small runs at the end of a shard's are copied again as one.
+const RUNS_PER_MERGE: usize = 32;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Draft {
@@ -72,6 +74,28 @@ impl Draft {
         let gaps = Vec::from_iter(self.runs.extract_if(.., |run| is_unfit(run)).map(gap));
         self.gaps.extend(&gaps);
         gaps.len() as u64
+    }
+
+    /// Turns each shard's last runs into one gap, if there are many that are small. Says how many they were.
+    pub fn merge_small_runs(&mut self, shards: u32, is_small: impl Fn(&Run) -> bool) -> u64 {
+        // The runs of another modulus may have some of a shard's ids, so no gap reaches back to them.
+        let others = self.runs.iter().filter(|run| run.partition.modulus != shards);
+        let floor = others.map(|run| run.last_write).max().unwrap_or_default();
+        self.runs.sort_by_key(|run| run.first_write);
+        let mut tails = BTreeMap::<Partition, Vec<&Run>>::new();
+        for run in self.runs.iter().filter(|run| run.first_write > floor) {
+            let tail = tails.entry(run.partition).or_default();
+            if is_small(run) { tail.push(run) } else { tail.clear() }
+        }
+        let gap = |(partition, tail): (Partition, Vec<&Run>)| {
+            let after = Snapshot(tail.first().filter(|_| tail.len() >= RUNS_PER_MERGE)?.first_write.0 - 1);
+            Some((partition, Stretch { partition, after, through: tail.last()?.last_write }))
+        };
+        let gaps = BTreeMap::from_iter(tails.into_iter().filter_map(gap));
+        self.gaps.extend(gaps.values());
+        let is_merged =
+            |run: &mut Run| gaps.get(&run.partition).is_some_and(|gap| gap.after < run.first_write);
+        self.runs.extract_if(.., is_merged).count() as u64
     }
 
     /// Divides each gap of a shard that has since been split, so that one replica has all of each.

@@ -55,7 +55,12 @@ pub async fn run(arguments: Backup) -> Result<()> {
     let archive = Archive::create(&arguments.archive)?;
     let once = async || {
         let (is_one_of_all, mends) = (arguments.collections.is_empty(), arguments.mend);
-        let options = BackupOptions { is_one_of_all, mends, ..backup_options(recipients.clone()) };
+        let options = BackupOptions {
+            is_one_of_all,
+            mends,
+            merges: arguments.every.is_some(),
+            ..backup_options(recipients.clone())
+        };
         Pass { nodes, archive: archive.afresh(), options, arguments: &arguments }.run().await
     };
     match arguments.every {
