@@ -99,6 +99,7 @@ def check_seal(manifest):
     first = H("tideline seal", values + rule, *filter(None, [settings.get("model")]))
     whole = [seal["version"], settings["shards"], settings["replicas"], seal["ends"], seal["files"]]
     scopes = f"scopes={seal['scopes']}" if "scopes" in seal else ""
+    scopes += "automatic" if seal.get("automatic") else ""
     key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(seal["signer"]))
     key.verify(bytes.fromhex(seal["signature"]), H("tideline whole seal", first, compact(whole) + scopes))
 

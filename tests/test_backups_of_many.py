@@ -142,6 +142,24 @@ def test_keys_grants_and_shard_counts_come_with_an_archive(lone_node, site, is_e
         site.client(key=revoked).whoami()
 
 
+@pytest.mark.parametrize("flags", [[], ["--shards", 2]])
+def test_a_collection_that_splits_by_itself_does_so_after_a_restore(lone_node, site, flags):  # noqa: F811
+    cases = [Case(lone_node) for _ in range(6)] + [Case(lone_node, shards=3)]
+
+    def layouts(cluster):
+        shown = [Case(cluster, case.name).ok("GET", "") for case in cases]
+        return [(it["shards"], it["automatic"]) for it in shown]
+
+    assert {(1, True), (3, False)} <= set(layouts(lone_node))
+    lone_node.run("backup", *ALL)
+    for _ in range(2):
+        site.run("restore", *ALL, *flags)
+    assert layouts(site) == ([(2, False)] * len(cases) if flags else layouts(lone_node))
+    before = files_of(cases[0])
+    lone_node.run("backup", *ALL)
+    assert files_of(cases[0]) == before
+
+
 def test_keys_of_an_unknown_signer_are_not_restored(lone_node, site, tmp_path, monkeypatch):  # noqa: F811
     filled(lone_node, 1)
     secret = lone_node.new_key("intruder", role="admin")

@@ -140,6 +140,7 @@ impl RetentionClient {
             hold_scopes: Default::default(),
             lost: Vec::new(),
             vague_through: None,
+            is_automatic: false,
         };
         this.requests.push_front(Request::Begin(spec, Box::new(origin)));
         this

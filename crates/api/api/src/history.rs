@@ -117,6 +117,9 @@ pub struct Seal {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub vague_through: Option<Snapshot>,
+    /// Whether the collection splits by itself. It is left out unless the request has the header `Prefer: sizing`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub automatic: bool,
     /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
@@ -320,7 +323,7 @@ impl ArchivedKey {
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct BeginRestore {
     pub seal: Seal,
-    /// The number of shards. The default is the seal's.
+    /// The number of shards. By default it is the seal's, and a collection that was `automatic` stays so.
     pub shards: Option<u32>,
     /// It has the same default as for a new collection.
     pub replicas: Option<u32>,
@@ -340,6 +343,8 @@ object!(RestoreRequest);
 impl Seal {
     /// From this version on, one signature covers all of a seal, and through `files` all of its archive.
     pub const VERSION: u32 = 2;
+    /// The value of the header `Prefer` by which a reader says that it knows the field `automatic`.
+    pub const WITH_SIZING: &str = "sizing";
 
     pub fn signed(mut self, key: &SecretKey) -> Self {
         self.signer = key.public().to_string();
@@ -356,6 +361,7 @@ impl Seal {
                     || self.scopes.is_some()
                     || self.files.is_some()
                     || self.vague_through.is_some()
+                    || self.automatic
             }
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
             Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
@@ -408,6 +414,9 @@ impl Seal {
         values.extend(self.scopes.iter().flat_map(|digest| format!("scopes={digest}").into_bytes()));
         values
             .extend(self.vague_through.iter().flat_map(|last| format!("vague_through={last}").into_bytes()));
+        if self.automatic {
+            values.extend(b"automatic");
+        }
         if !self.hold_scopes.is_empty() {
             values.extend(serde_json::to_vec(&self.hold_scopes).expect("plain data"));
         }

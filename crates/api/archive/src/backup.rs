@@ -113,10 +113,7 @@ impl BackupOptions {
     }
 
     async fn seal(&self, nodes: &Failover, name: &str) -> Result<Seal> {
-        let seal = |node: tideline_client::Client| async move {
-            if self.is_for_closing { node.seal_to_close(name).await } else { node.seal(name).await }
-        };
-        Ok(repeat(nodes, seal).await?)
+        Ok(repeat(nodes, |node| async move { node.seal_for_backup(name, self.is_for_closing).await }).await?)
     }
 }
 

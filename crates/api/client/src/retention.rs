@@ -70,10 +70,11 @@ impl Client {
         read(self.request(Method::GET, &["v1", "collections", collection, "seal"])).await
     }
 
-    /// Like [`Self::seal`], and the collection may be closing.
-    pub async fn seal_to_close(&self, collection: &str) -> Result<Seal> {
+    /// Like [`Self::seal`], with all that a restore takes from it. If it `is_for_closing`, the collection may be closing.
+    pub async fn seal_for_backup(&self, collection: &str, is_for_closing: bool) -> Result<Seal> {
         let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
-        read(request.query(&[("closing", true)])).await
+        let closing = [("closing", is_for_closing.then_some(true))];
+        read(request.header("Prefer", Seal::WITH_SIZING).query(&closing)).await
     }
 
     /// Has a seal signed again, with the digest of its archive's files. This fails with `conflict` if the

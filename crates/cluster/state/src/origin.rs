@@ -27,6 +27,9 @@ pub struct Origin {
     /// [`crate::Collection::vague_through`] of the archived collection, from version 7 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vague_through: Option<Snapshot>,
+    /// Whether the collection splits by itself, although its restore names the shards that it had. This needs version 7.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_automatic: bool,
 }
 
 pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;

@@ -147,6 +147,7 @@ impl ClusterState {
             hold_scopes: (*collection.hold_scopes).clone(),
             lost: if self.version >= Version::V4 { lost } else { Vec::new() },
             vague_through: collection.vague_through().filter(|_| self.version >= Version::V7),
+            is_automatic: collection.is_automatic,
         }
     }
 
@@ -200,6 +201,7 @@ impl ClusterState {
         collection.replace_holds(at, &origin.holds_with_scopes());
         collection.origin = Some(Arc::new(origin.clone()));
         collection.is_restoring = true;
+        collection.is_automatic |= origin.is_automatic;
         collection.last_write = origin.created;
         self.end_intake_if_whole(at, CollectionId(at.0));
         Ok(at)

@@ -39,12 +39,16 @@ pub async fn seal(
     State(app): Shared,
     Path(name): Path<String>,
     QueryString(SealParameters { closing }): QueryString<SealParameters>,
+    headers: HeaderMap,
 ) -> HandlerResult {
     let (key, cluster_state) = app.node.key_in_use().await?;
     let collection = cluster_state.collection(&name)?;
     if closing == Some(true) { collection.require_history() } else { collection.require_whole() }?;
     app.node.note_seal(collection).await;
-    Ok(json(&seal_of(&cluster_state, collection).signed(&key)))
+    let mut seal = seal_of(&cluster_state, collection);
+    // Earlier releases refuse a seal with a field that they don't know.
+    seal.automatic &= headers.get("Prefer").is_some_and(|it| it == Seal::WITH_SIZING);
+    Ok(json(&seal.signed(&key)))
 }
 
 /// Seal an archive's files

@@ -6,15 +6,25 @@ use std::time::SystemTime;
 
 use tideline_api::{Attribute, BeginRestore, CollectionSettings, KeyEndBody, Seal};
 use tideline_model::scope_chain::ScopeChains;
-use tideline_model::{Error, Result, Snapshot};
+use tideline_model::{Error, Result, Snapshot, Version};
 use tideline_state::{ClusterState, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin};
 
 use super::collections::check_name;
 
 /// The collection's seal as of now, yet to be signed.
 pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
-    let Origin { created, last_write, through, chain, signers, holds, hold_scopes, lost, vague_through } =
-        cluster_state.origin_for(collection);
+    let Origin {
+        created,
+        last_write,
+        through,
+        chain,
+        signers,
+        holds,
+        hold_scopes,
+        lost,
+        vague_through,
+        is_automatic,
+    } = cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
     let ends = cluster_state.key_ends_for(collection).into_iter();
@@ -27,6 +37,7 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         through,
         lost,
         vague_through,
+        automatic: is_automatic,
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
         hold_scopes: hold_scopes.into_iter().map(|(label, scope)| (label, scope.into())).collect(),
@@ -69,10 +80,14 @@ pub fn unseal(
         )));
     }
     seal.check()?;
-    let (origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
+    let (mut origin, scope_chains) = (origin_of(&seal)?, seal.decode_scope_chains()?);
     let key_ends = Arc::new(key_ends_of(&seal, &origin)?);
-    let is_new = cluster_state.any_collection(name).is_err();
-    let shards = shards.or(seal.version.and(seal.settings.shards).filter(|_| is_new));
+    let existing = cluster_state.any_collection(name).ok();
+    origin.is_automatic = match existing {
+        Some(found) => found.origin.as_ref().is_some_and(|begun| begun.is_automatic),
+        None => origin.is_automatic && shards.is_none() && cluster_state.version() >= Version::V7,
+    };
+    let shards = shards.or(seal.version.and(seal.settings.shards).filter(|_| existing.is_none()));
     let spec =
         CollectionSpec { name: seal.collection, schema: seal.settings.into_schema(), shards, replicas };
     Ok(Unsealed { spec, origin, key_ends, scope_chains })
@@ -109,6 +124,7 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
             .collect(),
         lost: seal.lost.clone(),
         vague_through: seal.version.map_or(Some(through), |_| seal.vague_through.min(Some(through))),
+        is_automatic: seal.automatic,
     })
 }
 

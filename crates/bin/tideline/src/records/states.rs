@@ -125,7 +125,9 @@ async fn close(Close { name, archive, recipients, access }: Close) -> Result<()>
 async fn promote(Promote { names, all, without_archive, trust, access }: Promote) -> Result<()> {
     let (nodes, identities) = access.open()?;
     let mut by_archive = BTreeMap::<String, Vec<String>>::new();
-    let found = nodes.with_retries(|node| async move { node.collections().await }).await?;
+    let mut found = nodes.with_retries(|node| async move { node.collections().await }).await?;
+    // Those that were written last are needed first.
+    found.sort_by_key(|it| std::cmp::Reverse(it.snapshot));
     for name in &names {
         ensure!(found.iter().any(|it| it.name == *name), "there is no collection named {name}");
     }

@@ -40,6 +40,7 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             hold_scopes: Default::default(),
             lost: Default::default(),
             vague_through: None,
+            is_automatic: false,
         },
         Default::default(),
         None,

@@ -348,6 +348,7 @@ impl Cluster {
             holds,
             lost,
             vague_through: None,
+            is_automatic: false,
         };
         let spec = CollectionSpec { name: name.into(), shards: Some(1), ..CollectionSpec::default() };
         let (sealed_by, key_ends) = Default::default();

@@ -173,6 +173,7 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
         holds,
         lost,
         vague_through: None,
+        is_automatic: false,
     };
     let spec = wide_collection();
     cluster

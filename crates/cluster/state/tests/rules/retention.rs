@@ -44,6 +44,7 @@ fn origin() -> Origin {
         holds,
         lost: Vec::new(),
         vague_through: None,
+        is_automatic: false,
     }
 }
 
