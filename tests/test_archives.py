@@ -25,7 +25,7 @@ class Case:
         self.cluster, self.name = cluster, name or uuid.uuid4().hex
         self.folder = Path("archive", self.name)
         if name is None:
-            self.ok("PUT", "", settings)
+            self.ok("PUT", "", {"shards": 4, **settings})
 
     def send(self, method, route, body=None, node=0):
         url = f"{self.cluster.urls[node]}/v1/collections/{self.name}{route}"

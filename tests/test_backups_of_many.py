@@ -144,7 +144,7 @@ def test_keys_grants_and_shard_counts_come_with_an_archive(lone_node, site, is_e
 
 @pytest.mark.parametrize("flags", [[], ["--shards", 2]])
 def test_a_collection_that_splits_by_itself_does_so_after_a_restore(lone_node, site, flags):  # noqa: F811
-    cases = [Case(lone_node) for _ in range(6)] + [Case(lone_node, shards=3)]
+    cases = [Case(lone_node, shards=None) for _ in range(6)] + [Case(lone_node, shards=3)]
 
     def layouts(cluster):
         shown = [Case(cluster, case.name).ok("GET", "") for case in cases]

@@ -28,6 +28,11 @@ pub fn data_folder_around(path: &Path) -> io::Result<Option<PathBuf>> {
     let mut real = PathBuf::new();
     for step in std::path::absolute(path)?.components() {
         real.push(step);
+        // A link may lead to a folder that a node has yet to make.
+        if let Ok(target) = real.read_link() {
+            real.pop();
+            real.push(target);
+        }
         real = real.canonicalize().unwrap_or(real);
         if real.ends_with("..") {
             real = real.ancestors().nth(2).unwrap_or(&real).to_owned();
