@@ -30,27 +30,27 @@ scores them, and `collapse` collects its `related` again.
 **The day,** on a quiet AMD EPYC: one core, one shard of 2 million documents of 100 words that 0.8.0 wrote, 600,000 tags, two clients and 20 tags a second. Release builds ran in turn.
 0.8.0 served 66.9, 67.1 and 61.2 searches a second, and this 507 and 497. The third figure was lost. The process took 574 MiB against 611, with the smaller logs of patches.
 
-**Real text,** by `benchmarks/matters.py`, in CPU ms on one core of a busy Emerald Rapids. The new program had no link-time optimisation. All runs gave the same hits, counts and facets.
+**Real text,** by `benchmarks/matters.py`, in CPU ms on one core of a busy Emerald Rapids. The new program had no link-time optimisation. The old program ran twice and the new one three times, and some rows three times more. All runs gave the same hits, counts and facets.
 
 | in a matter of 1,000 among 2 million | 0.8.0 | now |
 |---|---|---|
-| A word, counted | 0.63 | 0.48 to 0.61 |
-| A Boolean search, counted | 1.5 to 1.8 | 1.5 to 1.9 |
-| A page, by scope or by filter | 37 to 45 | 3.9 to 5.2 |
-| `collapse` | 2.6 | 1.7 to 2.4 |
-| `like` | 208 | 0.7 to 0.8 |
-| A fuzzy word | 82 | 1.4 to 1.5 |
-| A leading wildcard | 1,131 | 8.6 to 9.2 |
-| `===-==-====` | 1,738 | 35 to 43 |
-| 500 terms, 16 with leading wildcards | 14,131 | 122 to 155 |
-| 100 terms with families, by a filter | 775 | 7 to 16 |
-| 50 excerpts of 100 KB | 2,364 | 51 to 63 |
-| A later page of 1,000, in a matter of 24,000 | 29 | 5.0 to 5.2 |
-| The same in one of 264,000 | 79 | 4.0 to 4.4 |
-| A sort and three facets of all documents | 92 to 104 | 77 to 137 |
-| Memory afterwards, MiB | 649 | 699 |
+| A word, counted | 0.57 to 0.63 | 0.48 to 0.61 |
+| A Boolean search, counted | 1.4 to 1.8 | 1.5 to 1.9 |
+| A page, by scope or by filter | 36 to 45 | 3.9 to 5.2 |
+| `collapse` | 2.3 to 2.6 | 1.7 to 2.4 |
+| `like` | 197 to 208 | 0.7 to 0.8 |
+| A fuzzy word | 64 to 82 | 1.4 to 1.6 |
+| A leading wildcard | 918 to 1,131 | 8.0 to 9.2 |
+| `===-==-====` | 1,410 to 1,738 | 32 to 43 |
+| 500 terms, 16 with leading wildcards | 12,662 to 14,131 | 122 to 155 |
+| 100 terms with families, by a filter | 711 to 775 | 7 to 16 |
+| 50 excerpts of 100 KB | 2,063 to 2,364 | 49 to 63 |
+| A later page of 1,000, in a matter of 24,000 | 27 to 29 | 5.0 to 5.2 |
+| The same in one of 264,000 | 68 to 79 | 3.3 to 4.4 |
+| A sort and three facets of all documents | 85 to 104 | 77 to 137 |
+| Memory afterwards, MiB | 633 to 649 | 696 to 699 |
 
-A page on real text misses its goal of 3 ms. Its profile is flat: tokens and zstd have 4% each. The match is over a third of it, since each of about ten segments expands the prefix again.
+A page on real text misses its goal of 3 ms. Its profile is flat: tokens and zstd have 4% each. The match is over a third of it.
 A digit pattern mostly reads and tests the rare terms of its zones, which have no signatures, once for each of its three words.
 
 ## A page by its steps
