@@ -1,4 +1,4 @@
-//! New collections while nodes are being drained.
+//! New collections while nodes are being drained, and replicas that leave a busy node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -115,4 +115,25 @@ async fn a_node_that_is_no_member_sends_its_clients_to_another() {
     node.rotate_signers().await.unwrap();
     outsider.log.read_index().await.unwrap();
     assert!(outsider.signer.key().await.err().unwrap().code.is_retryable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_leaves_a_node_that_searches_overload_and_stays_away() {
+    let mut cluster = Cluster::with_shards(1, 4, 1, 3).await;
+    let node = cluster.nodes[0].clone();
+    let cases = node.collection(CASES).await.unwrap().id;
+    let holders = || Vec::from_iter(node.log.cluster_state().replicas_by_node().into_keys().map(|it| it.0));
+    assert_eq!(holders(), [1, 2, 3]);
+    let share = Duration::from_millis(300) * tideline_replication::Settings::default().cores as u32;
+    for _ in 0..100 {
+        // The second stands for a collection that can't move.
+        [cases, tideline_model::CollectionId(1)]
+            .into_iter()
+            .for_each(|id| node.replication.note_work(id, share));
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(holders(), [2, 3, 4]);
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(holders(), [2, 3, 4]);
+    cluster.check_many(3).await;
 }

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::sync::Arc;
 
 use tideline_model::{CollectionId, NodeId};
 
@@ -38,7 +39,7 @@ impl<'a> Round<'a> {
         let (mut collections, splitting): (Vec<_>, Vec<_>) =
             self.state.collections().partition(|collection| collection.splitting_into().is_none());
         collections.sort_by_key(|collection| Reverse(self.loads.replica_bytes(collection.id)));
-        collections.iter().for_each(|it| self.even_out(it, Measure::ReplicasOfCollection));
+        self.even_out_each(&collections, Measure::ReplicasOfCollection);
         if self.commands.is_empty() {
             collections.iter().for_each(|it| self.scatter(it));
             self.relieve();
@@ -48,7 +49,19 @@ impl<'a> Round<'a> {
             // A busy collection stays where it is, or it could go back to the node that it has relieved.
             let busy = self.conditions.workloads.busy_collections();
             collections.retain(|collection| !busy.contains(&collection.id));
-            collections.iter().for_each(|it| self.even_out(it, Measure::Bytes));
+            self.even_out_each(&collections, Measure::Bytes);
+        }
+    }
+
+    /// Ranking the nodes for each of thousands of collections would take seconds. So those are passed over whose nodes
+    /// would give nothing even to the lightest node, if that had none of their replicas.
+    fn even_out_each(&mut self, collections: &[&Arc<Collection>], measure: Measure) {
+        let least_bytes = self.takers.iter().map(|node| self.loads.total(node.id).1).min().unwrap_or(0);
+        for collection in collections {
+            let mut holders = collection.shards.iter().flat_map(|shard| shard.holders());
+            if holders.any(|it| self.narrows_gap(measure, collection.id, it.node, (0, least_bytes))) {
+                self.even_out(collection, measure);
+            }
         }
     }
 
