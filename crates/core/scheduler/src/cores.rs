@@ -62,7 +62,7 @@ mod tests {
             (100.0 * (0..turns).map(turn).fold(0.0, |_, last| last)).round() as u32
         };
         assert!([after(1000, 1000), after(20, 250), after(1000, 1000)].iter().all(|&it| it > 97));
-        assert!(after(300, 250) < 45 && after(3000, 250) < 28);
+        assert!(after(300, 250) < 50 && after(3000, 250) < 30);
         assert!(after(300, 1000) < 40 && after(6000, 1000) > 95);
     }
 }

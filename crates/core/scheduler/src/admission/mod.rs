@@ -4,6 +4,7 @@
 #[cfg(test)]
 mod clients;
 mod fading;
+mod lateness;
 mod load;
 #[cfg(test)]
 mod model;
@@ -67,6 +68,13 @@ impl Admission {
     pub fn set_cluster_size(&self, nodes: usize, is_large: bool) {
         let mut policy = self.policy.lock();
         (policy.nodes, policy.coordinators) = (nodes, if is_large { nodes.max(1) } else { 1 });
+    }
+
+    /// Takes how many searches all nodes together serve in a second.
+    pub fn note_cluster_rate(&self, per_second: f64) {
+        let mut policy = self.policy.lock();
+        let share = per_second * self.goal.as_secs_f64() / policy.coordinators as f64;
+        policy.load.note_even_share(share, Instant::now());
     }
 
     /// Call for each write that finds others waiting while a split is under way.
@@ -213,7 +221,7 @@ impl Permit {
         policy.note_wait(wait, now);
         policy.usage.note_search(context.account, context.time_in(Phase::Cpu), wait, now);
         if is_served {
-            policy.load.note_served(now);
+            policy.note_served(context.account, wait + context.time_in(Phase::Admission), now);
         }
         if policy.is_busy(now) {
             note_busy_cluster();

@@ -10,6 +10,7 @@ use tideline_corpus::SeededRng;
 use tokio::time::Instant;
 
 use super::REVIEW_INTERVAL;
+use super::fading::FadingSum;
 use super::policy::{Decision, Demand, Policy, Request};
 use crate::Account;
 use crate::fair_queue::Place;
@@ -82,6 +83,7 @@ struct World {
     scanning: BinaryHeap<Reverse<(u64, Search)>>,
     ending: VecDeque<(f64, Search)>,
     stuck: VecDeque<(f64, Search)>,
+    served: FadingSum,
     offered: usize,
     refused: usize,
     /// Of those, the ones that had waited.
@@ -109,6 +111,7 @@ impl World {
             scanning: BinaryHeap::new(),
             ending: VecDeque::new(),
             stuck: VecDeque::new(),
+            served: FadingSum::new(GOAL, start),
             offered: 0,
             refused: 0,
             refused_late: 0,
@@ -223,7 +226,12 @@ impl World {
                     Duration::from_secs_f64(if self.run.is_delay_work { self.run.delay } else { 0.0 });
                 let policy = &mut self.policies[coordinator];
                 policy.note_wait(since(began).saturating_sub(own_work), now);
-                policy.load.note_served(now);
+                policy.note_served(Account::default(), since(came).saturating_sub(own_work), now);
+                self.served.add(1.0, now);
+                // Only the searches of a large cluster bring word of the others.
+                if self.run.coordinators > 32 {
+                    policy.load.note_even_share(self.served.value(now) / self.run.coordinators as f64, now);
+                }
                 policy.end(number);
                 self.review(coordinator, second, now);
             }
@@ -412,23 +420,24 @@ fn no_coordinator_refuses_searches_by_chance_below_the_highest_rate() {
     }
 }
 
-/// Three of forty seeds show this.
+/// Without pooled counts, these three of forty seeds refuse some.
 #[test]
-#[should_panic = "a known issue"]
 fn a_hundred_coordinators_that_have_just_started_refuse_nothing_below_the_highest_rate() {
     let refused = [27, 30, 43].map(|seed| {
         play(Run { coordinators: 100, load: 0.9, quiet: LEAD_IN, ..at_highest_rate(CLUSTERS[3], 0.0, seed) })
             .refused
     });
-    assert_eq!(refused, [0; 3], "a known issue: see docs/known-issues.md");
+    assert_eq!(refused, [0; 3]);
 }
 
 #[test]
-#[should_panic = "a known issue"]
 fn a_slight_overload_gets_refusals_and_not_late_answers() {
     let World { counted, refused, in_time, .. } =
         play(Run { load: 1.1, ..at_highest_rate(CLUSTERS[0], 0.5, 5) });
-    assert!((in_time + refused) * 100 >= counted * 95, "a known issue: see docs/known-issues.md");
+    assert!(
+        (in_time + refused) * 100 >= counted * 95,
+        "{in_time} in time and {refused} refused of {counted}"
+    );
 }
 
 /// A split stores each write twice, and leaves more shards to ask. This takes that to cost a fifth of the

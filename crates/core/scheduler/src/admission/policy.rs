@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::lateness::Lateness;
 use super::load::{LEAST_TAIL_FACTOR, Load};
 use super::occupancy::Occupancy;
 use super::small_writes::SmallWrites;
@@ -128,6 +129,7 @@ pub(super) struct Policy<W> {
     /// How many nodes the cluster has. Those of a small one share only [`LEAST_SEARCHES`].
     pub nodes: usize,
     goal: Duration,
+    lateness: Lateness,
     reads: Queue<W>,
     writes: Queue<W>,
     running: BTreeMap<u64, Request>,
@@ -220,6 +222,7 @@ impl<W> Policy<W> {
             coordinators: 1,
             nodes: 1,
             goal,
+            lateness: Lateness::new(goal, now),
             reads: queue(),
             writes: queue(),
             running: BTreeMap::new(),
@@ -315,7 +318,11 @@ impl<W> Policy<W> {
     fn may_wait(&self, request: Request, now: Instant) -> bool {
         let Request { account, demand, .. } = request;
         match demand {
-            Demand::Read => !self.is_shedding(account, now) && !self.has_standing_queue(account, now),
+            Demand::Read => {
+                !self.is_shedding(account, now)
+                    && !self.lateness.is_overloaded(now)
+                    && !self.has_standing_queue(account, now)
+            }
             _ if request.is_small_write() => self.writes.waiting.has_room(account, MAX_WAITING_SMALL_WRITES),
             Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
         }
@@ -357,7 +364,7 @@ impl<W> Policy<W> {
             now < stall.seen_at + self.goal * STALL_GRACE_GOALS
                 && backlog <= stall.served_per_goal * f64::from(STALL_GRACE_GOALS)
         });
-        let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
+        let lateness_goals = backlog / self.load.pooled_per_goal(CHANCE_DEVIATIONS, now) - 1.0;
         is_full && !is_left_by_stall && lateness_goals * lasted_goals > LATENESS_TOLERANCE
     }
 
@@ -400,6 +407,20 @@ impl<W> Policy<W> {
         let until = now + self.goal * SHEDDING_HOLD_GOALS;
         self.pressures_by(account, now).for_each(|pressure| pressure.shedding_until = until);
         self.load.note_refused(now);
+        if !self.is_heavy(account, now) {
+            self.lateness.note_refused(now);
+        }
+    }
+
+    /// Takes all the time that a served search has waited, for room and afterwards.
+    pub fn note_served(&mut self, account: Account, waited: Duration, now: Instant) {
+        self.load.note_served(now);
+        let follows_stall =
+            self.last_stall.is_some_and(|it| now < it.seen_at + self.goal * STALL_GRACE_GOALS);
+        // An overload that is being shed needs no further sign.
+        if !follows_stall && !self.is_heavy(account, now) && !self.is_shedding(account, now) {
+            self.lateness.note_answer(waited > self.goal && self.is_busy(now), now);
+        }
     }
 
     /// Takes the wait of a search that is about to end.
