@@ -9,7 +9,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tideline_model::NodeId;
 use tideline_state::NodeSpec;
-use tokio::time::Instant;
 
 const NODES_PER_COORDINATOR: usize = 50;
 const FEWEST_COORDINATORS: usize = 3;
@@ -21,8 +20,6 @@ const FEWEST_NODES_PER_COORDINATOR: usize = 4;
 /// Counts the searches that this node coordinates, and estimates how many wait on all coordinators together.
 #[derive(Default)]
 pub(crate) struct Traffic {
-    /// How many searches it has answered in about the last second, and when that was.
-    answered: Mutex<Option<(f32, Instant)>>,
     /// Each search here holds a clone.
     here: Arc<()>,
     everywhere: Mutex<usize>,
@@ -32,13 +29,6 @@ impl Traffic {
     /// Counts a search until the first result is dropped. The second is how many are under way here.
     pub fn begin_search(&self) -> (Arc<()>, usize) {
         (self.here.clone(), Arc::strong_count(&self.here) - 1)
-    }
-
-    /// Counts an answer, and returns how many this node gives in a second.
-    pub fn note_answer(&self) -> f32 {
-        let (mut answered, now) = (self.answered.lock(), Instant::now());
-        let earlier = answered.map_or(0.0, |(count, at)| count * (-(now - at).as_secs_f32()).exp());
-        answered.insert((earlier + 1.0, now)).0
     }
 
     /// Takes the number of searches that waited on one of so many coordinators, and not on shards.

@@ -57,8 +57,6 @@ struct Outcome {
     coordinator: NodeId,
     /// How many searches it had under way.
     searches: usize,
-    /// How many it answers in a second, or 0 if this one failed.
-    rate: f32,
     answer: Result<Answer>,
     /// The position of the log that it read.
     position: Snapshot,
@@ -85,10 +83,7 @@ impl Searcher {
         let (began, before) = (Instant::now(), time_on_shards());
         let delegated = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
         let (first, searches, answer) = match delegated {
-            Some(outcome) => {
-                self.admission.note_cluster_rate(f64::from(outcome.rate) * drawn_from as f64);
-                (outcome.coordinator, outcome.searches, outcome.answer)
-            }
+            Some(outcome) => (outcome.coordinator, outcome.searches, outcome.answer),
             None => {
                 let (_counted, searches) = self.rounds.traffic.begin_search();
                 (
@@ -238,7 +233,6 @@ impl Searcher {
         let outcome = Outcome {
             coordinator: self.network.me(),
             searches,
-            rate: if answer.is_ok() { self.rounds.traffic.note_answer() } else { 0.0 },
             answer,
             position: *trace.position.lock(),
             profile: trace.profile().clone(),

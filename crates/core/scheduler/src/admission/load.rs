@@ -40,8 +40,6 @@ const REFUSAL_MEMORY_GOALS: f64 = 1.5;
 pub(super) struct Load {
     goal: Duration,
     served: FadingSum,
-    /// What it would serve within a goal if all nodes served alike, and when it was told so.
-    even_share: (f64, Instant),
     refused: FadingSum,
     wait_seconds: FadingMean,
     latest_wait_seconds: FadingMean,
@@ -57,7 +55,6 @@ impl Load {
         Self {
             goal,
             served: FadingSum::new(goal, now),
-            even_share: (0.0, now),
             refused: FadingSum::new(goal.mul_f64(REFUSAL_MEMORY_GOALS), now),
             wait_seconds: FadingMean::new(goal, now),
             latest_wait_seconds: FadingMean::new(goal.mul_f64(LATEST_WAIT_MEMORY), now),
@@ -70,21 +67,6 @@ impl Load {
     pub fn note_served(&mut self, now: Instant) {
         self.served = self.served.skip_long_pause(now);
         self.served.add(1.0, now);
-    }
-
-    pub fn note_even_share(&mut self, searches: f64, now: Instant) {
-        self.even_share = (searches, now);
-    }
-
-    /// Like [`Self::served_per_goal`], but no less than an even share and so many standard `deviations` of it.
-    /// One node of many sees too few searches to tell its rate, or an excess from chance.
-    pub fn pooled_per_goal(&self, deviations: f64, now: Instant) -> f64 {
-        let (searches, at) = self.even_share;
-        self.served_per_goal(now).max(if now < at + self.goal {
-            searches + deviations * searches.sqrt()
-        } else {
-            0.0
-        })
     }
 
     pub fn note_refused(&mut self, now: Instant) {
@@ -153,9 +135,6 @@ impl Load {
         let ending = self.ending_within(target_share, now);
         let headroom = self.headroom(wait, target_share);
         let allowance = if headroom > 1.0 { deviations * ending.sqrt() } else { 0.0 };
-        let pooled =
-            self.pooled_per_goal(0.0, now) * self.target_wait(target_share).div_duration_f64(self.goal);
-        let ending = if deviations > 0.0 { pooled } else { ending };
         (ending + allowance).max(1.0) * headroom.max(1.0)
     }
 

@@ -70,13 +70,6 @@ impl Admission {
         (policy.nodes, policy.coordinators) = (nodes, if is_large { nodes.max(1) } else { 1 });
     }
 
-    /// Takes how many searches all nodes together serve in a second.
-    pub fn note_cluster_rate(&self, per_second: f64) {
-        let mut policy = self.policy.lock();
-        let share = per_second * self.goal.as_secs_f64() / policy.coordinators as f64;
-        policy.load.note_even_share(share, Instant::now());
-    }
-
     /// Call for each write that finds others waiting while a split is under way.
     pub fn note_split(&self) {
         self.policy.lock().small_writes.note_split(Instant::now());

@@ -364,7 +364,7 @@ impl<W> Policy<W> {
             now < stall.seen_at + self.goal * STALL_GRACE_GOALS
                 && backlog <= stall.served_per_goal * f64::from(STALL_GRACE_GOALS)
         });
-        let lateness_goals = backlog / self.load.pooled_per_goal(CHANCE_DEVIATIONS, now) - 1.0;
+        let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
         is_full && !is_left_by_stall && lateness_goals * lasted_goals > LATENESS_TOLERANCE
     }
 
