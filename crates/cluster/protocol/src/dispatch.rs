@@ -7,7 +7,7 @@
 //! A scan may begin before its snapshot is known. Each shard that turns out to have scanned too old or too new a
 //! one is then asked again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use tideline_model::{
 };
 
 use crate::replicas::{Replicas, exhausted};
+use crate::shard_map::ShardMap;
 use crate::{
     AttemptFault, AttemptId, NodeRequest, Order, Pruning, Reply, Requester, RoundId, Scoring, ShardRequest,
 };
@@ -104,8 +105,8 @@ struct Assignment {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Attempt {
     node: NodeId,
-    /// The shards that have not answered yet.
-    open: BTreeSet<ShardId>,
+    /// The shards that have not answered yet, in ascending order, which is how they usually answer.
+    open: VecDeque<ShardId>,
     /// It began later than the others, so it is not late when they are.
     is_backup: bool,
     age_ticks: u32,
@@ -129,7 +130,7 @@ pub struct Dispatch {
     round: RoundId,
     /// The request that every node gets, without its list of shards.
     ask: NodeRequest,
-    shards: BTreeMap<ShardId, Assignment>,
+    shards: ShardMap<Assignment>,
     /// The shards that need a new attempt.
     unasked: BTreeSet<ShardId>,
     attempts: BTreeMap<u32, Attempt>,
@@ -163,7 +164,7 @@ impl Dispatch {
                 },
             )
         };
-        let shards: BTreeMap<_, _> = targets.into_iter().map(assign).collect();
+        let shards = ShardMap::new(targets.into_iter().map(assign).collect());
         Self {
             round,
             ask: NodeRequest {
@@ -179,7 +180,7 @@ impl Dispatch {
                 scoring: None,
                 is_early: false,
             },
-            unasked: shards.keys().copied().collect(),
+            unasked: shards.shards().collect(),
             shards,
             attempts: BTreeMap::new(),
             attempts_made: 0,
@@ -206,12 +207,10 @@ impl Dispatch {
         assert!(std::mem::take(&mut self.ask.is_early), "only an early round is confirmed, and only once");
         self.ask.snapshot = snapshot;
         self.early_attempts = self.attempts_made;
-        let mut ended = Vec::new();
-        for (&shard, assignment) in &mut self.shards {
-            assignment.request.needs = last_write_to(shard);
-            ended.extend(assignment.early_snapshot.map(|_| shard));
+        for shard in Vec::from_iter(self.shards.shards()) {
+            self.shards[shard].request.needs = last_write_to(shard);
+            self.judge_early_ending(shard);
         }
-        ended.into_iter().for_each(|shard| self.judge_early_ending(shard));
     }
 
     /// Whether the round is still waiting for its snapshot.
@@ -223,11 +222,7 @@ impl Dispatch {
     pub(crate) fn snapshots_of(&self, shard: ShardId) -> RangeInclusive<Snapshot> {
         assert!(!self.is_early(), "nothing is proved before the snapshot is known");
         let last = self.ask.snapshot;
-        if self.early_attempts == 0 {
-            last..=last
-        } else {
-            self.shards[&shard].request.needs.min(last)..=last
-        }
+        if self.early_attempts == 0 { last..=last } else { self.shards[shard].request.needs.min(last)..=last }
     }
 
     /// Sets how later requests are to be scored.
@@ -244,7 +239,7 @@ impl Dispatch {
     }
 
     pub fn shard_count(&self) -> u32 {
-        self.shards.len() as u32
+        self.shards.shards().len() as u32
     }
 
     pub fn failovers(&self) -> u32 {
@@ -297,7 +292,7 @@ impl Dispatch {
     /// round from ending either. No work is given up for a replica that `is_absent`.
     pub fn hedge(&mut self, is_slow: impl Fn(NodeId) -> bool, is_absent: impl Fn(NodeId) -> bool) {
         let is_late = |it: &Attempt| {
-            let mut open = it.open.iter().map(|shard| &self.shards[shard]);
+            let mut open = it.open.iter().map(|&shard| &self.shards[shard]);
             let is_unresponsive = it.probed_ticks() >= Some(PROBE_TICKS);
             !it.is_backup
                 && (is_unresponsive || is_slow(it.node) && !open.clone().any(|it| it.is_rescanned))
@@ -312,7 +307,7 @@ impl Dispatch {
     pub fn send_backups(&mut self) {
         let mut batches = BTreeMap::<NodeId, Vec<ShardId>>::new();
         for &shard in self.attempts.values().filter(|it| !it.is_backup).flat_map(|it| &it.open) {
-            let assignment = &self.shards[&shard];
+            let assignment = &self.shards[shard];
             if let Some(spare) = assignment.replicas.untried_spare().filter(|_| assignment.backup.is_none()) {
                 batches.entry(spare).or_default().push(shard);
             }
@@ -358,14 +353,14 @@ impl Dispatch {
             self.end_race(shard, (from, id.number));
         }
         let is_backup =
-            |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.backup == Some((from, id.number)));
+            |shard: &ShardId| self.shards.get(*shard).is_some_and(|it| it.backup == Some((from, id.number)));
         let is_latest =
-            |shard: &ShardId| self.shards.get(shard).is_some_and(|it| it.asked == Some((from, id.number)));
+            |shard: &ShardId| self.shards.get(*shard).is_some_and(|it| it.asked == Some((from, id.number)));
         match &reply {
             Reply::Progress(shard, _) | Reply::Hits(shard, ..) if is_latest(shard) => return Some(reply),
             Reply::Ended(shard, _, ending) if is_latest(shard) && id.number < self.early_attempts => {
                 if self.close(id.number, *shard) {
-                    self.assignment(*shard).early_snapshot = Some(ending.basis.snapshot);
+                    self.shards[*shard].early_snapshot = Some(ending.basis.snapshot);
                     self.judge_early_ending(*shard);
                 }
                 return Some(reply);
@@ -396,7 +391,7 @@ impl Dispatch {
         let mut batches = BTreeMap::<NodeId, (Vec<ShardId>, u32)>::new();
         let mut exhausted_shards = Vec::new();
         for shard in std::mem::take(&mut self.unasked) {
-            let Some((node, turns)) = self.shards[&shard].replicas.next() else {
+            let Some((node, turns)) = self.shards[shard].replicas.next() else {
                 exhausted_shards.push(shard);
                 continue;
             };
@@ -405,7 +400,7 @@ impl Dispatch {
             *most_turns = turns.max(*most_turns);
         }
         if let Some(first) = exhausted_shards.first() {
-            return Err(exhausted(self.shards[first].replicas.verdict(), exhausted_shards));
+            return Err(exhausted(self.shards[*first].replicas.verdict(), exhausted_shards));
         }
         batches.into_iter().for_each(|(node, (shards, turns))| self.open(node, shards, turns, false));
         Ok(())
@@ -449,7 +444,7 @@ impl Dispatch {
     /// Asks the shard again at once if the proof would reject its snapshot, so that this need not wait for the others.
     fn judge_early_ending(&mut self, shard: ShardId) {
         if !self.is_early()
-            && let Some(scanned) = self.assignment(shard).early_snapshot.take()
+            && let Some(scanned) = self.shards[shard].early_snapshot.take()
             && !self.snapshots_of(shard).contains(&scanned)
         {
             self.ask_again(shard);
@@ -458,30 +453,27 @@ impl Dispatch {
 
     /// Queues a shard that has answered for a new attempt, on the same replica.
     fn ask_again(&mut self, shard: ShardId) {
-        let assignment = self.assignment(shard);
+        let assignment = &mut self.shards[shard];
         assignment.asked.take().into_iter().for_each(|(node, _)| assignment.replicas.prefer(node));
         assignment.is_rescanned = true;
         self.unasked.insert(shard);
         self.rescans += 1;
     }
 
-    fn assignment(&mut self, shard: ShardId) -> &mut Assignment {
-        self.shards.get_mut(&shard).expect("only targets are asked")
-    }
-
     /// Starts an attempt on `node`. `turns` says how often the node has already failed these shards, and
     /// lengthens the timeout.
-    fn open(&mut self, node: NodeId, shards: Vec<ShardId>, turns: u32, is_backup: bool) {
+    fn open(&mut self, node: NodeId, mut shards: Vec<ShardId>, turns: u32, is_backup: bool) {
+        shards.sort_unstable();
         let number = self.attempts_made;
         self.attempts_made += 1;
-        let mut ask = self.ask.clone();
+        let mut ask = NodeRequest { shard_requests: Vec::with_capacity(shards.len()), ..self.ask.clone() };
         for shard in &shards {
-            let assignment = self.shards.get_mut(shard).expect("only targets are asked");
+            let assignment = &mut self.shards[*shard];
             let slot = if is_backup { &mut assignment.backup } else { &mut assignment.asked };
             *slot = Some((node, number));
             ask.shard_requests.push(assignment.request.clone());
         }
-        let open = shards.into_iter().collect();
+        let open = shards.into();
         let timeout_ticks = SILENCE_TICKS << turns;
         self.attempts.insert(
             number,
@@ -501,13 +493,13 @@ impl Dispatch {
     /// If `sender` is one of two attempts that race for `shard`, it becomes the only one. So all of a shard's
     /// data comes from a single attempt, as the proof requires.
     fn end_race(&mut self, shard: ShardId, sender: (NodeId, u32)) {
-        let Some(assignment) = self.shards.get_mut(&shard) else { return };
+        let Some(assignment) = self.shards.get(shard) else { return };
         let (node, number) = match assignment.asked.zip(assignment.backup) {
             Some((winner, loser) | (loser, winner)) if winner == sender => loser,
             _ => return,
         };
-        assignment.asked = Some(sender);
-        assignment.backup = None;
+        self.shards[shard].asked = Some(sender);
+        self.shards[shard].backup = None;
         if self.close(number, shard) && !self.attempts.contains_key(&number) {
             self.orders.push((node, AttemptId { round: self.round, number }, Order::Cancel));
         }
@@ -516,7 +508,8 @@ impl Dispatch {
     /// Marks a shard as answered, and returns whether the attempt was still waiting for it.
     fn close(&mut self, number: u32, shard: ShardId) -> bool {
         let Some(attempt) = self.attempts.get_mut(&number) else { return false };
-        let was_open = attempt.open.remove(&shard);
+        let was_open =
+            attempt.open.binary_search(&shard).is_ok_and(|place| attempt.open.remove(place).is_some());
         if attempt.open.is_empty() {
             self.attempts.remove(&number);
         }
@@ -560,7 +553,7 @@ impl Dispatch {
     /// Holds the fault against the replica that attempt `number` asked. If the shard has no other attempt, it is
     /// queued for a new one.
     fn strike(&mut self, number: u32, shard: ShardId, fault: &AttemptFault) {
-        let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
+        let assignment = &mut self.shards[shard];
         if assignment.backup.is_some_and(|(_, backup)| backup == number) {
             std::mem::swap(&mut assignment.asked, &mut assignment.backup);
         }
@@ -568,7 +561,7 @@ impl Dispatch {
     }
 
     fn strike_latest(&mut self, shard: ShardId, fault: &AttemptFault) {
-        let assignment = self.shards.get_mut(&shard).expect("only targets are asked");
+        let assignment = &mut self.shards[shard];
         if let Some((node, _)) = std::mem::replace(&mut assignment.asked, assignment.backup.take()) {
             assignment.replicas.strike(node, fault);
             self.faults.push((node, fault.clone()));

@@ -25,7 +25,7 @@
 //! ```
 //!
 //! [`Dispatch`] gets every shard answered by one of its replicas. [`Gather`] and [`Ranker`] are the two kinds
-//! of round that are built on it. Only [`prove`], [`rescored`] and the floor that [`NodeScan`] ends with decide
+//! of round that are built on it. Only [`prove`], `Rescorer` and the floor that [`NodeScan`] ends with decide
 //! what is served. A mistake anywhere else can only cost time. `docs/explanation/safety/searches.md` has the argument.
 
 mod collapse;
@@ -42,6 +42,7 @@ mod proof;
 mod quota;
 mod ranker;
 mod replicas;
+mod shard_map;
 mod task_table;
 
 pub use collapse::{Among, Collapse, Grouped, PageRequest};
@@ -56,7 +57,7 @@ pub use frame::multicast::Multicast;
 pub use frame::{Frame, Rota};
 pub use fusion::fuse;
 pub use gather::Gather;
-pub use guess::{TermRepeats, conjuncts, highest_exact_score, rescored, score_of};
+pub use guess::{TermRepeats, conjuncts, highest_exact_score, score_of};
 pub use key_set::KeySet;
 pub use node_scan::NodeScan;
 pub use proof::{ProofFailure, ShardResult, prove};

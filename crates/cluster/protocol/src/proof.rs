@@ -5,7 +5,7 @@
 //! best of the corpus. The other checks make sure that these statements are about this search, this snapshot
 //! and these statistics.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use tideline_model::{Digest, RankKey, ShardId, Snapshot, Statistics};
@@ -17,9 +17,9 @@ use crate::{AttemptId, Ending, KeySet, ScoringBasis};
 pub struct ShardResult {
     pub attempt: AttemptId,
     pub hits: KeySet,
-    /// The basis of every frame that arrived. If a request is delivered twice, its two runs have the same
+    /// The distinct bases of the frames that arrived. If a request is delivered twice, its two runs have the same
     /// attempt id but may differ in their basis, so the ending of one can't vouch for the hits of the other.
-    pub bases: BTreeSet<ScoringBasis>,
+    pub bases: Vec<ScoringBasis>,
     pub ending: Option<Ending>,
 }
 

@@ -8,10 +8,10 @@ use tideline_model::{
 };
 
 use crate::cutoff_estimator::CutoffEstimator;
-use crate::guess::visible_terms;
+use crate::guess::{Rescorer, visible_terms};
 use crate::{
     AttemptId, Dispatch, Ending, ProofFailure, Pruning, Reply, Round, RoundPlan, Scoring, ScoringBasis,
-    ShardResult, TermRepeats, prove, rescored,
+    ShardResult, TermRepeats, prove,
 };
 
 /// If an ending arrives before some of its hits, those are waited for this long before the shard is asked again.
@@ -96,9 +96,8 @@ impl Ranker {
     fn stop_guessing(&mut self, sums: &Statistics) -> bool {
         let Some(text) = self.guessing.take().map(|repeats| repeats.query()) else { return false };
         self.visible = visible_terms(self.results.values(), text.terms.len());
-        for result in self.results.values_mut() {
-            rescored(result, &text, sums).into_iter().for_each(|exact| *result = exact);
-        }
+        let mut rescorer = Rescorer::new(&text, sums);
+        self.results.values_mut().for_each(|result| _ = rescorer.rescore(result));
         self.dispatch.set_scoring(Scoring::Exact(sums.clone().into()));
         self.goal.sums = Some(sums.clone());
         true
@@ -116,7 +115,9 @@ impl Ranker {
         if result.attempt != attempt {
             *result = ShardResult { attempt, ..ShardResult::default() };
         }
-        result.bases.insert(basis);
+        if let Err(place) = result.bases.binary_search(&basis) {
+            result.bases.insert(place, basis);
+        }
         self.hits_received += hits.len() as u64;
         result.hits.add(hits);
         result

@@ -2,13 +2,13 @@
 //!
 //! Each node scores with a *guess*: its own shards' share of the statistics, scaled up to the whole collection.
 //! Each shard's ending then has its true share, and what each hit's score is made of. So the coordinator learns
-//! the true statistics, and [`rescored`] turns each result into one that the shard could have sent had it known
+//! the true statistics, and [`Rescorer`] turns each result into one that the shard could have sent had it known
 //! them. [`prove`](crate::prove) does the rest. A bad guess can only make the proof fail.
 
 mod bound;
 
 use tideline_model::score::{self, Bm25};
-use tideline_model::{DocId, Filter, QueryTerm, RankKey, Score, Statistics, TextQuery};
+use tideline_model::{Digest, DocId, Filter, QueryTerm, RankKey, Score, Snapshot, Statistics, TextQuery};
 
 use crate::{KeySet, ScoringBasis, ShardResult};
 
@@ -56,48 +56,81 @@ pub fn score_of(bm25: &Bm25, counts: &[u32]) -> Score {
     score::text(held.map(|(term, &frequency)| bm25.units(term, frequency, counts[0])).sum())
 }
 
-/// Turns the result of a scan with a guess into one with the statistics `sums`: the hits get their exact
+/// Turns each result of a scan with a guess into one with the statistics `sums`: the hits get their exact
 /// scores, and the floor is widened until no document that the shard withheld can rank at or before it.
-///
-/// Returns `None` if the result is incomplete or doesn't agree with its guess. It then keeps the guess's
-/// digest, for which the proof rejects it.
-pub fn rescored(result: &ShardResult, text: &TextQuery, sums: &Statistics) -> Option<ShardResult> {
-    let mut ending = result.ending.clone()?;
-    let guess = ending.guess.take()?;
-    let terms = text.terms.len();
-    let hits = result.hits.keys().get(..ending.hits as usize)?;
-    let is_whole = !result.lacks_hits()
-        && result.bases.iter().eq([&ScoringBasis::new(ending.basis.snapshot, &guess.statistics)])
-        && guess.statistics.related == sums.related
-        && guess.counts.len() == hits.len() * (terms + 1)
-        && [&guess.statistics, &ending.share, sums].iter().all(|it| it.holding.len() == terms);
-    if !is_whole {
-        return None;
+/// Neighbouring results often come from one node, and so share their guess.
+pub(crate) struct Rescorer<'a> {
+    text: &'a TextQuery,
+    sums: &'a Statistics,
+    exact: Option<Scorer>,
+    guessed: Option<Scorer>,
+}
+
+struct Scorer {
+    statistics: Statistics,
+    digest: Digest,
+    bm25: Bm25,
+}
+
+impl Scorer {
+    fn kept_in<'a>(last: &'a mut Option<Self>, text: &TextQuery, statistics: &Statistics) -> &'a Self {
+        last.take_if(|last| last.statistics != *statistics);
+        last.get_or_insert_with(|| Self {
+            statistics: statistics.clone(),
+            digest: ScoringBasis::new(Snapshot::default(), statistics).digest,
+            bm25: Bm25::new(text, statistics),
+        })
     }
-    let (guessed, exact) = (Bm25::new(text, &guess.statistics), Bm25::new(text, sums));
-    let mut unsent_holders = ending.share.holding.clone();
-    let mut keys = Vec::with_capacity(hits.len());
-    for (hit, counts) in hits.iter().zip(guess.counts.chunks(terms + 1)) {
-        if score_of(&guessed, counts) != hit.score {
+}
+
+impl<'a> Rescorer<'a> {
+    pub fn new(text: &'a TextQuery, sums: &'a Statistics) -> Self {
+        Self { text, sums, exact: None, guessed: None }
+    }
+
+    /// Returns `None` if the result is incomplete or doesn't agree with its guess. It then keeps the guess's
+    /// digest, for which the proof rejects it.
+    pub fn rescore(&mut self, result: &mut ShardResult) -> Option<()> {
+        let (ending, sums, terms) = (result.ending.as_ref()?, self.sums, self.text.terms.len());
+        let guess = ending.guess.as_ref()?;
+        let hits = result.hits.keys().get(..ending.hits as usize)?;
+        let is_whole = !result.lacks_hits()
+            && guess.statistics.related == sums.related
+            && guess.counts.len() == hits.len() * (terms + 1)
+            && [&guess.statistics, &ending.share, sums].iter().all(|it| it.holding.len() == terms);
+        if !is_whole {
             return None;
         }
-        for (unsent, &frequency) in unsent_holders.iter_mut().zip(&counts[1..]) {
-            *unsent = unsent.checked_sub((frequency > 0).into())?;
+        let guessed = Scorer::kept_in(&mut self.guessed, self.text, &guess.statistics);
+        let exact = Scorer::kept_in(&mut self.exact, self.text, sums);
+        if result.bases != [ScoringBasis { digest: guessed.digest, ..ending.basis }] {
+            return None;
         }
-        keys.push(RankKey { score: score_of(&exact, counts), id: hit.id.clone() });
+        let mut unsent_holders = ending.share.holding.clone();
+        let mut keys = Vec::with_capacity(hits.len());
+        for (hit, counts) in hits.iter().zip(guess.counts.chunks(terms + 1)) {
+            if score_of(&guessed.bm25, counts) != hit.score {
+                return None;
+            }
+            for (unsent, &frequency) in unsent_holders.iter_mut().zip(&counts[1..]) {
+                *unsent = unsent.checked_sub((frequency > 0).into())?;
+            }
+            keys.push(RankKey { score: score_of(&exact.bm25, counts), id: hit.id.clone() });
+        }
+        // No candidate holds a term that the key can't see. If such a term widened the floor, the number of second scans
+        // would tell the key that it exists.
+        let may_hold = |term: usize| unsent_holders[term] > 0 && guess.visible.get(term) != Some(&false);
+        // Two documents may tie under the true statistics and not under the guess, so the floor's id says nothing
+        // any more. No document has the empty id, so only a strictly higher score ranks before the new floor.
+        let floor = ending.floor.as_ref().map(|floor| RankKey {
+            score: highest_exact_score(floor.score, &guessed.bm25, &exact.bm25, may_hold),
+            id: DocId::default(),
+        });
+        let ending = result.ending.as_mut()?;
+        ending.hits = keys.iter().filter(|&key| floor.as_ref().is_none_or(|it| key <= it)).count() as u32;
+        (ending.floor, ending.guess, ending.basis.digest) = (floor, None, exact.digest);
+        (result.bases[0], result.hits) = (ending.basis, KeySet::default());
+        result.hits.add(keys);
+        Some(())
     }
-    // No candidate holds a term that the key can't see. If such a term widened the floor, the number of second scans
-    // would tell the key that it exists.
-    let may_hold = |term: usize| unsent_holders[term] > 0 && guess.visible.get(term) != Some(&false);
-    // Two documents may tie under the true statistics and not under the guess, so the floor's id says nothing
-    // any more. No document has the empty id, so only a strictly higher score ranks before the new floor.
-    ending.floor = ending.floor.map(|floor| RankKey {
-        score: highest_exact_score(floor.score, &guessed, &exact, may_hold),
-        id: DocId::default(),
-    });
-    ending.hits = keys.iter().filter(|&key| ending.floor.as_ref().is_none_or(|it| key <= it)).count() as u32;
-    ending.basis = ScoringBasis::new(ending.basis.snapshot, sums);
-    let mut hits = KeySet::default();
-    hits.add(keys);
-    Some(ShardResult { attempt: result.attempt, hits, bases: [ending.basis].into(), ending: Some(ending) })
 }
