@@ -136,6 +136,7 @@ pub struct Dispatch {
     attempts: BTreeMap<u32, Attempt>,
     attempts_made: u32,
     has_long_timeouts: bool,
+    gives_one_turn: bool,
     /// A refusal that every replica would repeat, and that therefore ends the round.
     fatal: Option<Error>,
     orders: Vec<(NodeId, AttemptId, Order)>,
@@ -185,6 +186,7 @@ impl Dispatch {
             attempts: BTreeMap::new(),
             attempts_made: 0,
             has_long_timeouts: false,
+            gives_one_turn: false,
             fatal: None,
             orders: Vec::new(),
             faults: Vec::new(),
@@ -250,6 +252,11 @@ impl Dispatch {
     /// silent that they are more likely to be busy.
     pub fn set_long_timeouts(&mut self, has_long_timeouts: bool) {
         self.has_long_timeouts = has_long_timeouts;
+    }
+
+    /// Asks no replica again that has been silent or has refused. That suits a caller which has another way to its end.
+    pub fn give_one_turn(&mut self) {
+        self.gives_one_turn = true;
     }
 
     /// Forgives the quiet of each attempt whose frames are known to be on their way.
@@ -391,7 +398,8 @@ impl Dispatch {
         let mut batches = BTreeMap::<NodeId, (Vec<ShardId>, u32)>::new();
         let mut exhausted_shards = Vec::new();
         for shard in std::mem::take(&mut self.unasked) {
-            let Some((node, turns)) = self.shards[shard].replicas.next() else {
+            let next = self.shards[shard].replicas.next();
+            let Some((node, turns)) = next.filter(|&(_, turns)| turns == 0 || !self.gives_one_turn) else {
                 exhausted_shards.push(shard);
                 continue;
             };

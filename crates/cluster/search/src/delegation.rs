@@ -17,7 +17,7 @@ use tideline_model::{
     Answer, Digest, Error, ErrorCode, Filter, Held, HitForm, NodeId, Profile, Result, Room, Search, ShardId,
     Snapshot, Value,
 };
-use tideline_protocol::{Gather, RoundPlan, ShardRequest, ShardTarget, Task};
+use tideline_protocol::{Gather, Round, RoundPlan, ShardRequest, ShardTarget, Task};
 use tideline_scheduler::{Phase, RequestContext, timed};
 use tideline_state::Collection;
 use tideline_transport::{decode, encode};
@@ -128,7 +128,9 @@ impl Searcher {
         // This round's shard is none of the collection's, so no error may name it.
         let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
         trace.is_delegated.store(true, Relaxed);
-        let round = self.rounds.run(&own, &room, Gather::new(plan), Work::Coordination).await;
+        let mut gather = Gather::new(plan);
+        gather.dispatch().give_one_turn();
+        let round = self.rounds.run(&own, &room, gather, Work::Coordination).await;
         trace.is_delegated.store(false, Relaxed);
         trace.profile().failovers += own.into_profile().failovers;
         let (mut answers, held) = round.ok()?;

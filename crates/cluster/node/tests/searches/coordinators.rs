@@ -82,7 +82,9 @@ async fn with_no_coordinator_left_a_node_coordinates_its_own_searches() {
     cluster.tamper(|packet| if COORDINATORS.contains(&packet.to) { Vec::new() } else { packet.pass() });
     let mut failovers = Vec::new();
     for _ in 0..6 {
-        failovers.push(timed(&mut cluster).await.1);
+        let (took, moved) = timed(&mut cluster).await;
+        assert!(took < Duration::from_millis(1500), "each is asked only once: {took:?}");
+        failovers.push(moved);
     }
     assert!(failovers[0] > 0 && failovers[3..] == [0; 3], "{failovers:?}");
 }
