@@ -719,7 +719,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [Idempotency keys took a voter that didn't lead past its memory limit](memory-and-time/bug-keys-outgrow-a-follower.md)
 - [A large frame on a slow link got other requests refused with `no_quorum`](memory-and-time/bug-large-frame-holds-up-the-log.md)
 - [A large write never got through a link of 10 Mbit/s](memory-and-time/bug-large-write-on-a-slow-link.md)
-- [Just above the highest rate, searches are late instead of refused (open)](memory-and-time/bug-late-instead-of-refused.md)
+- [Just above the highest rate, searches are late instead of refused](memory-and-time/bug-late-instead-of-refused.md)
 - [The tests of the memory limit were changed after they had failed (no bug)](memory-and-time/bug-memory-tests-were-loosened.md)
 - [A search failed if its node was paused across a split's switch](memory-and-time/bug-search-paused-across-a-split.md)
 - [Tests gave up a port before their server had bound it](memory-and-time/bug-tests-gave-up-their-ports.md)
@@ -727,7 +727,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [A node that copied a shard passed its memory limit, and again at each start](memory-and-time/bug-copy-passes-the-limit.md)
 - [Idempotency keys that had filled a voter never expired](memory-and-time/bug-keys-stop-writes-for-good.md)
 - [A small cluster's node doesn't reach a replica behind a broken link (open)](memory-and-time/bug-no-relay-round-a-broken-link.md)
-- [An overload during faults left very little served (partly open)](memory-and-time/bug-overload-outlasts-a-fault.md)
+- [An overload during faults left very little served](memory-and-time/bug-overload-outlasts-a-fault.md)
 - [A heavy user's rounds steered other users' searches](memory-and-time/bug-heavy-users-rounds-steer-others.md)
 - [A burst of small writes on one connection was refused](memory-and-time/bug-burst-of-small-writes-is-refused.md)
 - [Small patches by filter took all the room for large answers](memory-and-time/bug-small-patches-take-the-room-for-answers.md)

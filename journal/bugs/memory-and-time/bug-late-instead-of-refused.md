@@ -1,4 +1,4 @@
-# Just above the highest rate, searches are late instead of refused (open)
+# Just above the highest rate, searches are late instead of refused
 
 **How it showed.** In the admission model, a tenth too much on one coordinator got no refusal, and 17% of the answers late. In 484 of 1,584 runs of overloads, over 5% are late.
 
@@ -17,4 +17,6 @@
 
 The third passes the test below, but refuses hundreds of searches in `the_highest_rate_with_its_bursts_is_admitted`. The fourth leaves 6.7% late in it. None was kept.
 
-**Test.** `a_slight_overload_gets_refusals_and_not_late_answers`, expected to fail.
+**Fix.** The fourth rule, [held until the refusals cease](../../rota.md#what-changed-between-the-two-forms). The 64 overloads were not run again.
+
+**Test.** `a_slight_overload_gets_refusals_and_not_late_answers`.

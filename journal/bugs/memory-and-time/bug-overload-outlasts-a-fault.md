@@ -1,4 +1,4 @@
-# An overload during faults left very little served (partly open)
+# An overload during faults left very little served
 
 **How it showed.** [On separate machines](../../fault-runs.md), floods beside faults had almost nothing answered in time, and even a trickle afterwards was late.
 We staged it in the simulation, at three times the capacity of three and of nine nodes. A node or a zone that was killed, paused or cut off cost only its share.
@@ -23,6 +23,6 @@ But a model that tested it sent 100 searches a second for one silent shard throu
 Admission comes before a search's shards are known, so it can't tell the two apart. Another attempt must bound the waiting searches of each shard instead.
 
 **Tests.** `an_overload_is_served_again_soon_after_a_long_stall`, `a_stall_in_an_overload_leaves_a_small_backlog` and `searches_that_all_wait_for_a_silent_shard_keep_no_other_out_of_an_idle_cluster`.
-`a_flood_that_begins_in_a_stall_is_soon_served` is expected to fail.
+`a_flood_that_begins_in_a_stall_is_soon_served` passes since [late searches make way](../../rota.md#what-changed-between-the-two-forms).
 
 **Cost.** While a busy cluster is stalled, most searches are `overloaded`, where after eight seconds they were let in and then failed for their shard or were answered late. The message points to `status`. No large cluster has run the fix.
