@@ -44,7 +44,8 @@ fn tight_pair(isa: Isa, chance: &mut Chance, grid: &mut Grid, term: Term, cut: u
     };
     for place in places {
         let step = grid.steps[place.min(WIDTH - 1)];
-        let code = f64::from(chance.random_range(-100..=100));
+        let most = if term == Term::QueryLoss { 100 >> (place / CUT_DIMENSIONS) } else { 100 };
+        let code = f64::from(chance.random_range(-most..=most));
         let lost = if term == Term::RowLoss { step * chance.random_range(-0.49..0.49) } else { 0.0 };
         row[place] = step * code + lost;
         query[place] = match term {
@@ -53,9 +54,10 @@ fn tight_pair(isa: Isa, chance: &mut Chance, grid: &mut Grid, term: Term, cut: u
             Term::QueryLoss => code / 100.0 * 0.49 / step,
         };
     }
-    // These set each cut's rough unit, in which all the others round to 0.
+    // These set each cut's rough unit, in which all the others round to 0. With narrow sums it is half of the one before.
     for place in (0..head).step_by(CUT_DIMENSIONS).filter(|_| term == Term::QueryLoss) {
-        (row[place], query[place]) = (0.0, f64::from(isa.rough_limits().value) / grid.steps[place]);
+        let largest = isa.rough_limits().value >> (place / CUT_DIMENSIONS);
+        (row[place], query[place]) = (0.0, f64::from(largest) / grid.steps[place]);
     }
     grid.limits.length = 1.02 * row.iter().map(|it| it * it).sum::<f64>().sqrt();
     [row, query]
