@@ -31,6 +31,7 @@ These lost by reasoning, and were not built.
 | Who deals? | Whoever has traffic and has heard no rota for 900 ms. The highest edition wins. | A fixed node, which may have no searches to measure by. The same function of published speeds on all nodes, which forgets where shards are, so that any change moves many. |
 | Whole shards? | Eighths, but only while scans queue, and each further replica is charged a fifth of a shard for its fetch | Whole shards only: 36 on eight nodes use 90% of them at best, and nine use 56%. |
 | Short rounds? | Still a cover by few nodes, now within one zone, which avoids nodes by their measured wait | Following the rota. A keyword search on three nodes would then ask three and not itself, and one on 400 nodes three times as many. |
+| A collection with fewer shards than holders? | Its shards leave home only for a gain of 30%, and return | The usual 4%. A rota sees one collection, so all small ones would choose the fastest node. |
 | A lone node that is stuck? | Still a race with a second replica | A hedge, which would fail any search that needs over two thirds of its timeout. |
 
 On paper the dealing uses 90 to 96% of uneven nodes with four shards each, and 72 to 86% with one, fetches included (`deal.rs` prints these).
@@ -86,4 +87,5 @@ They changed together, so their gains are not known apart.
 - **Admission did not move to the nodes.** A refusal there comes after all other nodes have begun the search. No rule can spare a split at nine tenths of the highest rate its refusals, since that is an overload.
 - **Files larger than memory** have only a unit test of the rule that makes moves dear.
 - **News of the log in the tick** was not built. A replica needs only its own shards' writes, and the commit notes bring it those.
+- **In the simulation** a fall to a sixteenth made 0 to 2 of 2,900 searches miss, and 22 with speeds ignored.
 - **A planted bug,** a search that reuses a read of the log for 40 ms, failed 11 of the simulation's first 80 seeds.

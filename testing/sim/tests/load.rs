@@ -104,16 +104,7 @@ fn a_node_that_falls_to_a_fraction_of_its_speed_makes_next_to_no_search_late() {
     let (mut cluster, capacity) = nine_nodes(false);
     cluster.slow_down(1000, 5, 16);
     let outcomes = cluster.run(4, &[lawyers(0.6 * capacity)]).remove(0);
-    let served = &outcomes.served_after_ms;
-    println!(
-        "{} of {} missed, p50 {} p90 {} p99 {}",
-        outcomes.missed(),
-        served.len(),
-        percentile(served, 50),
-        percentile(served, 90),
-        percentile(served, 99)
-    );
-    assert!(outcomes.missed() * 100 < served.len());
+    assert!(outcomes.missed() * 300 < outcomes.in_time(), "{} of {}", outcomes.missed(), outcomes.in_time());
 }
 
 /// [`BusyCluster`] checks each answer, and allows no other failure than `overloaded`.

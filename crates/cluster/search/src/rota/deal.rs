@@ -15,6 +15,9 @@ const FETCH_SHARE: f32 = 0.2;
 /// A replica that has no piece of a shard takes at least so many, since fewer are not worth the fetch.
 const FEWEST_NEW_PIECES: u8 = 2;
 
+/// What a move must gain in a [sparse](Layout::is_sparse) collection. Otherwise all such collections would flock to the fastest node.
+const LEAST_SPARSE_GAIN: f32 = 0.3;
+
 /// Who holds which shard. A *slot* is one replica, and those of a shard are neighbours.
 pub(super) struct Layout {
     pub nodes: Vec<NodeId>,
@@ -55,6 +58,11 @@ impl Layout {
 
     pub fn shards(&self) -> usize {
         self.starts.len() - 1
+    }
+
+    /// Whether some nodes are left without a shard. They are not idle for that, since they scan other collections.
+    fn is_sparse(&self) -> bool {
+        self.shards() < self.nodes.len()
     }
 
     fn slots_of(&self, shard: usize) -> Range<usize> {
@@ -139,7 +147,8 @@ impl Layout {
         let main_slots =
             (0..self.shards()).filter_map(|it| self.slots_of(it).max_by_key(|&slot| pieces[slot]));
         main_slots.for_each(|slot| whole[slot] = PIECES);
-        let anew = Deal::levelled(self, whole.clone(), speeds, terms);
+        let start = if self.is_sparse() && !terms.may_divide { self.homes(None) } else { whole.clone() };
+        let anew = Deal::levelled(self, start, speeds, terms);
         if !terms.may_divide || whole == pieces {
             return anew.pieces;
         }
@@ -175,11 +184,12 @@ impl<'a> Deal<'a> {
         let loads = layout.holdings.iter().map(|slots| slots.iter().map(|&it| load_of(pieces[it])).sum());
         let mut deal = Self { layout, speeds, loads: loads.collect(), pieces };
         let sizes: &[u8] = if terms.may_divide { &[PIECES, PIECES / 2, PIECES / 4, 1] } else { &[PIECES] };
+        let least_gain = terms.least_gain.max(if layout.is_sparse() { LEAST_SPARSE_GAIN } else { 0.0 });
         let mut is_stuck = vec![false; speeds.len()];
         for _ in 0..layout.slots.len() + speeds.len() {
             let open = (0..speeds.len()).filter(|&place| !is_stuck[place]);
             let Some(giver) = open.max_by(|&a, &b| deal.fill(a).total_cmp(&deal.fill(b))) else { break };
-            let limit = deal.fill(giver) * (1.0 - terms.least_gain);
+            let limit = deal.fill(giver) * (1.0 - least_gain);
             let mut reached = vec![giver];
             match sizes.iter().find_map(|&size| deal.chain(giver, size, limit, &is_stuck, &mut reached)) {
                 Some(chain) => chain.into_iter().for_each(|step| deal.make(step)),
@@ -346,6 +356,15 @@ mod tests {
             }
             assert!(moved <= most, "{moved}");
         }
+    }
+
+    #[test]
+    fn a_lone_shard_leaves_its_home_only_for_a_much_faster_node_or_to_be_divided_and_then_returns() {
+        let (layout, calm) = (ring(3, 1), Terms { may_divide: false, ..BUSY });
+        assert_eq!(layout.redeal(&[8, 0, 0], &[1.0, 1.2, 1.1], calm), [8, 0, 0]);
+        assert_eq!(layout.redeal(&[8, 0, 0], &[0.5, 1.2, 1.1], calm), [0, 8, 0]);
+        assert_eq!(layout.redeal(&[0, 8, 0], &[1.0, 1.2, 1.1], calm), [8, 0, 0]);
+        assert!(!settled(&layout, vec![8, 0, 0], &[1.0; 3]).contains(&0));
     }
 
     #[test]
