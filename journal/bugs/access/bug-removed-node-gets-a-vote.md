@@ -1,7 +1,5 @@
 # A removed node's certificate gets a vote while there is no leader
 
-**This is open.**
-
 **How it shows.** One of four nodes is removed, and two of the three voters are killed. A program with the removed node's certificate asks the last voter for its vote, in a high term, and gets it.
 
 **Found by** a model that read [the rule for removed nodes](bug-removed-node-reads-documents.md), and confirmed on real processes.
@@ -15,4 +13,9 @@ A relay could judge such requests too, but only if it knows of the removal, and 
 A force can also undo a removal, and a voter that trusted its own list could then shut out the new leader. Neither case was staged.
 A whole cure needs certificates that can be revoked, or relayed calls that their sender signs. SECURITY.md lists a stolen certificate as not defended.
 
-**Test.** `the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader`, which is expected to fail.
+**Fix.** Without a leader, a node goes by the latest list of members that it has, in its log, its marks or an announcement. It judges what it is asked to relay in the same way.
+The marks also list the removed nodes, since a node that has just started has no cluster state. A force that undoes a removal shuts nobody out: a node learns of it by its own polls, and the cluster state then overrules the mark.
+
+**What is left.** A relay with an empty or old disk passes the call on, until it has caught up.
+
+**Test.** `the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader`.

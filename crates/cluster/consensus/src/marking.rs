@@ -167,6 +167,7 @@ fn current_mark(Context { tail, liveness, .. }: &Context) -> Option<Mark> {
         committed: tail.committed(),
         membership: (*announcement.membership).clone(),
         addresses: addresses(&cluster_state, &announcement),
+        removed: cluster_state.removed_nodes().clone(),
         alarm,
     })
 }

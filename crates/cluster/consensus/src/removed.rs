@@ -1,7 +1,7 @@
 //! What the log still does for a node that has been removed, whose certificate stays valid.
 //!
-//! A removed node may be needed to hand over its vote. So it is turned away only while a leader is known to be working
-//! without it. Whenever the log stands still, that knowledge lapses, and so this can't be what keeps it from going on.
+//! A removed node may be needed to hand over its vote. So it is turned away only once it is no member of the Raft group:
+//! by the leader's word, or without a leader by the latest list that this node has. It is never needed for an election then.
 
 use tideline_model::NodeId;
 use tideline_transport::{Service, decode};
@@ -15,7 +15,11 @@ use crate::types::members;
 impl Log {
     /// Whether `peer` is another node than this one, and has been removed.
     pub fn is_removed_peer(&self, peer: NodeId) -> bool {
-        peer != self.context.me && self.cluster_state().has_removed(peer)
+        let cluster_state = self.cluster_state();
+        // A force may have undone a removal that the mark has.
+        let is_marked = || self.context.tail.disks.mark().is_some_and(|mark| mark.removed.contains(&peer));
+        peer != self.context.me
+            && (cluster_state.has_removed(peer) || is_marked() && cluster_state.node(peer).is_none())
     }
 
     pub(crate) fn admits(&self, from: NodeId, request: &LogRequest) -> bool {
@@ -23,8 +27,10 @@ impl Log {
     }
 
     fn may_need(&self, node: NodeId) -> bool {
-        let announcement = self.context.liveness.recent_announcement(CUT_OFF_AFTER);
-        announcement.is_none_or(|it| it.edition.0.node == node || members(&it.membership).contains(&node))
+        match self.context.liveness.recent_announcement(CUT_OFF_AFTER) {
+            Some(it) => it.edition.0.node == node || members(&it.membership).contains(&node),
+            None => self.voter.get().is_some_and(|it| members(&it.latest_membership()).contains(&node)),
+        }
     }
 }
 

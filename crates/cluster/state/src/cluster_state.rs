@@ -167,6 +167,10 @@ impl ClusterState {
         self.nodes.get(&id).map(Arc::as_ref)
     }
 
+    pub fn removed_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.removed_nodes
+    }
+
     pub fn has_removed(&self, id: NodeId) -> bool {
         self.removed_nodes.contains(&id)
     }

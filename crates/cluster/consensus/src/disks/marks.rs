@@ -3,7 +3,7 @@
 //! The record has three files, which are written at different moments and fail one by one. `founded` must be durable
 //! before a change of voters is acknowledged, `held` follows every sync of the log, and `seen` may lag by a second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -46,6 +46,9 @@ pub struct Mark {
     pub membership: Membership,
     /// Where to find the voters and some of the other nodes.
     pub addresses: BTreeMap<NodeId, String>,
+    /// The nodes that have been removed, so that a node turns them away before it has a cluster state.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed: BTreeSet<NodeId>,
     #[serde(rename = "objection")]
     pub alarm: Option<Alarm>,
 }

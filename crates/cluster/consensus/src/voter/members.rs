@@ -46,7 +46,7 @@ impl Voter {
     }
 
     /// The latest members that this node knows of. A node that no longer votes has an outdated log.
-    pub(super) fn latest_membership(&self) -> Membership {
+    pub fn latest_membership(&self) -> Membership {
         let announced = self.context.liveness.announcement().map(|it| (*it.membership).clone());
         let marked = self.context.tail.disks.mark().map(|mark| mark.membership.clone());
         let logged = self.store.read(|image| image.membership());

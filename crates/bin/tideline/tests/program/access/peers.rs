@@ -101,9 +101,7 @@ async fn a_process_without_the_clusters_certificate_is_heard_by_no_node() {
     assert!(std::iter::from_fn(|| replies.try_recv().ok()).all(|number| number != 666));
 }
 
-/// A known issue: see docs/known-issues.md.
 #[tokio::test]
-#[should_panic(expected = "a removed node got a vote")]
 async fn the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader() {
     let mut secure = SecureCluster::start(4).await;
     for name in ["cases", "other"] {
@@ -111,28 +109,42 @@ async fn the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader
     }
     secure.cluster.kill(3);
     secure.ok(&secure.root, "DELETE /v1/cluster/nodes/n4", json!({})).await;
+    let has_marked = || async {
+        let mark = std::fs::read(secure.folder.path().join("n1/marks/seen")).ok()?;
+        mark.windows(7).any(|it| it == b"removed").then_some(())
+    };
+    eventually("the mark", has_marked).await;
     [1, 2].into_iter().for_each(|voter| secure.cluster.kill(voter));
     let [n1, n4] =
         ["n1/node.toml", "n4/node.toml"].map(|it| NodeFile::load(&secure.folder.path().join(it)).unwrap());
     let network = TlsNetwork::bind(n4.node.id, &n4.peer_listen, n4.credentials().unwrap()).await.unwrap();
     network.serve(Arc::new(Listener(mpsc::unbounded_channel().0)), u64::MAX).unwrap();
-    network.introduce(n1.node.id, &n1.node.peer_address);
-    let ask = async |request| network.call(n1.node.id, Service::Log, encode(&request), TIMEOUT).await.ok();
-    // A removed node gets no answer to this until the leader is missed.
-    eventually("the loss of the leader", || ask(LogRequest::SpareRoom)).await;
+    let to = n1.node.id;
+    network.introduce(to, &n1.node.peer_address);
+    let router = Router::new(Env::real(secure.folder.path()).unwrap(), network.clone(), usize::MAX);
+    let ask = async |request: &LogRequest| {
+        let direct = network.call(to, Service::Log, encode(request), TIMEOUT).await.ok();
+        direct.or(router.call_via(to, to, Service::Log, encode(request), TIMEOUT).await)
+    };
 
     let leader = json!({"term": 1u64 << 40, "node_id": n4.node.id});
     let vote = json!({
         "vote": {"leader_id": leader, "committed": false},
         "last_log_id": {"leader_id": leader, "index": 1_000_000},
     });
-    // The last leader's lease may refuse the first requests.
+    let vote = serde_json::from_value(json!({"Raft": {"Vote": vote}})).unwrap();
+    // The leader is missed after three seconds, and its lease may refuse further requests.
     for _ in 0..300 {
-        let reply = ask(serde_json::from_value(json!({"Raft": {"Vote": vote}})).unwrap()).await;
-        let reply = reply.map(|it| decode::<serde_json::Value>(&it).unwrap()).unwrap_or_default();
-        assert_ne!(reply["vote_granted"], true, "a removed node got a vote");
+        assert!(ask(&vote).await.is_none(), "a removed node's call for votes was heard");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+
+    // A node that has just started has no cluster state.
+    secure.cluster.kill(0);
+    secure.cluster.restart(0).unwrap();
+    let survey = serde_json::from_value(json!({"Recover": "Survey"})).unwrap();
+    eventually("the restart", || ask(&survey)).await;
+    assert!(ask(&LogRequest::GoOnWithout(Default::default())).await.is_none());
 }
 
 #[tokio::test]
