@@ -5,22 +5,11 @@ from blake3 import blake3
 
 from test_archives import Case
 from test_masks import is_guessable, upgraded_case
-from test_sign_on import FIRST_LEVEL, UNMARKED, firm, make_mail, mark  # noqa: F401
+from test_sign_on import UNMARKED
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
 )
-
-
-def test_a_persons_own_tag_does_not_keep_a_privileged_document_readable(firm):  # noqa: F811
-    cluster, provider = firm
-    mail = make_mail(cluster, name="hot")
-    cluster.client().set_grant("first", **FIRST_LEVEL)
-    cluster.client().set_grant("second", role="read", filter={"eq": {"tags": "hot"}})
-    ada = cluster.client(key=provider.token("first", "second"))
-    ada.collection("hot").write(patch=[{"id": "m1-000", "add": {"tags": ["hot"]}}])
-    mark(mail, "m1-000")
-    assert ada.as_group("second").collection("hot").search(text="memo").hits == []
 
 
 def digest(*fields):

@@ -1,18 +1,15 @@
-"""A node that is set up from a copy of the cluster's folder, after a configured key has been replaced."""
+"""Nodes whose configuration has a root or monitor key that has been replaced."""
 
 import re
 import shutil
 from pathlib import Path
 
 import pytest
+from blake3 import blake3
 
 from support import PROGRAM, Cluster, eventually
 from test_sign_on import send
 from test_upgrade import install
-
-known_issue = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
 
 
 def status_with(cluster, key, node):
@@ -72,50 +69,75 @@ def test_added_nodes_revive_no_replaced_key(own_cluster, name, other):
     def verdict(key, node):
         return settled_status(own_cluster, key, node)
 
-    assert [verdict(key, node) for node in (3, 4) for key in (old, kept)] == [401, 200] * 2
+    assert [verdict(key, node) for node in (3, 4) for key in (old, kept, new)] == [401, 200, 200] * 2
     restart_with(own_cluster, 3, name, hashed)
     assert [verdict(key, 3) for key in (old, new)] == [401, 200]
 
 
-def test_an_added_node_needs_the_others_only_once_to_accept_the_root_key(own_cluster):
+def await_marks(cluster, key, nodes):
+    """Returns once these nodes accept the key, and their marks have its hash."""
+    for index in nodes:
+        eventually("the key", lambda index=index: status_with(cluster, key, index) == 200)
+        mark = cluster.folder / f"n{index + 1}/marks/root-keys"
+        eventually("the mark", lambda mark=mark: mark.exists() and hash_of(key) in mark.read_bytes())
+
+
+def hash_of(key):
+    return blake3(key.encode()).digest()
+
+
+def test_a_change_on_one_node_replaces_the_key_on_all_and_for_good(own_cluster):
+    cluster, config = own_cluster, own_cluster.folder / "n1/node.toml"
+    first = re.search('root_key_hash = "(.*)"', config.read_text())[1]
+    hashed = cluster.run("key", "root", "new.key").strip()
+    old, new = cluster.key, Path("new.key").read_text().strip()
+    restart_with(cluster, 0, "root", hashed)
+    await_marks(cluster, new, range(3))
+    restart_with(cluster, 0, "root", first)
+    assert [status_with(cluster, key, node) for node in range(3) for key in (old, new)] == [401, 200] * 3
     for index in range(3):
-        own_cluster.stop(index)
-    add_node(own_cluster, own_cluster.folder)
-    assert status_with(own_cluster, own_cluster.key, 3) == 503
-    own_cluster.start(0)
-    eventually("the confirmation", lambda: not (own_cluster.folder / "n4/marks/copied-keys").read_text())
-    for index in 0, 3:
-        own_cluster.stop(index)
-    own_cluster.start(3)
-    assert status_with(own_cluster, own_cluster.key, 3) == 200
+        cluster.stop(index)
+    cluster.start(2)
+    assert [status_with(cluster, key, 2) for key in (old, new)] == [503, 200]
 
 
-def test_an_added_node_confirms_a_new_key_that_the_others_get_later(own_cluster):
+def test_a_lost_root_key_can_be_replaced_without_a_quorum(own_cluster):
     hashed = own_cluster.run("key", "root", "new.key").strip()
+    old, new = own_cluster.key, Path("new.key").read_text().strip()
+    for index in range(3):
+        own_cluster.stop(index)
     set_hash(own_cluster, 0, "root", hashed)
-    add_node(own_cluster, own_cluster.folder)
-    eventually("the denial", lambda: "refuses its root" in own_cluster.nodes[3]["log"].read_text())
-    restart_with(own_cluster, 0, "root", hashed)
-    eventually(
-        "the confirmation", lambda: hashed not in (own_cluster.folder / "n4/marks/copied-keys").read_text()
-    )
-    for index in range(3):
+    own_cluster.start(0)
+    assert [status_with(own_cluster, key, 0) for key in (old, new)] == [503, 200]
+    for index in 1, 2:
+        own_cluster.start(index)
+    await_marks(own_cluster, new, [1])
+    assert status_with(own_cluster, old, 1) == 401
+
+
+def test_a_node_that_was_down_serves_no_document_to_a_replaced_key(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        hashed = cluster.run("key", "root", "new.key").strip()
+        cluster.client().create_collection("mail")
+        cluster.stop(3)
+        set_hash(cluster, 0, "root", hashed)
+        cluster.install(0, PROGRAM)
+        await_marks(cluster, Path("new.key").read_text().strip(), range(3))
+        cluster.start(3)
+        assert send(cluster, cluster.key, "POST /v1/collections/mail/search", {}, node=3).status_code == 401
+
+
+def test_an_added_node_asks_the_others_about_its_key_while_there_is_no_quorum(own_cluster):
+    old, _, _ = replace_key(own_cluster, "root")
+    for index in 1, 2:
         own_cluster.stop(index)
-    assert status_with(own_cluster, Path("new.key").read_text().strip(), 3) == 200
+    add_node(own_cluster, "safe")
+    assert status_with(own_cluster, old, 3) != 200
+    assert status_with(own_cluster, Path("safe/monitor.key").read_text().strip(), 3) == 200
 
 
-@pytest.mark.parametrize("denied", ["0" * 64, "f" * 64])
-def test_a_denied_key_holds_up_no_confirmation_of_the_other(own_cluster, denied):
-    set_hash(own_cluster, 0, "monitor", denied)
-    add_node(own_cluster, own_cluster.folder)
-    mark = own_cluster.folder / "n4/marks/copied-keys"
-    eventually("the confirmation", lambda: mark.read_text().split() == [denied])
-    for index in range(3):
-        own_cluster.stop(index)
-    assert status_with(own_cluster, own_cluster.key, 3) == 200
-
-
-def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_removed_node_vouches_for_no_replaced_key(tmp_path, is_restarted):
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         cluster.run("cluster", "remove", "n4")
         eventually(
@@ -128,6 +150,8 @@ def test_a_removed_node_vouches_for_no_replaced_key(tmp_path):
             set_hash(cluster, index, "root", hashed)
             cluster.install(index, PROGRAM)
             cluster.wait_until_ready(0, 1, 2)
+        if is_restarted:
+            cluster.install(3, PROGRAM)
         add_node(cluster, "safe")
         assert settled_status(cluster, cluster.key, 4) == 401
 
@@ -143,7 +167,6 @@ def test_a_node_that_was_added_before_an_upgrade_keeps_no_replaced_key(previous,
         assert settled_status(cluster, old, 3) != 200, "the replaced key works"
 
 
-@known_issue
 def test_a_machine_that_is_set_up_again_revives_no_replaced_key(own_cluster):
     old, _, _ = replace_key(own_cluster, "root")
     own_cluster.stop(2)

@@ -58,6 +58,15 @@ def firm(tmp_path_factory):
     yield from cluster_with_stand_in(tmp_path_factory.mktemp("firm"), 3)
 
 
+@pytest.fixture(scope="module")
+def junk_firm(tmp_path_factory):
+    """Its groups hand documents over to each other, which those of `firm` must not."""
+    for cluster, provider in cluster_with_stand_in(tmp_path_factory.mktemp("junk"), 3):
+        cluster.client().set_grant("taggers", receives_from=["cleaners"], **FIRST_LEVEL)
+        cluster.client().set_grant("cleaners", role="write", filter=JUNK, receives_from=["*"])
+        yield cluster, provider
+
+
 @pytest.fixture
 def own_firm(tmp_path):
     yield from cluster_with_stand_in(tmp_path / "firm", 1)
@@ -159,11 +168,9 @@ def tag_as_junk(collection, id):
     collection.write(patch=[{"id": id, "add": {"tags": ["junk"]}}])
 
 
-def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(firm):
-    cluster, provider = firm
+def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(junk_firm):
+    cluster, provider = junk_firm
     everything, admin = make_mail(cluster, name="junk"), cluster.client()
-    admin.set_grant("taggers", **FIRST_LEVEL)
-    admin.set_grant("cleaners", role="write", filter=JUNK)
     both = cluster.client(key=provider.token("taggers", "cleaners"))
     ada = both.collection("junk")
     tag_as_junk(ada, "m1-000")
@@ -197,17 +204,15 @@ def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(firm):
     tag_as_junk(everything, "m1-000")
     ada.write(delete=["m1-000"])
     ada.write(patch=[{"id": "m2-001", "remove": {"tags": ["junk"]}}])
-    admin.set_grant("trusted with both", role="write", filter=UNMARKED)
+    admin.set_grant("trusted with both", role="write", filter=UNMARKED, receives_from=["cleaners"])
     trusted = cluster.client(key=provider.token("taggers", "cleaners", "trusted with both"))
     trusted.collection("junk").write(delete=["m2-002"])
     assert not everything.search(filter=JUNK).hits
 
 
-def test_a_delete_that_races_with_its_authors_tag_never_succeeds(firm):
-    cluster, provider = firm
+def test_a_delete_that_races_with_its_authors_tag_never_succeeds(junk_firm):
+    cluster, provider = junk_firm
     everything = make_mail(cluster, 20, "racing")
-    cluster.client().set_grant("taggers", **FIRST_LEVEL)
-    cluster.client().set_grant("cleaners", role="write", filter=JUNK)
     tagger, cleaner = (
         cluster.client(key=provider.token(group)).collection("racing") for group in ["taggers", "cleaners"]
     )
@@ -248,8 +253,9 @@ def test_a_search_that_two_groups_would_answer_differently_must_choose_one(firm)
     cluster, provider = firm
     make_mail(cluster, name="choice")
     for matter in ["m1", "m2"]:
+        filter = json.dumps({"eq": {"matter": matter}})
         cluster.run(
-            "grant", "set", matter, "--role", "read", "--filter", json.dumps({"eq": {"matter": matter}})
+            "grant", "set", matter, "--role", "read", "--filter", filter, "--receives-from", "loading"
         )
     token = provider.token("m1", "m2")
     with pytest.raises(tideline.InvalidRequest, match="choose the group"):

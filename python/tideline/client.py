@@ -49,13 +49,16 @@ class Calls:
         may_patch: Sequence[str] | None = None,
         weight: int | None = None,
         expires_at: datetime | str | None = None,
+        receives_from: Sequence[str] | None = None,
     ) -> None:
         """Sets what one of the identity provider's groups may do, in place of its earlier grant.
+
+        `receives_from` names the groups whose patches are meant to bring documents into `filter`.
 
         Never sent twice: the second might undo another admin's change.
         """
         body = given(role=role, collections=collections, scopes=scopes, filter=filter, may_patch=may_patch)
-        body |= given(weight=weight, expires_at=expires_at)
+        body |= given(weight=weight, expires_at=expires_at, receives_from=receives_from)
         await self._transport.perform("PUT", named("group", "grants", group), body)
 
     async def revoke_grant(self, group: str) -> None:

@@ -1,5 +1,7 @@
 # An added node revived a replaced root key
 
+[The log now has the hashes](../../root-keys-in-the-log.md), which replaces this fix and cures what it left.
+
 **How it showed.** The root key was replaced on all three machines. A node that was added later, from the copy of the cluster's folder, accepted the old key. That read documents, and made an admin key for all nodes.
 
 **Found by** a model that tested the operator's tools.

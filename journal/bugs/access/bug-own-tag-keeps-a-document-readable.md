@@ -1,7 +1,5 @@
 # A person's own tag keeps a privileged document readable
 
-**This is open.**
-
 **How it shows.** Ada reviews what is not privileged through one group, and reads what is tagged `hot` through another. She tags a document as `hot`, and a colleague marks it as privileged. Her search as the second group still finds it.
 
 **Found by** a model that listed the known bugs from the documents, and confirmed on a cluster of three nodes.
@@ -31,4 +29,13 @@ The guide of 0.7.0 also says that the second group shows her the document "for a
 | Refuse her tag | She can join the second group later, or have two tokens. |
 | Leave out all that she has admitted herself | Whoever does both levels of review would silently lack her own documents, say in a privilege log. |
 
-**Test.** `test_a_persons_own_tag_does_not_keep_a_privileged_document_readable`, which is expected to fail.
+**Fix: the admin says it.** A grant is refused if one group with a filter could then patch a document into another's filter, unless that one includes the first or names the group in `receives_from` (`model/src/hand_over.rs`).
+The plain form of that rule refused every pair of matters that are kept apart by filters. So conditions that both filters have don't count, and neither do filters that name different values of an attribute which is no list.
+
+The check is no rule of the log, because an archive's grants must be restored as they are. A pair that is already there, or that two admins made at once, refuses each request of someone in both groups, unless she acts as the giver.
+
+**Cost.** A team that reviews privilege needs the declaration, also after an upgrade. Setting a grant compares it with all others.
+
+**What is left.** An undeclared pair from before the upgrade is not noticed if each of a person's tokens has only one of the groups. Nor is a tag from a group that was revoked before the second got its grant.
+
+**Tests.** `tests/test_hand_overs.py`.

@@ -43,13 +43,18 @@ pub struct KeySettings {
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expires_at: Option<String>,
+    /// For a group: the groups whose patches are meant to bring documents into `filter`, even ones that those groups
+    /// then can't see. `*` stands for all.
+    #[schema(value_type = Vec<String>)]
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub receives_from: BTreeSet<String>,
 }
 object!(KeySettings);
 
 impl KeySettings {
     pub fn into_grant(self) -> Result<Grant> {
         self.check_role()?;
-        let Self { role, collections, filter, scopes, weight, may_patch, expires_at } = self;
+        let Self { role, collections, filter, scopes, weight, may_patch, expires_at, receives_from } = self;
         let scopes: Option<BTreeSet<Value>> =
             scopes.map(|scopes| scopes.into_iter().map(Value::from).collect());
         if scopes
@@ -65,7 +70,7 @@ impl KeySettings {
         let expires_at = expires_at.as_deref().map(Date::parse).transpose();
         let expires_at = expires_at.map_err(|error| error.within("expires_at"))?;
         let may_patch = may_patch.unwrap_or_default();
-        Ok(Grant { role, collections, access_filter, scopes, weight, may_patch, expires_at })
+        Ok(Grant { role, collections, access_filter, scopes, weight, may_patch, expires_at, receives_from })
     }
 
     fn check_role(&self) -> Result<()> {
@@ -106,6 +111,9 @@ pub struct KeyBody {
     pub may_patch: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<String>,
+    #[schema(value_type = Vec<String>)]
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub receives_from: BTreeSet<String>,
 }
 
 impl KeyBody {
@@ -123,6 +131,7 @@ impl KeyBody {
             weight: grant.weight,
             may_patch: grant.may_patch.clone(),
             expires_at: grant.expires_at.map(|end| end.to_string()),
+            receives_from: grant.receives_from.clone(),
         }
     }
 }

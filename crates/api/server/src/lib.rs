@@ -36,7 +36,7 @@ use tokio_util::task::TaskTracker;
 use crate::archiving::Archiving;
 pub use crate::audit::AuditLog;
 pub use crate::auth::AllowedHosts;
-use crate::auth::{CopiedKeys, KeyHistory};
+use crate::auth::{KeyHistory, RootKeys};
 use crate::body::BodyMemory;
 pub use crate::listener::Listener;
 use crate::metrics::Metrics;
@@ -56,9 +56,7 @@ struct App {
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
     key_history: KeyHistory,
-    copied_keys: CopiedKeys,
-    root_key_hash: Option<Digest>,
-    monitor_key_hash: Option<Digest>,
+    root_keys: RootKeys,
     identity_provider: Option<IdentityProvider>,
     audit: Option<AuditLog>,
     metrics: Metrics,
@@ -127,12 +125,10 @@ pub async fn serve(
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         key_history: KeyHistory::load(&node).await,
-        copied_keys: CopiedKeys::load(&node, [root_key_hash, monitor_key_hash]).await,
+        root_keys: RootKeys::load(&node, root_key_hash, monitor_key_hash).await,
         node,
         models,
         allowed_hosts,
-        root_key_hash,
-        monitor_key_hash,
         identity_provider,
         audit,
         metrics: Metrics::new(),
@@ -145,7 +141,7 @@ pub async fn serve(
     tokio::select! {
         never = listener.serve(router, &tasks, &stopping, &env.failures, &env.memory, admission) => never,
         never = app.key_history.keep_up(&app.node) => never,
-        never = app.copied_keys.confirm_all(&app.node) => never,
+        never = app.root_keys.keep_up(&app.node) => never,
         never = app.follow_identity_provider() => never,
         () = stop => drop(listener),
     }

@@ -19,6 +19,10 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         grant: Box<GrantArguments>,
+        /// The groups whose patches are meant to bring documents into the filter, even ones that
+        /// those groups then can't see, separated by commas. '*' stands for all
+        #[arg(long, value_name = "GROUPS", value_delimiter = ',')]
+        receives_from: Vec<String>,
         #[command(flatten)]
         connection: ConnectionArguments,
     },
@@ -35,8 +39,9 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Set { name, grant, connection } => {
-            let (name, settings) = (&name, &grant.into_settings()?);
+        Command::Set { name, grant, receives_from, connection } => {
+            let receives_from = receives_from.into_iter().collect();
+            let (name, settings) = (&name, &KeySettings { receives_from, ..grant.into_settings()? });
             connection.failover()?.once(|node| async move { node.set_grant(name, settings).await }).await?;
             println!("{name} has this grant now");
         }

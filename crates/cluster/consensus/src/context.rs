@@ -1,6 +1,6 @@
 //! The state that the tasks of one node's log share, whether or not the node votes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -53,7 +53,7 @@ pub struct Context {
     /// The last candidate that this node has voted for. Only the choice of routes depends on it.
     pub voted_for: Mutex<Option<Leader>>,
     pub absences: Mutex<Absences>,
-    pub configured_keys: Mutex<BTreeMap<Digest, bool>>,
+    pub configured_keys: Mutex<BTreeSet<Digest>>,
     /// Set once the data folder's file `identity` names this node and its cluster.
     pub identity_is_recorded: OnceCell<()>,
     /// Whether the node has tried to make its configuration name its cluster.

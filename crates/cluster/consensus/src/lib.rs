@@ -309,7 +309,7 @@ impl Log {
                 }
                 LogRequest::SpareRoom => Some(encode(&self.context.replicas()?.spare_room().await)),
                 LogRequest::HadApiKeys => Some(encode(&self.knows_of_api_keys().await?)),
-                LogRequest::UsesKey(hash) => Some(encode(&self.answer_about_key(hash)?)),
+                LogRequest::UsesKey(hash) => Some(encode(&self.uses_key(hash)?)),
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer_peer(request).await?)),

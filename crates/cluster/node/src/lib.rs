@@ -363,8 +363,13 @@ impl Node {
     pub async fn set_grant(&self, group: impl Into<Dated<String>>, grant: Option<Grant>) -> Result<()> {
         let (Dated(group, sent), cluster_state) = (group.into(), self.log.read_index().await?);
         require_no_regrant(&cluster_state, Dated(&group, sent), grant.as_ref())?;
-        let seen = cluster_state.position();
-        self.commit(Command::SetGrant { group: group.clone(), grant: grant.map(Arc::new), seen }).await?;
+        let (grant, seen) = (grant.map(Arc::new), cluster_state.position());
+        let new =
+            grant.clone().map(|grant| tideline_model::GroupGrant { group: group.as_str().into(), grant });
+        let others = Vec::from_iter(cluster_state.group_grants());
+        cluster_state.check_hand_overs(&others, new.as_slice())?;
+        cluster_state.check_hand_overs(new.as_slice(), &others)?;
+        self.commit(Command::SetGrant { group: group.clone(), grant, seen }).await?;
         self.log.cluster_state().require_known_group(&group)
     }
 

@@ -3,12 +3,17 @@
 //! A key never changes, except that it can be revoked, and its name is never used again. So a late duplicate
 //! of its creation can't revive a revoked key, and a name in the audit log always means the same grant.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{Digest, Error, ErrorCode, Grant, GroupGrant, Snapshot, Version};
+use tideline_model::{AttributeKind, Digest, Error, ErrorCode, Grant, GroupGrant, NodeId, Snapshot, Version};
 
 use crate::credentials::GroupRecord;
-use crate::{AccessCopy, ApiKey, ClusterState, KeysAndGrants, Outcome, Refusal};
+use crate::{
+    AccessCopy, ApiKey, ClusterState, ConfiguredKey, KeysAndGrants, Outcome, Refusal, Succession,
+    SuccessionStep,
+};
 
 /// The number of keys is limited because every node holds them all. Revoked keys count too, although only
 /// their names are kept.
@@ -39,6 +44,26 @@ impl ClusterState {
     /// All groups' grants, in the order of their names.
     pub fn group_grants(&self) -> impl Iterator<Item = GroupGrant> {
         self.api_keys.groups.keys().filter_map(|group| self.group_grant(group))
+    }
+
+    /// Runs [`GroupGrant::check_hand_over_from`] on each pair of a giver and a receiver. Below version 7 no admin could
+    /// accept a hand-over, so all pass.
+    pub fn check_hand_overs(&self, givers: &[GroupGrant], receivers: &[GroupGrant]) -> Result<(), Error> {
+        let mut filters = givers.iter().chain(receivers).filter_map(|it| it.grant.access_filter.as_ref());
+        let first = filters.next();
+        if self.version < Version::V7 || filters.all(|it| Some(it) == first) {
+            return Ok(());
+        }
+        let lists = LazyCell::new(|| {
+            let attributes = self.all_collections().flat_map(|it| &it.schema.attributes);
+            BTreeSet::from_iter(
+                attributes.filter(|it| *it.1 == AttributeKind::Keywords).map(|it| it.0.as_str()),
+            )
+        });
+        receivers.iter().try_for_each(|receiver| {
+            let mut others = givers.iter().filter(|it| it.group != receiver.group);
+            others.try_for_each(|giver| receiver.check_hand_over_from(giver, |name| lists.contains(name)))
+        })
     }
 
     /// The position of the last command that has set or revoked the group's grant, or may have been meant to.
@@ -107,6 +132,39 @@ impl ClusterState {
         let is_renewed = self.version >= Version::V7 && self.api_keys.groups.contains_key(group);
         let record = GroupRecord { grant: grant.clone(), changed_at: at, is_renewed };
         Arc::make_mut(&mut self.api_keys).groups.insert(group.into(), record);
+        Ok(at)
+    }
+
+    pub fn succession(&self, key: ConfiguredKey) -> Succession {
+        self.api_keys.configured.get(&key).map(|it| it.succession.clone()).unwrap_or_default()
+    }
+
+    pub fn offer_of(&self, key: ConfiguredKey, node: NodeId) -> Option<Digest> {
+        self.api_keys.configured.get(&key)?.offers.get(&node).copied()
+    }
+
+    pub(crate) fn step_succession(
+        &mut self,
+        at: Snapshot,
+        key: ConfiguredKey,
+        step: &SuccessionStep,
+    ) -> Outcome {
+        let mut record = self.api_keys.configured.get(&key).cloned().unwrap_or_default();
+        match *step {
+            SuccessionStep::Merge(ref other) => record.succession.merge(other),
+            SuccessionStep::Offer(node, hash) if record.succession.current().is_none() => {
+                record.offers.insert(node, hash);
+                let agreeing = self.nodes().filter(|it| record.offers.get(&it.spec.id) == Some(&hash));
+                if 2 * agreeing.count() > self.nodes().len() {
+                    record.succession.replace_by(hash);
+                }
+            }
+            SuccessionStep::Offer(..) => {}
+        }
+        if record.succession.current().is_some() {
+            record.offers.clear();
+        }
+        Arc::make_mut(&mut self.api_keys).configured.insert(key, record);
         Ok(at)
     }
 

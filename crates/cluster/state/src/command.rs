@@ -178,6 +178,8 @@ pub enum Command {
     CreateKey(Arc<ApiKey>),
     /// Revokes the API key with this name. It succeeds if the key is revoked already.
     RevokeKey(String),
+    /// Records a hash of the root or the monitor key. This needs version 7.
+    Succession(crate::ConfiguredKey, crate::SuccessionStep),
     /// Sets or removes what one of the identity provider's groups may do. This needs version 5.
     SetGrant {
         group: String,

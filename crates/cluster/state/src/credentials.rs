@@ -6,8 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Grant, Snapshot};
 
-/// A file among a node's marks, with a line for each hash of a configured key that no other node has confirmed yet.
-pub const COPIED_KEYS_MARK: &str = "copied-keys";
+use crate::root_keys::{ConfiguredKey, SuccessionRecord};
 
 /// A key that lets a client in, and what it allows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,6 +30,9 @@ pub(crate) struct ApiKeys {
     /// When a group that had never had a grant was last revoked. It is set from version 6 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unknown_group_revoked_at: Option<Snapshot>,
+    /// It is set from version 7 on.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub configured: BTreeMap<ConfiguredKey, SuccessionRecord>,
 }
 
 /// What another cluster needs to let the same clients in. Archives store it.

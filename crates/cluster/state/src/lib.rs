@@ -43,6 +43,7 @@ mod replica_count;
 mod retention;
 mod rivals;
 mod roll;
+mod root_keys;
 mod rules;
 mod safeguards;
 mod scope_chains;
@@ -63,7 +64,7 @@ pub use command::{
 pub use commit::{
     AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
 };
-pub use credentials::{AccessCopy, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord};
+pub use credentials::{AccessCopy, ApiKey, KeysAndGrants, Safeguard, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use life_records::{Backup, Holds, Life, LifeStep, Stage};
@@ -76,6 +77,7 @@ pub use planner::{
 };
 pub use recent_ids::Concern;
 pub use roll::{Roll, RollAnswers};
+pub use root_keys::{ConfiguredKey, Succession, SuccessionStep};
 pub use shard::{
     Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardRole, ShardState, Size,
 };

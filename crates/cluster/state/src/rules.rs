@@ -117,6 +117,7 @@ impl ClusterState {
                 self.follow(at, (spec, *seen), archive, backup)
             }
             Command::FollowFurther(news) => Ok(self.follow_further(at, news)),
+            Command::Succession(key, step) => self.step_succession(at, *key, step),
             Command::RevokeKey(name) => self.revoke_api_key(at, name),
         }?;
         self.position = self.position.max(effective);

@@ -48,6 +48,10 @@ pub struct Grant {
     /// From this moment on it allows nothing. Each node goes by its own clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Date>,
+    /// The groups that may hand documents over to this one: see [`crate::GroupGrant::check_hand_over_from`]. This needs
+    /// version 7.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub receives_from: BTreeSet<String>,
 }
 
 impl Grant {
@@ -59,6 +63,7 @@ impl Grant {
         weight: None,
         may_patch: BTreeSet::new(),
         expires_at: None,
+        receives_from: BTreeSet::new(),
     };
 
     pub fn has_expired(&self, now: Date) -> bool {
@@ -105,6 +110,7 @@ impl Grant {
             && is_within(&self.collections, &other.collections, BTreeSet::is_subset)
             && is_within(&self.scopes, &other.scopes, BTreeSet::is_subset)
             && is_within(&self.access_filter, &other.access_filter, AccessFilter::eq)
+            && self.receives_from.is_subset(&other.receives_from)
             && is_within(&self.expires_at, &other.expires_at, Date::le)
     }
 

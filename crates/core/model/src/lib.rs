@@ -19,6 +19,7 @@ mod filter;
 mod gist;
 mod grant;
 mod group_grants;
+mod hand_over;
 mod held;
 mod hiding;
 mod highlight;

@@ -7,15 +7,15 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, header};
 use tideline_api::{Attribute, Secret, USER_HEADER};
 use tideline_model::{
-    AccessFilter, AccessRole, Author, Change, CollectionId, DocId, Document, Error, ErrorCode, Grant,
+    AccessFilter, AccessRole, Author, Change, CollectionId, Digest, DocId, Document, Error, ErrorCode, Grant,
     GroupGrant, Result, Scope, Write,
 };
 use tideline_scheduler::Account;
-use tideline_state::{ApiKey, ClusterState};
+use tideline_state::{ApiKey, ClusterState, ConfiguredKey};
 
 use super::clock::now;
 use super::deadline::{KeyWait, read_log_for_search};
-use super::permissions::{Permission, is_search};
+use super::permissions::{Permission, is_search, needs_no_quorum};
 use super::person::{Person, grants_changed, group_in};
 use crate::App;
 use crate::listener::reserve_read_ahead;
@@ -32,6 +32,7 @@ static NO_COLLECTION: Grant = Grant {
     weight: None,
     may_patch: BTreeSet::new(),
     expires_at: None,
+    receives_from: BTreeSet::new(),
 };
 
 /// Who sent a request, judged by the key or the token that came with it.
@@ -39,8 +40,8 @@ static NO_COLLECTION: Grant = Grant {
 pub enum Caller {
     /// Any caller, on a node that requires no key.
     Anyone,
-    /// The root and monitor keys are in the node's configuration, so they work without a quorum.
-    Root,
+    /// Each node keeps the hashes of the root and monitor keys, so they work without a quorum.
+    Root(Digest),
     Monitor,
     Key(Arc<ApiKey>),
     Person(Person),
@@ -66,11 +67,18 @@ impl From<Error> for Rejection {
 impl Caller {
     pub const RESERVED_NAMES: [&str; 2] = ["root", "monitor"];
 
+    fn holding(key: ConfiguredKey, hash: Digest) -> Self {
+        match key {
+            ConfiguredKey::Root => Self::Root(hash),
+            ConfiguredKey::Monitor => Self::Monitor,
+        }
+    }
+
     /// Finds the caller by the request's bearer token. It trusts this node's copy of the cluster
     /// state, which may not know yet that the key is revoked. [`Self::confirm`] rules that out.
     pub(super) async fn identify(app: &App, route: &str, request: &mut Request) -> Result<Self, Rejection> {
         request.extensions_mut().insert(KeyWait::default());
-        let is_open = || app.root_key_hash.is_none() && !app.node.log.cluster_state().has_had_api_keys();
+        let is_open = || !app.root_keys.has_root_key() && !app.node.log.cluster_state().has_had_api_keys();
         if is_open() {
             app.key_history.catch_up_for(&app.node, request.method(), route).await?;
         }
@@ -82,13 +90,10 @@ impl Caller {
         // secret.
         let secret = bearer(request.headers()).ok_or_else(key_needed)?;
         let hash = secret.hash();
-        if app.root_key_hash == Some(hash) {
-            app.copied_keys.require_in_use(&app.node, hash).await?;
-            return Ok(Self::Root);
-        }
-        if app.monitor_key_hash == Some(hash) {
-            app.copied_keys.require_in_use(&app.node, hash).await?;
-            return Ok(Self::Monitor);
+        if (app.root_keys.has_read_log() || needs_no_quorum(route) || is_search(route))
+            && let Some(key) = app.root_keys.find(&app.node, hash).await?
+        {
+            return Ok(Self::holding(key, hash));
         }
         let token = match app.identity_provider.as_ref().filter(|_| secret.is_token()) {
             Some(provider) => Some((provider.check(&secret, hash).await?, group_in(request.headers()))),
@@ -108,6 +113,9 @@ impl Caller {
         } else {
             app.node.log.read_index().await?
         };
+        if let Some(key) = app.root_keys.find(&app.node, hash).await? {
+            return Ok(Self::holding(key, hash));
+        }
         find(&cluster_state).and_then(|caller| caller.check_expiry().map(|()| caller)).map_err(|error| {
             let token = token.filter(|_| error.code == ErrorCode::Forbidden).map(|(token, _)| token);
             Rejection { error, token }
@@ -150,12 +158,13 @@ impl Caller {
         if let Self::Key(_) | Self::Person(_) = self {
             app.node.log.read_index().await?;
         }
-        self.is_valid_in(&app.node.log.cluster_state())
+        self.is_valid_in(app, &app.node.log.cluster_state())
     }
 
-    pub fn is_valid_in(&self, cluster_state: &ClusterState) -> Result<()> {
+    pub fn is_valid_in(&self, app: &App, cluster_state: &ClusterState) -> Result<()> {
         match self {
             Self::Anyone if cluster_state.has_had_api_keys() => Err(key_needed()),
+            Self::Root(hash) if !app.root_keys.is_root(*hash, cluster_state) => Err(key_invalid()),
             Self::Key(key) if cluster_state.api_key(key.hash).is_none() => Err(key_invalid()),
             Self::Person(person) => person.is_valid_in(cluster_state),
             _ => self.check_expiry(),
@@ -293,7 +302,7 @@ impl Caller {
     pub fn name(&self) -> Option<&str> {
         match self {
             Self::Anyone => None,
-            Self::Root => Some(Self::RESERVED_NAMES[0]),
+            Self::Root(_) => Some(Self::RESERVED_NAMES[0]),
             Self::Monitor => Some(Self::RESERVED_NAMES[1]),
             Self::Key(key) => Some(&key.name),
             Self::Person(person) => Some(&person.token.name),
@@ -328,7 +337,7 @@ impl Caller {
     /// The one grant that the request runs under. A handler that narrows the caller must do so before it uses this.
     pub fn grant(&self) -> &Grant {
         match self {
-            Self::Anyone | Self::Root => &EVERYTHING,
+            Self::Anyone | Self::Root(_) => &EVERYTHING,
             Self::Monitor => &NO_COLLECTION,
             Self::Key(key) => &key.grant,
             Self::Person(person) => person.grants.first(),

@@ -10,13 +10,13 @@
 mod browsers;
 mod caller;
 mod clock;
-mod copied_keys;
 mod deadline;
 mod keyless;
 mod late;
 mod permissions;
 mod person;
 mod place;
+mod root_keys;
 mod suspension;
 
 use std::net::SocketAddr;
@@ -38,11 +38,11 @@ pub use browsers::AllowedHosts;
 pub use caller::{Caller, User};
 use caller::{MAX_USER_BYTES, Rejection, user_of};
 pub use clock::now;
-pub use copied_keys::CopiedKeys;
 pub use deadline::{Deadline, KeyWait};
 pub use keyless::KeyHistory;
 use permissions::{Permission, is_repair, is_search, outlasts_removal, required_permission};
 use place::run_at_place;
+pub use root_keys::RootKeys;
 
 use crate::App;
 use crate::audit::{AuditEntry, AuditLog, AuditRecord, MAX_PATH_BYTES, Priority, too_slow};
@@ -266,7 +266,7 @@ impl AuthenticatedRequest<'_> {
         }
         let cluster_state = self.app.node.log.cluster_state();
         match caller
-            .is_valid_in(&cluster_state)
+            .is_valid_in(self.app, &cluster_state)
             .and_then(|()| suspension::require_access(&self.app.node, caller))
             // A grant that this node had not heard of may show documents that the answer lacks.
             .and_then(|()| self.caller.has_same_grants_in(&cluster_state))
@@ -308,8 +308,8 @@ impl AuthenticatedRequest<'_> {
 
 fn priority(caller: &Caller, is_repair: bool) -> Priority {
     match caller {
-        Caller::Root if is_repair => Priority::Repair,
-        Caller::Root => Priority::Root,
+        Caller::Root(_) if is_repair => Priority::Repair,
+        Caller::Root(_) => Priority::Root,
         _ => Priority::Ordinary,
     }
 }

@@ -31,16 +31,23 @@ impl Person {
     ) -> Result<Self> {
         let now = now();
         token.check_time(now)?;
-        let groups =
-            token.groups.iter().filter(|&group| chosen_group.as_deref().is_none_or(|it| it == group));
-        let grants = groups.filter_map(|group| cluster_state.group_grant(group));
-        let grants = GroupGrants::new(grants.filter(|it| !it.grant.has_expired(now)).collect());
+        let all = token.groups.iter().filter_map(|group| cluster_state.group_grant(group));
+        let all = Vec::from_iter(all.filter(|it| !it.grant.has_expired(now)));
+        let chosen = all.iter().filter(|it| chosen_group.as_ref().is_none_or(|group| *group == it.group));
+        let grants = GroupGrants::new(chosen.cloned().collect());
         let grants = grants.map_err(|error| match chosen_group {
             Some(_) => Error::new(
                 error.code,
                 format!("{GROUP_HEADER}: you are not in that group, or it has no grant"),
             ),
             None => error,
+        })?;
+        // Such a pair is refused when it is set, but may be older than that rule, or come from an archive.
+        cluster_state.check_hand_overs(&all, grants.all()).map_err(|error| {
+            Error::new(
+                ErrorCode::Forbidden,
+                format!("an admin must settle how two of your groups meet: {error}"),
+            )
         })?;
         Ok(Self { token, chosen_group, grants })
     }

@@ -71,7 +71,7 @@ async fn embed_for(
     texts: &[String],
     role: TextRole,
 ) -> Result<(String, Vec<Vec<f32>>)> {
-    caller.is_valid_in(cluster_state)?;
+    caller.is_valid_in(app, cluster_state)?;
     let schema = &cluster_state.collection(collection)?.schema;
     let vectors = timed(Phase::Embed, app.models.embed(schema, texts, role)).await?;
     Ok((schema.model.clone().unwrap_or_default(), vectors))

@@ -48,7 +48,13 @@ pub async fn list(State(app): Shared) -> HandlerResult {
 
 /// About how long a key or a group's grant is in JSON.
 pub(super) fn grant_bytes(grant: &Grant) -> usize {
-    let names = grant.collections.iter().flatten().chain(&grant.may_patch).map(String::len);
+    let names = grant
+        .collections
+        .iter()
+        .flatten()
+        .chain(&grant.may_patch)
+        .chain(&grant.receives_from)
+        .map(String::len);
     let scopes = grant.scopes.iter().flatten().map(Value::bytes);
     let filter = grant.access_filter.iter().map(|it| it.filter().value_bytes());
     PLAIN_GRANT_BYTES + names.chain(scopes).chain(filter).sum::<usize>()
@@ -69,6 +75,9 @@ pub async fn create(
     let (grant, _share) = app.other_bodies.read(body, read_grant).await?;
     caller.confirm(&app).await?;
     check_name(&name)?;
+    if !grant.receives_from.is_empty() {
+        return Err(Error::invalid("receives_from: it is only for the grant of a group").into());
+    }
     if Caller::RESERVED_NAMES.contains(&&*name) {
         return Err(Error::invalid(format!("name: {name} is taken by a key in the configuration")).into());
     }

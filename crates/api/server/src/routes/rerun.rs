@@ -103,7 +103,7 @@ pub async fn rerun(
         app.other_bodies.allowing_if_room(MAX_RERUN_BYTES).read(body, waited.timing_refusals(read)).await?;
     let deadline = waited.deadline(check_timeout(timeout_ms)?);
     let cluster_state = deadline.cover(app.node.log.read_index()).await?;
-    caller.is_valid_in(&cluster_state)?;
+    caller.is_valid_in(&app, &cluster_state)?;
     let caller = caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
     let caller = caller.narrowed(|grant| check_confinement(grant, &asked))?;
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {

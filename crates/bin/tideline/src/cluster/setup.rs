@@ -57,8 +57,7 @@ pub fn add(Arguments { folder, hosts }: Arguments) -> Result<()> {
     let mut folder = ClusterFolder::open(&folder)?;
     let first = folder.nodes().len();
     for host in &hosts {
-        let index = folder.add(host)?;
-        folder.mark_keys_as_copied(index)?;
+        folder.add(host)?;
     }
     explain(&folder, first);
     println!(

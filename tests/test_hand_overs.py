@@ -1,0 +1,94 @@
+"""Two groups of which one can patch a document into the other's filter."""
+
+import pytest
+
+import tideline
+from providers import StandIn
+from support import PROGRAM, Cluster, eventually
+from test_sign_on import FIRST_LEVEL, UNMARKED, make_mail, mark, own_firm  # noqa: F401
+
+HOT = {"eq": {"tags": "hot"}}
+
+
+def tag_and_mark(mail, client):
+    client.collection("mail").write(patch=[{"id": "m1-000", "add": {"tags": ["hot"]}}])
+    mark(mail, "m1-000")
+
+
+def test_a_persons_own_tag_does_not_keep_a_privileged_document_readable(own_firm):  # noqa: F811
+    cluster, provider = own_firm
+    mail, admin = make_mail(cluster), cluster.client()
+    admin.set_grant("first", **FIRST_LEVEL)
+    with pytest.raises(tideline.Conflict, match='"tags".*receives_from'):
+        admin.set_grant("second", role="read", filter=HOT)
+    admin.set_grant("second", role="read", filter={"and": [HOT, UNMARKED]})
+    ada = cluster.client(key=provider.token("first", "second"))
+    tag_and_mark(mail, ada)
+    second = ada.as_group("second").collection("mail")
+    assert second.search(text="memo").hits == []
+
+    admin.set_grant("second", role="read", filter=HOT, receives_from=["first"])
+    assert [hit.id for hit in second.search(text="memo").hits] == ["m1-000"]
+    assert [it.get("receives_from") for it in admin.grants() if it["name"] == "second"] == [["first"]]
+    with pytest.raises(tideline.Conflict, match="receives_from"):
+        admin.set_grant("third", **FIRST_LEVEL)
+    answer = cluster.http.put(f"{cluster.urls[0]}/v1/keys/k", json={"role": "read", "receives_from": ["a"]})
+    assert answer.status_code == 400
+
+
+def test_only_a_pair_that_can_hand_a_document_over_is_refused(own_firm):  # noqa: F811
+    admin = own_firm[0].client()
+    make_mail(own_firm[0])
+    m1, m2, junk = {"eq": {"matter": "m1"}}, {"eq": {"matter": "m2"}}, {"eq": {"tags": "junk"}}
+    hot, writer = {"role": "read", "filter": HOT}, {"role": "write"}
+    in_m1 = FIRST_LEVEL | {"filter": {"and": [m1, UNMARKED]}}
+    safe = [
+        (FIRST_LEVEL | {"filter": None}, hot),
+        (FIRST_LEVEL | {"may_patch": ["privileged"]}, hot),
+        (FIRST_LEVEL | {"scopes": ["m1"]}, hot | {"scopes": ["m2"]}),
+        (FIRST_LEVEL | {"collections": ["mail"]}, hot | {"collections": ["other"]}),
+        (in_m1, FIRST_LEVEL | {"filter": {"and": [m2, UNMARKED]}}),
+        (writer | {"filter": m1}, writer | {"filter": m2}),
+    ]
+    unsafe = [
+        (FIRST_LEVEL, {"role": "read", "filter": {"eq": {"privileged": True}}}),
+        (FIRST_LEVEL, {"role": "read", "filter": {"or": [HOT, UNMARKED]}}),
+        (FIRST_LEVEL | {"scopes": ["m1", "m2"]}, hot | {"scopes": ["m2"]}),
+        (in_m1 | {"may_patch": ["matter"]}, {"role": "read", "filter": m2}),
+        (writer | {"filter": junk}, hot),
+    ]
+
+    def is_refused(first, second):
+        admin.set_grant("a", **first)
+        try:
+            admin.set_grant("b", **second)
+        except tideline.Conflict:
+            return True
+        admin.revoke_grant("b")
+        return False
+
+    for pairs, expected in (safe, False), (unsafe, True):
+        assert [(is_refused(a, b), is_refused(b, a)) for a, b in pairs] == [(expected, expected)] * len(pairs)
+
+
+def test_a_pair_from_before_the_upgrade_waits_for_the_admin(previous, tmp_path, monkeypatch):
+    with StandIn() as provider:
+        monkeypatch.setenv("TIDELINE_OIDC_ISSUER", provider.url)
+        monkeypatch.setenv("TIDELINE_OIDC_AUDIENCES", "tideline")
+        with Cluster(tmp_path / "cluster", nodes=1, program=previous) as cluster:
+            mail, admin = make_mail(cluster), cluster.client()
+            admin.set_grant("first", **FIRST_LEVEL)
+            admin.set_grant("second", role="read", filter=HOT)
+            ada = cluster.client(key=provider.token("first", "second"))
+            tag_and_mark(mail, ada)
+            cluster.install(0, PROGRAM)
+            cluster.wait_until_ready()
+            status = f"{cluster.urls[0]}/v1/cluster"
+            eventually("version 7", lambda: cluster.http.get(status).json()["version"] == 7)
+            second = ada.as_group("second").collection("mail")
+            with pytest.raises(tideline.Forbidden, match="receives_from"):
+                second.search()
+            assert ada.as_group("first").collection("mail").search().hits
+            assert cluster.client(key=provider.token("second", sub="bob")).collection("mail").search().hits
+            admin.set_grant("second", role="read", filter=HOT, receives_from=["*"])
+            assert second.search().hits
