@@ -16,6 +16,6 @@ A whole cure needs certificates that can be revoked, or relayed calls that their
 **Fix.** Without a leader, a node goes by the latest list of members that it has, in its log, its marks or an announcement. It judges what it is asked to relay in the same way.
 The marks also list the removed nodes, since a node that has just started has no cluster state. A force that undoes a removal shuts nobody out: a node learns of it by its own polls, and the cluster state then overrules the mark.
 
-**What is left.** A relay with an empty or old disk passes the call on, until it has caught up.
+A relay with an empty or old disk doesn't know of the removal. So every relay adds whose certificate it saw, and the destination judges that node too.
 
 **Test.** `the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader`.

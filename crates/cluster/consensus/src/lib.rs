@@ -291,7 +291,7 @@ impl Log {
                 LogRequest::CatchUp(request) => Some(encode(&catch_up::answer(&self.context, request).await)),
                 LogRequest::Answer(wanted) => Some(encode(&self.own_answer(wanted).await)),
                 LogRequest::Keys(wanted) => Some(encode(&self.own_keys(wanted).await)),
-                LogRequest::Forward(call) => self.context.router.handle(call).await,
+                LogRequest::Forward(call) => self.context.router.handle(from, call).await,
                 LogRequest::Meet(membership) => {
                     self.context.learn_members(&membership);
                     Some(encode(&()))

@@ -23,7 +23,9 @@ impl Log {
     }
 
     pub(crate) fn admits(&self, from: NodeId, request: &LogRequest) -> bool {
-        !self.is_removed_peer(from) || self.may_need(from) || is_harmless(request)
+        let relayed_for = if let LogRequest::Forward(call) = request { call.caller() } else { None };
+        let is_welcome = |node| !self.is_removed_peer(node) || self.may_need(node);
+        [from].into_iter().chain(relayed_for).all(is_welcome) || is_harmless(request)
     }
 
     fn may_need(&self, node: NodeId) -> bool {
@@ -34,7 +36,7 @@ impl Log {
     }
 }
 
-/// A relay hides who has called, so it judges what it is asked to pass on.
+/// Both the relay and the destination judge what a forwarded call asks.
 fn is_harmless(request: &LogRequest) -> bool {
     let LogRequest::Forward(call) = request else { return only_follows(request) };
     let (service, request) = call.content();

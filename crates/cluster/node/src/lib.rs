@@ -417,7 +417,7 @@ impl Handler for Node {
             _ if self.log.is_removed_peer(from) => None,
             Service::Replication | Service::Copy => self.replication.handle(from, request).await,
             Service::Search => self.searcher.handle(&request),
-            Service::Detour => self.log.router().detours().handle(self.clone(), request).await,
+            Service::Detour => self.log.router().detours().handle(self.clone(), from, request).await,
         }
     }
 

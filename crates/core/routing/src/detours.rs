@@ -77,12 +77,18 @@ impl Detours {
     }
 
     /// Answers a call to [`Service::Detour`]. What has reached its destination goes to `handler`.
-    pub async fn handle(&self, handler: Arc<dyn Handler>, request: Bytes) -> Option<Bytes> {
+    pub async fn handle(&self, handler: Arc<dyn Handler>, from: NodeId, request: Bytes) -> Option<Bytes> {
         if request.is_empty() {
             return Some(request);
         }
         match decode(&request)? {
-            Message::Forward(call) => self.tunnel.relay.handle(call).await,
+            Message::Forward(call) => {
+                // Whoever would get no answer to a ping of its own gets none through a relay.
+                if let Some(caller) = call.caller() {
+                    handler.call(caller, Service::Detour, Bytes::new()).await?;
+                }
+                self.tunnel.relay.handle(from, call).await
+            }
             Message::Piece(piece) => self.tunnel.receive(handler, piece).await,
             Message::Frames { from, via, frames } => {
                 // The replies probably need the same way back, and should not wait for a check.

@@ -23,6 +23,9 @@ pub struct ForwardedCall {
     /// Covers all the fields above. It also identifies the call when a second copy arrives.
     #[serde(rename = "seal")]
     pub(crate) checksum: Digest,
+    /// Whose certificate the relay saw. The relay sets this, so that the destination can judge the caller itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    caller: Option<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,7 +45,8 @@ enum Envelope<'a> {
 
 impl ForwardedCall {
     pub(crate) fn new(to: NodeId, service: Service, request: Bytes, timeout: Duration, nonce: u64) -> Self {
-        let mut call = Self { to, service, request, timeout, nonce, checksum: Digest::default() };
+        let mut call =
+            Self { to, service, request, timeout, nonce, checksum: Digest::default(), caller: None };
         call.checksum = call.compute_checksum();
         call
     }
@@ -50,6 +54,15 @@ impl ForwardedCall {
     /// What the destination will be asked.
     pub fn content(&self) -> (Service, &[u8]) {
         (self.service, &self.request)
+    }
+
+    /// It is `None` unless the call has passed a relay.
+    pub fn caller(&self) -> Option<NodeId> {
+        self.caller
+    }
+
+    pub(crate) fn heard_from(self, caller: NodeId) -> Self {
+        Self { caller: Some(caller), ..self }
     }
 
     pub(crate) fn is_intact(&self) -> bool {

@@ -51,9 +51,9 @@ impl Relay {
     }
 
     /// Handles a forwarded call that has arrived here, whether this node is its relay or its destination.
-    pub async fn handle(&self, call: ForwardedCall) -> Option<Bytes> {
+    pub async fn handle(&self, from: NodeId, call: ForwardedCall) -> Option<Bytes> {
         if call.to != self.network.me() {
-            return self.pass_on(&call).await;
+            return self.pass_on(&call.heard_from(from)).await;
         }
         if !call.is_intact() {
             tracing::warn!("a call was damaged on its way here");

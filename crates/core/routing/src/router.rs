@@ -133,8 +133,8 @@ impl Router {
     }
 
     /// Handles a forwarded call that has arrived here, whether this node is its relay or its destination.
-    pub async fn handle(&self, call: ForwardedCall) -> Option<Bytes> {
-        self.relay.handle(call).await
+    pub async fn handle(&self, from: NodeId, call: ForwardedCall) -> Option<Bytes> {
+        self.relay.handle(from, call).await
     }
 
     /// Opens a connection to each neighbour whenever the grid has changed, by making the cheap call `ping`.

@@ -144,7 +144,18 @@ async fn the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader
     secure.cluster.restart(0).unwrap();
     let survey = serde_json::from_value(json!({"Recover": "Survey"})).unwrap();
     eventually("the restart", || ask(&survey)).await;
-    assert!(ask(&LogRequest::GoOnWithout(Default::default())).await.is_none());
+    let excuse = LogRequest::GoOnWithout(Default::default());
+    assert!(ask(&excuse).await.is_none());
+
+    // Nor has a relay with new disks heard of the removal.
+    let home = secure.folder.path().join("n2");
+    ["data", "marks"].into_iter().for_each(|it| std::fs::remove_dir_all(home.join(it)).unwrap());
+    secure.cluster.restart(1).unwrap();
+    let n2 = NodeFile::load(&home.join("node.toml")).unwrap().node;
+    network.introduce(n2.id, &n2.peer_address);
+    let relay = |request| router.call_via(n2.id, to, Service::Log, encode(request), TIMEOUT);
+    eventually("the relay", || relay(&survey)).await;
+    assert!(relay(&excuse).await.is_none());
 }
 
 #[tokio::test]
