@@ -83,8 +83,9 @@ impl ReplyForm {
         let receipt =
             Receipt { hidden: self.hidden, ..Receipt::new(collection, &request, &answer, asked_at) };
         let receipt = issued_to(caller, node, request.scope.map(Into::into), receipt);
-        let json =
-            SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, self.has_profile);
+        // The bytes that were read and sent depend on hidden documents too.
+        let has_profile = self.has_profile && !caller.grant().is_confined();
+        let json = SearchResponse::write(answer, receipt.signed(key), self.include, &self.hits, has_profile);
         marked_if_following(node, collection, json)
     }
 }

@@ -28,7 +28,7 @@ async fn no_search_count_or_fetch_reaches_past_the_filter() {
                 json!({"text": text, "filter": filter, "count": true, "include": include, "profile": true});
             let answer = secure.ok(&key, SEARCH, search).await;
             assert_eq!((ids(&answer), &answer["count"]), (expected.clone(), &json!(expected.len())));
-            assert!(!expected.is_empty() || answer["profile"]["hits_without_cutoff"] == 0, "{answer}");
+            assert!(answer.get("profile").is_none(), "{answer}");
         }
     }
     for path in ["documents/", "documents?id="] {
