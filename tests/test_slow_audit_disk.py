@@ -8,7 +8,7 @@ import pytest
 
 from support import eventually
 from test_archives import Case
-from test_late_requests import KNOWN_ISSUE, connect
+from test_late_requests import connect
 
 #: A sync takes 3 s while the file `slow` exists.
 SLOW_DISK = """
@@ -54,7 +54,7 @@ def test_a_search_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, m
     eventually("the line of the refusal", lambda: statuses()[-2:] == [refusal.status_code, 200])
 
 
-@pytest.mark.parametrize("length", [1, 100_000, pytest.param(2_000_000, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("length", [1, 100_000, 2_000_000])
 def test_an_early_refusal_ends_by_its_deadline_on_a_node_with_a_slow_disk(own_cluster, monkeypatch, length):
     outsider = own_cluster.new_key("outsider", role="read", collections=["other"])
     own_cluster.stop(2, signal.SIGTERM)

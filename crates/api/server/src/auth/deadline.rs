@@ -91,7 +91,11 @@ pub(super) async fn time_refused_search(app: &App, request: &mut Request) {
     let place = LONG_LOOKS.try_acquire();
     let most_bytes = if place.is_ok() { MAX_LONG_LOOK_BYTES } else { MAX_LOOKED_AT_BYTES };
     let bodies = app.other_bodies.for_binary(most_bytes);
-    _ = timeout_at(Instant::now() + DISCARD_WITHIN, bodies.read(take(request.body_mut()), note)).await;
+    let read = timeout_at(Instant::now() + DISCARD_WITHIN, bodies.read(take(request.body_mut()), note)).await;
+    // A deadline that could not be read may be the shortest.
+    if !matches!(read, Ok(Ok(_))) {
+        RequestContext::current().set_timeout(Duration::ZERO);
+    }
 }
 
 /// Reads the log for a search whose key is unknown, and leaves the request's body as it was.
