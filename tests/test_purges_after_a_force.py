@@ -98,13 +98,17 @@ def test_every_node_names_a_forgotten_node_that_one_of_them_remembers(tmp_path, 
     purge_without_the_forgotten_node(tmp_path / "cluster", trace)
 
 
+def test_a_purge_waits_for_a_forgotten_node_that_only_the_folder_remembers(tmp_path):
+    purge_without_the_forgotten_node(tmp_path / "cluster", "folder")
+
+
 @KNOWN_ISSUE
 def test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers(tmp_path):
     purge_without_the_forgotten_node(tmp_path / "cluster", None)
 
 
 def purge_without_the_forgotten_node(folder, trace):
-    """n5 joins in the lost stretch. Its only `trace` is the seeds' `peers.toml`, or the marks of n4."""
+    """n5 joins in the lost stretch. Its only `trace` is the seeds' `peers.toml`, the marks of n4, or the cluster's folder."""
 
     def has_the_text():
         return subprocess.run(["grep", "-rqs", "zzsecret", folder / "n5/data"]).returncode == 0
@@ -150,7 +154,7 @@ def purge_without_the_forgotten_node(folder, trace):
         force_recovery(cluster)
         cluster.start(3)
         cluster.wait_until_ready(3)
-        cluster.run("cluster", "confirm", "holds")
+        cluster.run("cluster", "confirm", "holds", *["--folder", folder] * (trace == "folder"))
         eventually("the purge", lambda: cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).is_success)
         eventually("the other nodes", lambda: set(erasing()) <= {"n5"})
         for node in cluster.urls[:4]:

@@ -369,8 +369,9 @@ impl Client {
     }
 
     /// Ends what a forced recovery has suspended. `what` is `holds` or `access`.
-    pub async fn confirm(&self, what: &str) -> Result<()> {
-        perform(self.request(Method::PUT, &["v1", "cluster", "confirmed", what])).await
+    pub async fn confirm(&self, what: &str, last_node: Option<tideline_model::NodeId>) -> Result<()> {
+        let request = self.request(Method::PUT, &["v1", "cluster", "confirmed", what]);
+        perform(request.query(&[("last_node", last_node)])).await
     }
 
     /// Has voters that have all restarted go on without these absent nodes.

@@ -104,6 +104,11 @@ impl ClusterFolder {
         Ok(Self { path, certificate, nodes, last_number })
     }
 
+    /// No node has been given a higher id.
+    pub fn last_node(&self) -> NodeId {
+        NodeId(self.last_number as _)
+    }
+
     /// Writes the files of one more node, and returns its index. The node joins the cluster when it
     /// is started.
     pub fn add(&mut self, site: &Site) -> Result<usize> {

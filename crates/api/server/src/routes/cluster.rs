@@ -17,7 +17,7 @@ use tideline_state::{ClusterState, Collection, Command, ReplicaAssignment, Safeg
 use super::Shared;
 use super::health::waiting_for;
 use crate::auth::Caller;
-use crate::extract::Path;
+use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json};
 
 const MOST_ABSENT_NODES: usize = 10_000;
@@ -192,17 +192,33 @@ pub async fn force_recovery(State(app): Shared) -> HandlerResult {
     Ok(json(&Done {}))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Issued {
+    /// The highest number that `cluster add` has given to a node. Purges wait for each one up to it that the log lacks.
+    last_node: Option<u16>,
+}
+
 /// Confirm the holds or the access after a forced recovery
 ///
 /// A force may lose legal holds, revocations and purges. Nothing is purged or dropped until `holds` is
 /// confirmed, and only the root and monitor keys are let in until `access` is.
 #[utoipa::path(put, path = "/v1/cluster/confirmed/{what}",
-    params(("what" = String, Path, description = "`holds` or `access`")), responses((status = 200, body = Done)))]
-pub async fn confirm(State(app): Shared, Path(what): Path<String>) -> HandlerResult {
+    params(("what" = String, Path, description = "`holds` or `access`"), Issued), responses((status = 200, body = Done)))]
+pub async fn confirm(
+    State(app): Shared,
+    Path(what): Path<String>,
+    QueryString(issued): QueryString<Issued>,
+) -> HandlerResult {
     let safeguard = Safeguard::ALL.into_iter().find(|it| it.name() == what);
     let safeguard = safeguard.ok_or_else(|| Error::invalid("what: must be holds or access"))?;
     let log = &app.node.log;
-    log.read_index().await?;
+    let issued = (1..=issued.last_node.unwrap_or(0)).map(|number| NodeId(number.into()));
+    let forgotten = log.read_index().await?.unreported_among(issued);
+    if !forgotten.is_empty() {
+        log.commit(Command::NoteForgotten(forgotten)).await?.map_err(Error::from)?;
+    }
     if log.awaits_confirmation(safeguard) {
         log.commit(Command::Confirm(safeguard, log.lineage())).await?.map_err(Error::from)?;
     }
