@@ -97,11 +97,12 @@ def test_a_ranked_export_that_withholds_has_no_receipts_beside_it(visit, cluster
     assert names == ["jsonl", "csv", "receipts.jsonl"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_a_document_that_was_deleted_with_a_mark_and_written_again_is_disclosed(cluster, mail):
     mail.write(delete=["a"])
     mail.write([{"id": "a", "family": "a", "matter": "acme", "text": "cleanword"}])
     firm = Firm(cluster, mail.name)
     receipts = firm.receipts([("search", {"filter": {"match": "nothing"}})])
-    command = firm.disclosing(receipts, "--accept", "--not-privileged=tags")[1]
-    assert "Documents withheld: 0" in cluster.run(*command)
+    flags = "--accept", "--not-privileged=tags"
+    said = cluster.run(*firm.disclosing(receipts, *flags)[1])
+    assert "Documents withheld: 1" in said and "deleted with a mark, such as a" in said
+    assert "Documents withheld: 0" in cluster.run(*firm.disclosing(receipts, *flags, "--released=a")[1])

@@ -19,5 +19,8 @@ If there is no such family, and it is no imported message, the package needs `--
 and only ids that were never purged show that a family exists (`test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document` and the test after it).
 That fix at first disclosed a family whose only member had been purged and written again (`test_an_attachment_that_was_purged_and_written_again_goes_with_its_purged_message`).
 
+**Too much was then withheld.** A document that was deleted with a mark and written again counted as its own relative. It is now judged by its own marks. Its family is not freed by that, since
+a slip sheet and a released document leave the same history, and slip sheets often have a text. So `disclose` names it, and `--released` frees the family.
+
 **What is left.** A load file's family that was purged whole stops packages too, since its ids look like attachments of a family that remains. Letting such ids pass was the first fix, and leaked.
 `test_a_family_that_was_purged_whole_stops_no_package` is expected to fail.

@@ -366,6 +366,11 @@ impl Packed {
         &self.packer.screen.of_withheld_family
     }
 
+    /// The deleted documents whose families are withheld for their sake.
+    pub fn deleted_of_withheld_family(&self) -> BTreeSet<DocId> {
+        self.packer.screen.of_deleted.values().flatten().cloned().collect()
+    }
+
     pub(super) fn purged_of_unknown_family(&self) -> &BTreeSet<DocId> {
         &self.packer.screen.of_unknown_family
     }

@@ -1,6 +1,6 @@
 //! Decides which documents a package withholds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -25,6 +25,8 @@ pub struct Policy {
     pub families: BTreeSet<String>,
     /// Whether a document that was purged before the receipts' snapshots counts as marked, for its family.
     pub suspects_earlier_purges: bool,
+    /// The marks with which these documents were once deleted don't count for their families.
+    pub released: BTreeSet<DocId>,
     /// This is given each of those states of the documents that are not withheld.
     pub on_shown: Box<dyn Fn(&Document) + Send + Sync>,
 }
@@ -34,11 +36,16 @@ type MarkTest = dyn Fn(&str, &Value) -> bool + Send + Sync;
 /// Values of attributes, each with the attribute's name.
 type Keys = BTreeSet<(String, Vec<u8>)>;
 
+/// The families of the documents that the policy would have withheld when they were deleted, with those documents.
+type Deleted = BTreeMap<(String, Vec<u8>), BTreeSet<DocId>>;
+
 /// A policy, with what it needs to know of the whole scope.
 pub(super) struct Screen {
     pub policy: Policy,
     pub states: States,
     withheld_families: Keys,
+    /// More such families, each with the documents for whose sake it is withheld.
+    pub of_deleted: Deleted,
     /// Purged documents that may have been in any of the families.
     pub of_unknown_family: BTreeSet<DocId>,
     /// Purged documents whose families are withheld for their sake.
@@ -53,8 +60,7 @@ struct Removed {
     purged: BTreeSet<DocId>,
     /// The families of all other ids. What was written under a purged id says nothing of the family that it was in.
     of_unpurged: Keys,
-    /// The families of the documents that the policy would have withheld when they were deleted.
-    of_deleted: Keys,
+    of_deleted: Deleted,
 }
 
 /// Goes through the states of a document by which it is judged.
@@ -79,8 +85,8 @@ impl Screen {
             withheld_families.extend(own.iter().cloned());
             own.is_empty() && !all.is_empty()
         });
-        let Removed { purged, of_unpurged, of_deleted } = states.removed(histories, &policy)?;
-        withheld_families.extend(&of_deleted & &all);
+        let Removed { purged, of_unpurged, mut of_deleted } = states.removed(histories, &policy)?;
+        of_deleted.retain(|key, _| all.contains(key));
         let mut of_withheld_family = BTreeSet::new();
         for id in purged.into_iter().filter(|_| policy.suspects_earlier_purges && !all.is_empty()) {
             let names = Vec::from_iter([id.as_str()].into_iter().chain(message_of_attachment(id.as_str())));
@@ -99,6 +105,7 @@ impl Screen {
             policy,
             states,
             withheld_families,
+            of_deleted,
             of_unknown_family,
             of_withheld_family,
             spared: BTreeSet::new(),
@@ -110,11 +117,15 @@ impl Screen {
     }
 
     pub fn has_withheld_families(&self) -> bool {
-        !self.withheld_families.is_empty()
+        !self.withheld_families.is_empty() || !self.of_deleted.is_empty()
     }
 
     fn is_relative(&self, document: &Document) -> bool {
-        keys_of(document, &self.policy.families).any(|key| self.withheld_families.contains(&key))
+        // What was written in a deleted document's place is judged by its own marks.
+        let lost_another =
+            |key: &_| self.of_deleted.get(key).is_some_and(|ids| ids.iter().any(|id| *id != document.id));
+        keys_of(document, &self.policy.families)
+            .any(|key| self.withheld_families.contains(&key) || lost_another(&key))
             && !self.spared.contains(&document.id)
     }
 
@@ -219,7 +230,7 @@ impl States {
             let deletes = Vec::from_iter(
                 history.iter().filter(|it| matches!(it.1, Change::Delete(_))).map(|it| Some(it.0)),
             );
-            if deletes.is_empty() {
+            if deletes.is_empty() || policy.released.contains(id) {
                 return;
             }
             for version in versions_of(history).into_iter().filter(|it| deletes.contains(&it.ended)) {
@@ -232,7 +243,9 @@ impl States {
                 let mut state =
                     Analyzed { written: version.written, ..Analyzed::unread(document, self.rule) };
                 if policy.withholds(&mut state) {
-                    removed.lock().of_deleted.extend(keys_of(&state.document, &policy.families));
+                    for key in keys_of(&state.document, &policy.families) {
+                        removed.lock().of_deleted.entry(key).or_default().insert(id.clone());
+                    }
                 }
             }
         };

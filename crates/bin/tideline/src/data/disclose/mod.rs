@@ -86,6 +86,7 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
     let revealed = Revelations::of(&packed);
     let purged = packed.purged_of_withheld_family().first().cloned();
+    let deleted = packed.deleted_of_withheld_family().pop_first();
     let manifest = block_in_place(|| draft.finish(packed))?;
     let accepted = arguments.accept(revealed)?;
     draft.persist(output)?;
@@ -93,6 +94,11 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
     if let Some(id) = purged.filter(|_| withheld > 0) {
         println!(
             "Withheld unless a search returned them: the relatives of purged documents, such as {id}, which may have been privileged"
+        );
+    }
+    if let Some(id) = deleted.filter(|_| withheld > 0) {
+        println!(
+            "Withheld unless you name it in --released: the relatives of each document that was deleted with a mark, such as {id}"
         );
     }
     for condition in exclusions.filters.keys() {

@@ -39,6 +39,9 @@ pub struct PolicyArguments {
     /// Also disclose the documents that a receipt's filter excludes, as an export's --withhold, a != or a NOT does
     #[arg(long)]
     include_excluded: bool,
+    /// Don't withhold the families of these documents for the marks that they had when they were deleted
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    released: Vec<String>,
     #[command(flatten)]
     privilege: PrivilegeArguments,
 }
@@ -81,7 +84,11 @@ impl PolicyArguments {
             marks_in(&marks, name, value).iter().any(|mark| mark.verdict == Verdict::Privileged)
         });
         let (filter, suspects_earlier_purges) = (Filter::Or(filters), !self.privilege.include_privileged);
-        Ok((Policy { attributes, filter, is_mark, families, suspects_earlier_purges, on_shown }, doubts))
+        let released = self.released.iter().map(|id| DocId::from(id.as_str())).collect();
+        Ok((
+            Policy { attributes, filter, is_mark, families, suspects_earlier_purges, released, on_shown },
+            doubts,
+        ))
     }
 
     /// A package shows what its searches `returned`, whatever their families, so those must be fit for an export.
