@@ -30,7 +30,9 @@ and its past, because no structure was ordered by document. A node shared its sh
 | That a cluster was founded, and whether it may grow | The founding entry | Permits, setup ids, and listening for a former cluster |
 | The first answer of a load | Beside its idempotency key, or derived from what is | Judging a resend's records anew |
 | That a hold or a grant has had an earlier life | `Collection::earlier_holds`, `GroupRecord::is_renewed` | Estimating the age of an undated request |
-| The root and monitor keys' hashes | The cluster state, changed by a command | Asking other nodes about configured keys |
+| The root and monitor keys' hashes | [The cluster state](root-keys-in-the-log.md), changed by a command | Trusting a copied configuration |
+| That one group [hands documents over](bugs/access/bug-own-tag-keeps-a-document-readable.md) to another | `Grant::receives_from` | A tag that keeps a marked document readable |
+| The places of attributes that come together | `ScopeKeys`, ordered by their salts | The order of their names |
 | A collection's state: `open`, `closing`, `closed`, `opening` or `following` | `Collection`. Absent means `open`. A closed one keeps its settings, holds, chains and its archive's seal. | Closing a matter, and a second site |
 | Whether a collection splits by itself | `Collection`. Absent means that its shards were given. | Matters without sizing |
 | Scattered placement | A new `PlacementOrder`, whose shuffle is seeded by the collection's uid | The ring |

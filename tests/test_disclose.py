@@ -146,6 +146,13 @@ def firm(cluster):
     return Firm(cluster).fill()
 
 
+def test_the_places_of_attributes_hint_at_no_withheld_name(firm):
+    added = [f"note{number:02}" for number in range(16)]
+    firm.call("PATCH", "", {"attributes": dict.fromkeys(added, "keyword")})
+    package = Package(firm.disclose(firm.receipts(), f"--with-attributes={','.join(added)}"))
+    assert sorted(added, key=package.place) != added
+
+
 def test_a_package_without_withheld_documents_proves_every_kind_of_receipt(firm):
     early = firm.receipts()
     firm.call("PATCH", "", {"attributes": {"author": "keyword"}})

@@ -306,10 +306,14 @@ impl ClusterState {
         if *old == new {
             return Ok(self.position);
         }
+        let version = self.version;
         let collection = self.collection_mut(id);
         let added = attributes.keys().filter(|&name| !old.attributes.contains_key(name));
         Arc::make_mut(&mut collection.added_attributes).extend(added.cloned());
-        collection.scope_chains.iter_mut().for_each(|chains| Arc::make_mut(chains).add_attributes(at, &new));
+        collection
+            .scope_chains
+            .iter_mut()
+            .for_each(|chains| Arc::make_mut(chains).add_attributes(at, &new, version));
         collection.schema = Arc::new(new);
         Ok(at)
     }

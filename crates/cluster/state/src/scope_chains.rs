@@ -51,7 +51,8 @@ impl ClusterState {
         let chains = match (command, &collection.scope_chains) {
             (ScopeCommand::Begin { secret }, None) => {
                 collection.require_writable()?;
-                let mut chains = ScopeChains::new(*secret, collection.last_write, &collection.schema);
+                let mut chains =
+                    ScopeChains::new(*secret, collection.last_write, &collection.schema, self.version);
                 chains.has_bases = collection.chain == Digest::default();
                 chains
             }
@@ -182,7 +183,8 @@ impl Collection {
 
     /// Without scopes these are empty, and only carry the secret to where every verifier looks for it.
     pub fn chains_to_seal(&self) -> Option<Arc<ScopeChains>> {
-        let empty = |MaskKey { key, since }| Arc::new(ScopeChains::new(key, since, &self.schema));
+        let empty =
+            |MaskKey { key, since }| Arc::new(ScopeChains::new(key, since, &self.schema, Version::V6));
         self.scope_chains.clone().or_else(|| self.mask_key.map(empty))
     }
 

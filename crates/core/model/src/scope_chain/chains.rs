@@ -48,18 +48,22 @@ impl ScopeChains {
     pub const MAX_LINKS: usize = 1 << 17;
 
     /// Chains that begin after the write `since`, and have no bases yet.
-    pub fn new(secret: Digest, since: Snapshot, schema: &Schema) -> Self {
+    pub fn new(secret: Digest, since: Snapshot, schema: &Schema, version: Version) -> Self {
         let keys = Arc::new(ScopeKeys { secret, since, attributes: Vec::new() });
         let (settings, missed, table) = (Digest::default(), Arc::default(), Table::new(Vec::new()));
         let mut chains = Self { keys, settings, has_bases: false, has_overflowed: false, missed, table };
-        chains.add_attributes(Snapshot(0), schema);
+        chains.add_attributes(Snapshot(0), schema, version);
         chains
     }
 
-    /// Gives places to the attributes that the schema has gained at this position.
-    pub fn add_attributes(&mut self, at: Snapshot, schema: &Schema) {
+    /// Gives places to the attributes that the schema has gained at this position. From cluster version 7 on their order
+    /// is secret, since a package shows it, and the order of names would hint at a withheld one.
+    pub fn add_attributes(&mut self, at: Snapshot, schema: &Schema, version: Version) {
         let keys = Arc::make_mut(&mut self.keys);
-        let new = Vec::from_iter(schema.attributes.keys().filter(|name| keys.chain_of(name).is_none()));
+        let mut new = Vec::from_iter(schema.attributes.keys().filter(|name| keys.chain_of(name).is_none()));
+        if version >= Version::V7 {
+            new.sort_by_cached_key(|name| keys.name_salt(name).0);
+        }
         keys.attributes.extend(new.into_iter().map(|name| (name.clone(), at)));
         let digest = |name| Some(attribute_digest(keys.name_salt(name), name, *schema.attributes.get(name)?));
         let digests = Vec::from_iter(keys.attributes_at(at).filter_map(digest));
