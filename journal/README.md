@@ -167,6 +167,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Trying to forge packages, exports and archives](forging-packages.md): the chains held, and what lay between the commands did not.
 - [Single sign-on](single-sign-on.md): one grant for each request, and what a token costs.
 - [The root and monitor keys in the log](root-keys-in-the-log.md): a changed hash replaces the key everywhere, and an old one counts for nothing.
+- [Text statistics of only what a key sees](statistics-of-the-visible.md): a trial, and a design that is not built yet.
 - [Two grants across two requests](self-admission.md): the second step is refused, by the document's history.
 - [A second snapshot for paging and reruns](second-snapshot.md): hidden ids become a filter, and four traps on the way.
 - [A document's history, and the authors of writes](authors-of-writes.md): replayed from its changes; and holds on one matter.

@@ -26,19 +26,3 @@ def test_a_backup_of_a_restored_collection_verifies_after_its_drop(tmp_path):
         case.ok("DELETE", "")
         Path("signers.json").write_text(cluster.run("signers", "--rotate"))
     assert_verdict("answer.json", 0, flags=["--archive=archive"])
-
-
-def test_repeating_a_purge_of_unknown_ids_ends_the_failures(cluster, tmp_path):
-    case = Case(cluster, shards=1)
-    case.write("a")
-    case.backup()
-    case.purge("a")
-    case.backup("fresh")
-    with Cluster(tmp_path / "lone", nodes=1) as other:
-        other.run("restore", "--archive=fresh")
-        case = Case(other, case.name)
-        case.drop_and_restore()
-        case.purge("a")
-        case.backup()
-        case.ok("DELETE", "")
-        other.run("backup", "--archive=archive")

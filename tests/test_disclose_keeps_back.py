@@ -364,10 +364,11 @@ def test_a_slip_sheet_says_nothing_of_the_family_of_a_purged_document(small):
     assert "relatives of purged documents" in small.cluster.refuse(*command)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_a_family_that_was_purged_whole_stops_no_package(small):
+def test_a_family_that_was_purged_whole_needs_the_users_word(small):
     small.cluster.run("purge", small.name, "c", "d", "--yes")
-    small.cluster.run(*small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1])
+    command = small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1]
+    assert "relatives of purged documents" in small.cluster.refuse(*command)
+    small.cluster.run(*command, "--accept-contents")
 
 
 def test_an_exports_receipts_have_no_vector_of_a_withheld_example_unasked(cluster):

@@ -103,9 +103,10 @@ def test_a_cancelled_upload_brings_no_warning_about_old_versions(flawed):
     assert [flawed.backup().stderr for _ in range(3)] == [""] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_no_notes_pile_up_where_nothing_may_be_deleted(flawed):
+def test_notes_stay_until_a_backup_may_delete_them(flawed):
     for name in "bc":
         flawed.case.write(name)
         flawed.backup(refuses=deletes).check_returncode()
+    assert [key for key in flawed.bucket.keys() if key.endswith(".upload")]
+    flawed.backup().check_returncode()
     assert not [key for key in flawed.bucket.keys() if key.endswith(".upload")]

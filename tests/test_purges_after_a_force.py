@@ -108,7 +108,7 @@ def test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers(tmp_path):
 
 
 def purge_without_the_forgotten_node(folder, trace):
-    """n5 joins in the lost stretch. Its only `trace` is the seeds' `peers.toml`, the marks of n4, or the cluster's folder."""
+    """n5 joins in the lost stretch. Its `trace` is the seeds' `peers.toml`, n4's marks or the folder."""
 
     def has_the_text():
         return subprocess.run(["grep", "-rqs", "zzsecret", folder / "n5/data"]).returncode == 0

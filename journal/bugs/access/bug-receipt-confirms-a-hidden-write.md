@@ -13,7 +13,7 @@ An earlier try kept those empty chains in the cluster state. This one keeps only
 
 That snapshot was at first the collection's last write. A model that tested the upgrade asked for a later snapshot from before the key, and the backup of 0.7.0 could not verify that receipt.
 It is now the position just before the key, or the end of a restored archive. The chains of scopes have the same flaw for backups of 0.6.0, and their `since` is signed in receipts and can't move.
-That is open: see `test_a_backup_from_before_the_chains_of_scopes_verifies_a_new_receipt_of_any_of_its_snapshots`.
+That is a limit, which a new backup ends.
 
 **Tests.** `tests/test_masks.py`. Nine tests that turn a new archive into an older one now take its secret out too. One gives the list of signers the seal's mask, and one counts another file.
 

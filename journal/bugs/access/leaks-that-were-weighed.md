@@ -5,7 +5,7 @@ A model listed these from the documents. The first two are staged in `tests/test
 
 ## Scores tell how many hidden documents hold a word
 
-No cure keeps the scores, since a filter never changes one. Leaving the statistics out of receipts would not help, because the scores give them. Scopes close it between matters.
+No cure keeps the scores, since a filter never changes one. Leaving the statistics out of receipts would not help, because the scores give them. Scopes close it between matters. [A new rule of scoring](../../statistics-of-the-visible.md) would close the rest.
 
 ## A purged document's digest confirms an exact guess at its whole content
 

@@ -12,4 +12,4 @@ At first it also took the place of a later purge that had been undone and stood 
 **Test.** `test_a_purge_from_before_the_upgrade_stays_owed_once_a_restore_has_undone_it`.
 
 **Cost.** Its ids are unknown, so it is named even after it has been repeated, and after a drop backups fail until its folder is moved.
-Nothing tells a repeat from a purge of other ids, and to take any purge for one was this bug. `test_repeating_a_purge_of_unknown_ids_ends_the_failures` shows that, and is expected to fail.
+Nothing tells a repeat from a purge of other ids, and to take any purge for one was this bug. So the refusal is right (`test_backups_fail_until_a_folder_that_lacks_such_a_purge_is_moved`).

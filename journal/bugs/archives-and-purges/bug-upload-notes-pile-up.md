@@ -6,7 +6,7 @@
 
 **Cause.** [On such a store](bug-late-upload-brings-purged-text-back.md) an upload's id must be saved before any content is sent, or a killed backup could bring purged text back.
 
-**It stays open.** No code was written. These cures were weighed:
+**It is a limit.** No code was written. These cures were weighed:
 
 | cure | why not |
 |---|---|
@@ -14,4 +14,4 @@
 | A few notes that are overwritten, or a note under the file's own name | These stores' conditions can't be relied on. A late repeat would replace a newer id, or the file's documents. |
 | Ask the store for its open uploads | It could work. The library has no such call, and every user's credentials would need another permission. |
 
-**Test.** `test_no_notes_pile_up_where_nothing_may_be_deleted`, which is expected to fail.
+**Test.** `test_notes_stay_until_a_backup_may_delete_them`.

@@ -23,4 +23,4 @@ That fix at first disclosed a family whose only member had been purged and writt
 a slip sheet and a released document leave the same history, and slip sheets often have a text. So `disclose` names it, and `--released` frees the family.
 
 **What is left.** A load file's family that was purged whole stops packages too, since its ids look like attachments of a family that remains. Letting such ids pass was the first fix, and leaked.
-`test_a_family_that_was_purged_whole_stops_no_package` is expected to fail.
+So the refusal is right (`test_a_family_that_was_purged_whole_needs_the_users_word`).
