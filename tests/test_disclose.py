@@ -149,6 +149,8 @@ def firm(cluster):
 def test_the_places_of_attributes_hint_at_no_withheld_name(firm):
     added = [f"note{number:02}" for number in range(16)]
     firm.call("PATCH", "", {"attributes": dict.fromkeys(added, "keyword")})
+    firm.write(upsert=[document("A002", "acme", **dict.fromkeys(added, "x"))])
+    firm.harmless += [f"--not-privileged={name}" for name in added]
     package = Package(firm.disclose(firm.receipts(), f"--with-attributes={','.join(added)}"))
     assert sorted(added, key=package.place) != added
 

@@ -151,8 +151,16 @@ def test_a_removed_node_vouches_for_no_replaced_key(tmp_path, is_restarted):
             cluster.install(index, PROGRAM)
             cluster.wait_until_ready(0, 1, 2)
         if is_restarted:
+            # Without the others, n4 can't learn again that it has been removed.
+            for index in range(3):
+                cluster.stop(index)
             cluster.install(3, PROGRAM)
         add_node(cluster, "safe")
+        if is_restarted:
+            status_with(cluster, cluster.key, 4)
+            for index in range(3):
+                cluster.start(index)
+            cluster.wait_until_ready(4)
         assert settled_status(cluster, cluster.key, 4) == 401
 
 
