@@ -17,6 +17,7 @@ from support import PROGRAM, SCHEMA, TIMEOUT_S, Cluster, corpus, eventually, req
 from test_archives import Case
 from test_disclose import REQUESTS, Firm, assert_verdict
 from test_late_requests import connect
+from zones import ZonedCluster
 
 #: The cluster's version under the previous release, and under this one.
 OLD_VERSION, NEW_VERSION = 6, 7
@@ -238,8 +239,11 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
 
 
 def test_the_old_program_ends_on_a_lone_node_although_it_knows_every_command(previous, tmp_path):
-    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
-        cases = cluster.client().create_collection("cases", token_rule=2, **SCHEMA)
+    # It has no keys, since the log would record a root key by a command that the old program doesn't know.
+    with ZonedCluster(tmp_path / "cluster", "a") as cluster:
+        cluster.start_zones("a")
+        client = tideline.Client(cluster.urls)
+        cases = client.create_collection("cases", token_rule=2, **SCHEMA)
         fill(cases, 30)
         answer = cases.search(text="price")
         cluster.stop(0)
@@ -247,7 +251,7 @@ def test_the_old_program_ends_on_a_lone_node_although_it_knows_every_command(pre
         old = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
         assert old.returncode and f"the cluster is at version {NEW_VERSION}" in old.stderr
         cluster.start(0)
-        assert cluster.client().rerun(answer.receipt).hits == answer.hits
+        assert client.rerun(answer.receipt).hits == answer.hits
 
 
 def test_the_lab_upgrades_from_a_program_of_the_same_cluster_version(tmp_path):
