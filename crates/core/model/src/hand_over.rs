@@ -49,10 +49,8 @@ fn handed_over_by(giver: &Grant, receiver: &Grant, is_list: impl Fn(&str) -> boo
     // Two filters may name different matters. No patch crosses between those, unless it may hide its document.
     let never_meet = |ours: &Filter, theirs: &Filter| match (ours, theirs) {
         (Filter::In { attribute, values }, Filter::In { attribute: other, values: others }) => {
-            attribute == other
-                && !values.iter().any(|it| others.contains(it))
-                && !(giver.may_hide() && may_patch(attribute))
-                && !is_list(attribute)
+            let can_cross = || giver.may_hide() && may_patch(attribute) || is_list(attribute);
+            attribute == other && values.iter().all(|it| !others.contains(it)) && !can_cross()
         }
         _ => false,
     };
