@@ -22,7 +22,7 @@ struct Echo(Router, mpsc::UnboundedSender<(NodeId, Bytes)>);
 impl Handler for Echo {
     async fn call(self: Arc<Self>, from: NodeId, service: Service, request: Bytes) -> Option<Bytes> {
         if service == Service::Detour {
-            return self.0.detours().handle(self.clone(), request).await;
+            return self.0.detours().handle(self.clone(), from, request).await;
         }
         self.frame(from, Bytes::new());
         Some(request)
