@@ -55,7 +55,7 @@ fn in_place_of<const COUNT: usize>(
 pub fn archive(input: &[u8]) {
     in_place_of(&ARCHIVE, [MANIFEST, ANSWERS, SIGNERS], input, verify_archive);
     if let Ok(mut chains) = ScopeChains::from_bytes(input) {
-        chains.add_attributes(Snapshot(99), &sample::schema());
+        chains.add_attributes(Snapshot(99), &sample::schema(), tideline_model::Version::V7);
         chains.root(&tideline_model::Value::Keyword("m1".into()), Snapshot(99), Snapshot(99));
     }
 }
