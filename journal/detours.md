@@ -27,3 +27,6 @@ The pieces ride in the grid's forwarded calls, which have the checksums and the 
 A cold node read 1.8 times its files, because the hash read past the cache and the searches then read everything again. The hash must come from the device, so it now drops each megabyte from
 the cache and reads it back, with no reading ahead, which the next drop would waste. Pages that this process has mapped stay, and were checked by their CRCs when they were read.
 If the files exceed the memory, the hash still goes past the cache, since it would only push out the posting lists.
+
+With 307 MiB of files and an emptied cache, 0.8.0 had 95 MiB cached when it was ready, and had read 538 MiB after 150 searches. Now all were cached, and it read 390 MiB, none of it for the searches.
+The rest of the excess is what a replica reads when it opens. That is one run each. We did not repeat the cold start of a whole cluster under load.

@@ -33,7 +33,7 @@ possible 67 on 100, because a larger zone's laps drift against the others'.
 
 - **The shuffle** is the last tiebreak of the old placer, after machines, zones, room and shares. Before it comes a preference for strangers, which small clusters need. The planner uses the same
   preference, so a cluster that grows from 3 nodes to 60 ends up scattered too.
-- **The first lap is not shuffled.** At first it was, and 10,000 matters of one shard would then have joined nearly a third of all pairs of 400 nodes. In order, they keep to fixed groups.
+- **The first lap is not shuffled.** At first it was, and 10,000 matters of one shard would then have joined nearly a third of all pairs of 400 nodes. In order, they begin in fixed groups, until the balance of bytes moves them.
 - **An old collection** is scattered by a split, or by exchanges between two shards that keep each node's share. Each shard takes part once for a request, which is also why the exchanges end.
   We did not make that automatic, since an upgrade would then copy a third of all data unasked.
 - **Relief** uses the CPU of each collection's scans, which the leader collects every 30 s and keeps out of the log. A measurement can't show the effect of a move, so each node
@@ -50,3 +50,31 @@ possible 67 on 100, because a larger zone's laps drift against the others'.
 | Splitting in two | All splits together would copy the collection twice, in place of one and a third times. |
 
 So the first few collections keep the old default, and later ones get one shard. Restores keep it too, since they can't split before they are whole, and the log doesn't know their size.
+
+## What it costs
+
+All of this ran on a busy Xeon (Emerald Rapids), so only the large differences count. The state and the planner were timed alone, once each, for 400 nodes in three zones.
+
+| | 400 shards | 1,600 | 10,000 collections of one |
+|---|---|---|---|
+| Applying the creation | 27 ms | 116 ms | 1.7 ms each |
+| The encoded state | 115 KB | 341 KB | 4.3 MB |
+| A plan with nothing to do | 2 ms | 8 ms | 65 ms, and 1 to 2 s before it passed over even collections |
+| A plan without a zone | 67 ms | 182 ms | 198 ms |
+| Applying and publishing a small commit | 40 µs | 47 µs | 700 µs |
+
+The last figure is the copy of the map of collections, which a persistent map would save. On six nodes of one thread, a write of one document took 18 ms with 400 shards and 23 ms with 1,600.
+There, two busy matters that shared two nodes were parted by two moves within 90 s, and no search failed. Their rate went from 211 to between 233 and 289 a second, which is within that machine's noise.
+
+## Idle collections
+
+`benchmarks/idle_collections.py`, with 10,000 collections on one node of four cores:
+
+| | start | its CPU | idle, of a core | memory |
+|---|---|---|---|---|
+| 0.8.0, which gives each four shards | 24.5 s | 23.8 s | 34% | 1,200 MiB |
+| One shard each | 10.5 and 51 s | 5.2 s | 2.9% | 450 MiB |
+| And the two changes below | 6.8, 2.8 and 2.6 s | 3.2 s | 0.6 to 0.7% | 460 MiB |
+
+Six tasks each went through all collections or replicas once a second. The largest now asks the disk first, and the others go round once for each thousand collections.
+The start synced 30,000 files one by one, each with a flush of the device. A folder with over a thousand entries now has its file system synced, which is why the first start, just after the load, was slow.
