@@ -351,3 +351,19 @@ impl<'a> Iterator for Records<'a> {
         Some((term, TermEntry { postings, list: list..self.list, positions: positions..self.positions }))
     }
 }
+
+/// Among so many terms, dozens have another's part of the hash in a slot before their own.
+#[cfg(test)]
+#[test]
+fn each_of_very_many_terms_is_found_and_no_other() {
+    let (mut writer, numbers) = (DictionaryWriter::default(), 0..600_000);
+    for number in numbers.clone() {
+        writer
+            .add(format!("{number:06}").as_bytes(), &TermEntry { postings: number, ..TermEntry::default() });
+    }
+    let dictionary = Dictionary::open(writer.finish().into()).unwrap();
+    for number in numbers {
+        assert_eq!(dictionary.get(&format!("{number:06}")).map(|entry| entry.postings), Some(number));
+        assert!(dictionary.get(&format!("{number:06}x")).is_none());
+    }
+}

@@ -224,7 +224,7 @@ fn plain_phrases_are_found_in_long_texts() {
 #[test]
 fn a_plain_phrase_stays_within_one_text_however_its_words_are_read() {
     let fillings =
-        [("a c ", 200, 400), ("c ", 5000, 130), ("b c ", 60, 400), ("", 0, 9000), ("a c b c ", 70, 600)];
+        [("a c ", 200, 400), ("c ", 5000, 130), ("b c ", 60, 400), ("", 0, 9000), ("a c b c ", 140, 600)];
     for (filling, repeats, documents) in fillings {
         let has_it = |ordinal: u32| ordinal % 7 == 3 || ordinal % 256 == 255;
         let text = |ordinal| {
