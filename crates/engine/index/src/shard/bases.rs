@@ -38,9 +38,6 @@ const MIN_VECTORS_PER_DIMENSION: usize = 2;
 const WAIT_AFTER_USELESS_FIT: usize = 8;
 /// A basis whose [`Basis::cost`] is above this saves no time over scanning unrotated codes.
 const MAX_USEFUL_COST: f32 = 0.6;
-/// A shard of so many times `min_vectors_for_basis` repays a query's rotation with less of a saving on each vector.
-const LARGE_SHARD_FACTOR: usize = 8;
-const MAX_USEFUL_COST_IF_LARGE: f32 = 0.8;
 /// The factor by which two costs must differ before that is worth a new fit or a second basis.
 const NOTABLE_RATIO: f32 = 1.25;
 
@@ -101,7 +98,7 @@ impl ShardStore {
         let cost = fresh.fitted_cost();
         let is_better = best.as_ref().is_none_or(|best| cost * NOTABLE_RATIO < best.cost);
         let mut shared = self.bases.shared.lock();
-        if !(is_better && cost <= self.max_useful_cost(in_shard) && fresh.is_sound()) {
+        if !(is_better && cost <= MAX_USEFUL_COST && fresh.is_sound()) {
             shared.vectors_before_next_fit = WAIT_AFTER_USELESS_FIT * least;
             return Ok(best.map(|best| best.fitted));
         }
@@ -110,11 +107,6 @@ impl ShardStore {
         let fitted_on = vectors.sampled_versions(FIT_VECTORS)?;
         shared.latest = Some(FittedBasis { basis: intern(Arc::new(fresh)), fitted_on });
         Ok(shared.latest.clone())
-    }
-
-    fn max_useful_cost(&self, in_shard: usize) -> f32 {
-        let is_large = in_shard / LARGE_SHARD_FACTOR >= self.settings.min_vectors_for_basis;
-        if is_large { MAX_USEFUL_COST_IF_LARGE } else { MAX_USEFUL_COST }
     }
 
     /// The number of dimensions, if these vectors, and those of their whole shard, are enough to fit a basis on.
@@ -143,10 +135,7 @@ impl ShardStore {
         {
             let basis = intern(Arc::new(Basis::fit(Isa::best(), dimensions, vectors.sample(FIT_VECTORS)?)));
             let fitted_on = vectors.sampled_versions(FIT_VECTORS)?;
-            own.extend(
-                (basis.fitted_cost() <= self.max_useful_cost(in_child))
-                    .then_some(FittedBasis { basis, fitted_on }),
-            );
+            own.extend((basis.fitted_cost() <= MAX_USEFUL_COST).then_some(FittedBasis { basis, fitted_on }));
         }
         Ok(best_of(own.clone(), &trial).map(|best| best.fitted))
     }

@@ -114,7 +114,7 @@ fn a_useless_basis_is_fitted_only_once_after_a_start() {
 }
 
 #[test]
-fn a_basis_that_saves_little_is_used_only_by_a_large_shard() {
+fn a_basis_that_saves_little_is_not_used_even_by_a_large_shard() {
     let mut rng = tideline_corpus::SeededRng::new(&[0]);
     let mut changes = corpus(0, Shape::Plain).write(0..3 * FILE_DOCUMENTS).changes;
     for change in &mut changes {
@@ -129,7 +129,7 @@ fn a_basis_that_saves_little_is_used_only_by_a_large_shard() {
         while shard.merge_once().unwrap() {}
         digests(&shard)[0].is_some()
     };
-    assert_eq!([1000, 500].map(has_basis), [false, true]);
+    assert_eq!([1000, 500].map(has_basis), [false, false]);
 }
 
 #[test]
