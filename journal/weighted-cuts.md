@@ -40,7 +40,7 @@ CPU µs with AVX2, 96 at a time, the least of three runs on an AMD EPYC that ran
 | with a basis | | | 1,690 | 2,150 | 4,240 | 1,740 |
 
 A basis costs each search about 40 µs, for rotating and coding its query, and saves time for each row. So it pays from about 25,000 vectors of text embeddings. The default corpus has a basis of the cost 0.73, which pays only for a large shard:
-the limit is 0.6, and 0.8 from 196,608 vectors on. **Searches of one small matter lose those 40 µs,** and a top 1,000 loses a fifth. One basis for a collection would spare a node with several small shards some rotations,
+the limit is 0.6, and was 0.8 from 196,608 vectors on until [the whole mix lost by that](around-the-scan.md#beside-080). **Searches of one small matter lose those 40 µs,** and a top 1,000 loses a fifth. One basis for a collection would spare a node with several small shards some rotations,
 but a purge would then have to reach other shards' files. It was not built.
 
 A query is now rotated in integers of 16 bits, with what those lose added to its margin (`vectors/src/basis/columns.rs`). Beside the dense loop in one profile that took a third off the rotation, and in another 7%.
