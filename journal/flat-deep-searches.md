@@ -71,4 +71,4 @@ The engine's test of deep searches in company caught a word skipped between part
 ## What it may cost
 
 None of this was measured. One thread at a time works on a sweep, so a burst of deep searches on a shard of few slices uses fewer threads than before. A shallow search that joins such a sweep waits for up to eight parts.
-An open sweep holds the survivors of up to eight times as many deep searches.
+A test cancels the leader of a paused sweep. An open sweep holds the survivors of up to eight times as many deep searches.

@@ -1,7 +1,7 @@
 # The seeded cutoff
 
 A vector search reads a few rows from the cells nearest to its query, and begins with the cutoff that those give. Nodes send these seeds in place of their first report, and the coordinator takes the k-th best of them all.
-The cutoff is then reached by two to four times k rows, but reading the seeds takes back most of what that saves on a lone node.
+The cutoff is then reached by two to four times k rows, but reading the seeds takes back most of what that saves. **A large shard's mix is 2% cheaper, which is within the noise, where the target was 40%.**
 
 *Real* is 200,000 mpnet embeddings from `benchmarks/embeddings/make.py` with short texts as queries, and *shape* is the corpus `embedding`. A *rank* is how many rows reach the seeded cutoff, in multiples of k, as a geometric mean.
 
@@ -57,3 +57,23 @@ These are CPU µs from `scan_cost` with AVX2, 96 searches at a time, the least o
 
 So a search takes seeds only if it has 2,048 documents for each hit, and reads about half as many rows as it did there. Reading more than twice as many was 10% slower.
 A filter that passes under 6% of a segment keeps the old scout, since most members of a cell would be of no use to it. A sum's seeds are its best texts.
+That scout now ranks by two planes too, and serves matters of a few hundred documents.
+
+## A large shard among 400
+
+Release builds of `626af292` and of all this release's work so far took turns on four cores of a quiet AMD EPYC with AVX2 only: `one_of_many --clients 512 --seconds 3 --searches 2000`.
+The shard had three million documents of the shape, loaded by the old program, and every answer was checked. These are CPU ms for the mix: the median and range of six steps, in three runs each.
+
+| cutoffs | old | new |
+|---|---|---|
+| None | 2.06 (1.95 to 2.11) | 1.97 (1.90 to 2.09) |
+| Streamed | 1.77 (1.73 to 1.97) | 1.74 (1.71 to 1.85) |
+| The final one | 1.34 (1.30 to 1.62) | 1.38 (1.32 to 1.41) |
+
+So streaming still costs 1.26 times the final cutoff, against 1.32, and [weighted cuts](weighted-cuts.md) gain nothing at such cutoffs on this processor. Five million documents were not measured.
+We have no profile of this run. Our guess is that a node's own seeds, at a quota of three, are hundreds of times k, that the pooled cutoff is still several times k, and that the rest of the gap is the reports and the wait for the last cutoff.
+The played shards' seeds have the same share of their best documents as the real shard's. What the cells add to loading and to a start was not timed; by arithmetic it is under 1 µs and about 8 bytes a vector.
+
+## Planted bugs
+
+Tests caught seeds that ignore the filter, and a document that is a seed once for each of its passages.
