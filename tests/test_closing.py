@@ -1,9 +1,11 @@
 """A closed collection is only in its archive, so no step of closing or opening may lose anything."""
 
+import fcntl
 import itertools
 import json
 import os
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -325,6 +327,26 @@ def test_only_an_archive_with_exactly_its_writes_opens_it_and_damage_can_be_put_
     assert (matter.state(), matter.found()) == ("opening", "closed")
     matter.command("open", "--archive", "copy")
     assert matter.everything() == before
+
+
+def test_closing_waits_for_another_backup(cluster):
+    matter = Matter(cluster)
+    matter.backup()
+    fcntl.flock(lock := os.open(matter.folder, os.O_RDONLY), fcntl.LOCK_EX)
+    child = cluster.spawn("collection", "close", matter.name, *COLD)
+    with pytest.raises(subprocess.TimeoutExpired):
+        child.wait(2)
+    os.close(lock)
+    child.communicate(timeout=TIMEOUT_S)
+    assert (child.returncode, matter.state()) == (0, "closed")
+
+
+def test_a_backup_fails_if_its_archive_has_lost_a_closed_collection(lone_node):  # noqa: F811
+    matter = Matter(lone_node)
+    matter.command("close")
+    shutil.rmtree(matter.folder)
+    assert "manifest is missing" in lone_node.refuse("backup", *COLD)
+    lone_node.run("backup", "--archive", "other")
 
 
 def test_an_encrypted_archive_must_be_read_back_with_its_key(cluster):

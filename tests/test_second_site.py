@@ -341,3 +341,56 @@ def test_a_node_promotes_by_itself(tmp_path, monkeypatch):
         assert copy.promote() == copy.promote() == last
         copy.write([{"id": "b"}])
         assert "promoted" in first.refuse("backup", *ALL)
+
+
+def test_a_damaged_newest_backup_leaves_the_one_before_to_promote(sites):
+    case = Case(sites.first, shards=1)
+    case.write("a")
+    with sites.following():
+        sites.back_up(case)
+    old = set(case.runs())
+    case.write("b")
+    sites.first.run("backup", *ALL)
+    [file] = [it for it in set(case.runs()) - old if it.suffix == ".bodies"]
+    file.write_bytes((content := file.read_bytes())[:-1] + bytes([content[-1] ^ 1]))
+    assert file.name in sites.second.refuse("collection", "promote", "--all")
+    sites.second.run("collection", "promote", "--all", "--without-archive")
+    sites.copy(case).write("c")
+    assert sites.copy(case).found() == ["a", "c"]
+
+
+def test_a_lost_write_takes_effect_when_resent_wherever_its_backup_was_given_up(sites):
+    for number in itertools.count(1):
+        case, flags = Case(sites.first, shards=1), ["--archive", f"archive/{number}"]
+        Path(flags[1]).mkdir()
+        case.write("a", idempotency_key="kept")
+        with sites.following(*flags):
+            sites.back_up(case, flags=[case.name, *flags])
+        case.write("b", idempotency_key="last")
+        sites.first.run("backup", case.name, *flags)
+        was_killed = kill_after_request(sites.second, number, "collection", "promote", case.name)
+        sites.second.run("collection", "promote", case.name, "--without-archive")
+        copy = sites.copy(case)
+        copy.ok("POST", "/write", {"delete": ["a"]})
+        copy.write("a", idempotency_key="kept")
+        copy.write("b", idempotency_key="last")
+        assert copy.found() == ["b"]
+        if not was_killed:
+            break
+
+
+@pytest.mark.parametrize("flags", [[], ["--with-access"]])
+def test_a_promotion_takes_the_last_keys_if_the_site_has_followed_them(sites, flags):
+    case, old = Case(sites.first), sites.first.new_key("old", role="read")
+    sites.first.run("backup", *ALL, "--with-access")
+    with sites.following(*flags):
+        sites.back_up(case)
+    sites.first.run("key", "revoke", "old")
+    new = sites.first.new_key("new", role="read")
+    sites.first.run("backup", *ALL)
+    sites.second.run("collection", "promote", "--all")
+    for key in [old] if flags else [old, new]:
+        with pytest.raises(tideline.Unauthorized):
+            sites.second.client(key=key).whoami()
+    if flags:
+        sites.second.client(key=new).whoami()

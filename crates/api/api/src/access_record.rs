@@ -18,6 +18,9 @@ pub struct AccessRecord {
     pub signed_at: String,
     pub signer: String,
     pub signature: String,
+    /// In a restore: take it only if the cluster has one of its keys already, and otherwise answer `null`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_update: bool,
 }
 
 impl AccessRecord {
@@ -32,7 +35,7 @@ impl AccessRecord {
     }
 
     fn message(&self) -> Digest {
-        let Self { content, through, signed_at, signer, signature: _ } = self;
+        let Self { content, through, signed_at, signer, signature: _, is_update: _ } = self;
         let values = serde_json::to_vec(&(content, through, signed_at, signer));
         Digest::of_fields([&b"tideline access"[..], &values.expect("plain data")])
     }

@@ -43,6 +43,17 @@ impl Archive {
     }
 }
 
+/// Like [`restore_access`], if the archive has a record and the cluster has one of its keys already. Returns when that was signed.
+pub async fn update_access(nodes: &Failover, archive: &Archive, trust: &Trust) -> Result<Option<String>> {
+    if archive.get_shared(ACCESS).await?.is_none() {
+        return Ok(None);
+    }
+    let record = AccessRecord { is_update: true, ..archive.access().await? };
+    trust.require_of_access(nodes, &record).await?;
+    let taken: Option<Vec<String>> = ask_cluster(nodes, ["restore", "access"], &record).await?;
+    Ok(taken.map(|_| record.signed_at))
+}
+
 /// Gives the cluster the record's keys and grants, and revokes those that it has revoked. Returns the names that the
 /// cluster has given to other keys, which stay as they are.
 pub async fn restore_access(nodes: &Failover, record: &AccessRecord, trust: &Trust) -> Result<Vec<String>> {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::backup::{BackupOptions, backup};
 use crate::check::Damaged;
 use crate::ending::sign_ending;
+use crate::folder::Locked;
 use crate::plan::{Progress, describe, site_of, take_step};
 use crate::reader::Reader;
 use crate::restore::fill;
@@ -22,6 +23,8 @@ use crate::wire::Step;
 
 /// A node that is up has deleted its replicas long before.
 const DELETED_WITHIN: Duration = Duration::from_secs(30);
+/// For this long a closing waits for another backup into its archive, such as a timer's.
+const RIVAL_ENDS_WITHIN: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// A collection that has been closed, with the backup that holds it.
@@ -33,6 +36,23 @@ pub struct Closed {
 
 /// The archive must be from [`Archive::create_lasting`], with the secret key if it is encrypted.
 pub async fn close(
+    nodes: &Failover,
+    name: &str,
+    archive: &Archive,
+    options: BackupOptions,
+) -> Result<Closed> {
+    let end = Instant::now() + RIVAL_ENDS_WITHIN;
+    loop {
+        match try_to_close(nodes, name, archive, options.clone()).await {
+            Err(error) if (error.is::<Locked>() || error.is::<Overtaken>()) && Instant::now() < end => {
+                sleep(LOOK_EVERY).await
+            }
+            closed => return closed,
+        }
+    }
+}
+
+async fn try_to_close(
     nodes: &Failover,
     name: &str,
     archive: &Archive,

@@ -76,7 +76,11 @@ pub async fn record_closure(
     closed: &CollectionBody,
     archive: &Archive,
 ) -> Result<Option<Ending>> {
-    let Some(reader) = sound_backup(archive, &closed.name).await? else { return Ok(None) };
+    let Some(reader) = sound_backup(archive, &closed.name).await? else {
+        let is_only_copy = closed.archive == Some(archive.address()?);
+        ensure!(!is_only_copy, "it was closed into this archive, but its manifest is missing or damaged");
+        return Ok(None);
+    };
     let has_holds = |closure: &tideline_api::Closure| {
         let holds = closed.holds.iter().map(|label| (label, closed.hold_scopes.get(label)));
         holds.eq(closure.holds.iter().map(|(label, scope)| (label, scope.as_ref())))

@@ -42,13 +42,22 @@ pub fn data_folder_around(path: &Path) -> io::Result<Option<PathBuf>> {
     Ok(real.ancestors().find(is_data).map(Path::to_owned))
 }
 
+#[derive(Debug)]
+pub struct Locked;
+
+impl std::fmt::Display for Locked {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("another backup is writing to this archive")
+    }
+}
+
 /// Keeps other backups out of the folder until the result is dropped or the process ends. It is
 /// `None` if the file system can't lock a folder.
 pub fn lock(folder: &Path) -> Result<Option<File>> {
     let folder = File::open(folder)?;
     match folder.try_lock() {
         Ok(()) => Ok(Some(folder)),
-        Err(TryLockError::WouldBlock) => bail!("another backup is writing to this archive"),
+        Err(TryLockError::WouldBlock) => bail!(Locked),
         Err(TryLockError::Error(_)) => Ok(None),
     }
 }

@@ -47,7 +47,7 @@ mod verify;
 mod versions;
 pub mod wire;
 
-pub use access::{back_up_access, restore_access};
+pub use access::{back_up_access, restore_access, update_access};
 pub use allowed::AllowedArchives;
 pub use anyhow::Error;
 pub use backup::{BackupOptions, BackupSummary, NotErased, backup};

@@ -31,4 +31,10 @@ impl Node {
         }
         Ok(taken)
     }
+
+    pub async fn has_a_key_of(&self, copy: &AccessCopy) -> Result<bool> {
+        let cluster_state = self.log.read_index().await?;
+        let mut hashes = copy.keys.iter().map(|key| key.hash).chain(copy.revoked.iter().copied());
+        Ok(hashes.any(|hash| cluster_state.api_key(hash).is_some()))
+    }
 }

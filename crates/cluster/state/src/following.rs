@@ -134,13 +134,15 @@ impl ClusterState {
         if collection.life.follows.is_none() {
             return Ok(self.position);
         }
-        if collection.awaited_end().is_some() {
+        // A backup of which no write has arrived is given up, since it may be damaged.
+        let is_untouched = collection.life.next.is_some() && collection.reached().chain == collection.chain;
+        if collection.awaited_end().is_some() && (collection.is_restoring || !is_untouched) {
             let message =
                 format!("{} has only a part of a backup, and needs the rest first", collection.name);
             return Err(Error::new(ErrorCode::Conflict, message).into());
         }
         let life = &mut self.collection_mut(collection.id).life;
-        (life.follows, life.followed) = (None, None);
+        (life.follows, life.followed, life.next, life.reached) = (None, None, None, None);
         Ok(self.set_stage(at, collection.id, collection.life.stage))
     }
 

@@ -13,7 +13,7 @@ use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 
 use crate::commit::shorten;
 use crate::tickets::TicketTable;
-use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, Outcome, Ticket};
+use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, LifeStep, Outcome, Ticket};
 
 /// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -131,6 +131,9 @@ impl IdempotencyTable {
             Command::Commit(commit) | Command::Purge(commit) => self.remember(state, commit, at),
             Command::RestoreKeys { collection, keys, .. } if effective == at => {
                 self.restore(state, *collection, keys)
+            }
+            Command::Life { collection, step: LifeStep::Promote, .. } if effective == at => {
+                self.forget_unrestored(state, *collection)
             }
             Command::Intend(command) => self.intend(command),
             Command::BeginLineage(..) if effective == at => self.intents.clear(),
@@ -290,6 +293,17 @@ impl IdempotencyTable {
                 .entry(collection)
                 .or_default()
                 .insert(key.hash, KeyedWrite(key.digest.into(), key.number, chain, answer));
+        }
+    }
+
+    /// A backup's keys come before its last writes, so one that a promotion has given up may have left some.
+    fn forget_unrestored(&mut self, state: &ClusterState, id: CollectionId) {
+        let Ok(collection) = state.collection_by_id(id) else { return };
+        let is_restored = |write: &KeyedWrite| write.1 <= collection.last_write;
+        for group in self.restored.values_mut() {
+            if group.get(&id).is_some_and(|keys| !keys.values().all(is_restored)) {
+                Arc::make_mut(group).entry(id).or_default().retain(|_, write| is_restored(write));
+            }
         }
     }
 

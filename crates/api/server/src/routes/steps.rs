@@ -181,11 +181,14 @@ pub async fn restore_access(
     let (record, _share): (AccessRecord, _) = app.write_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     record.check()?;
+    let copy = BASE64_STANDARD.decode(&record.content).ok().and_then(|bytes| decode(&bytes));
+    let copy = copy.ok_or_else(|| Error::invalid("content: it is from a later version of Tideline"))?;
+    if record.is_update && !app.node.has_a_key_of(&copy).await? {
+        return Ok(json(&()));
+    }
     if let Caller::Anyone = caller {
         let message = "a first key would lock everyone else out; start the nodes with a root key";
         return Err(Error::new(ErrorCode::Conflict, message).into());
     }
-    let copy = BASE64_STANDARD.decode(&record.content).ok().and_then(|bytes| decode(&bytes));
-    let copy = copy.ok_or_else(|| Error::invalid("content: it is from a later version of Tideline"))?;
     Ok(json(&app.node.restore_access(copy).await?))
 }

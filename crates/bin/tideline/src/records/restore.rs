@@ -154,7 +154,10 @@ async fn honour_ending(
     match closure.as_ref().map(|closure| &closure.elsewhere) {
         None => println!("{name}: left out, since it had been dropped by {signed_at}. Name it to restore it"),
         Some(Some(other)) => {
-            println!("{name}: left out, since its last writes are only in {other}. Restore it from there")
+            println!("{name}: left out, since its last writes are only in {other}. Restore it from there");
+            for label in closure.iter().flat_map(|it| it.holds.keys()) {
+                eprintln!("{name}: it is on hold {label}. Place that again if {other} lacks it");
+            }
         }
         Some(None)
             if tideline_archive::restore_as_closed(nodes, &reader, ending.clone(), options).await? =>
