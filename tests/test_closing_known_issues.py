@@ -1,0 +1,98 @@
+"""Open bugs of closed collections and second sites."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from support import eventually
+from test_archives import Case
+from test_archives_by_nodes import fill
+from test_second_site import ALL, sites  # noqa: F401
+
+pytestmark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
+)
+
+TRUST = ["--signers", "signers.json"]
+
+
+def put_back_the_older_archive():
+    shutil.rmtree("archive")
+    Path("older").rename("archive")
+
+
+def look_at_the_archive(sites, case, *flags):  # noqa: F811
+    """Follows until a round has ended, which its complaint about an absent collection shows."""
+    Path("follower.log").unlink()
+    with sites.following(case.name, "absent", *flags):
+        eventually("a round", lambda: "absent" in Path("follower.log").read_text())
+
+
+def test_a_hold_on_a_matter_in_a_separate_archive_outlasts_the_restore_of_both(sites):  # noqa: F811
+    case = Case(sites.first)
+    case.backup()
+    case.write("a", "the last write")
+    sites.first.run("collection", "close", case.name, "--archive", "cold")
+    case.ok("PUT", "/holds/case-1")
+    sites.first.run("backup", *ALL)
+    for archive in ("archive", "cold"):
+        sites.second.run("restore", "--archive", archive, *TRUST)
+    assert sites.copy(case).ok("GET", "")["holds"] == ["case-1"]
+
+
+def test_an_older_copy_of_the_archive_releases_no_hold_of_a_closed_follower(sites):  # noqa: F811
+    case = Case(sites.first)
+    sites.first.run("collection", "close", case.name, *ALL)
+    shutil.copytree("archive", "older")
+    case.ok("PUT", "/holds/case-1")
+    with sites.following():
+        sites.back_up(case)
+    put_back_the_older_archive()
+    look_at_the_archive(sites, case)
+    assert sites.copy(case).ok("GET", "")["holds"] == ["case-1"]
+
+
+def test_an_older_copy_of_the_archive_brings_no_grant_back(sites):  # noqa: F811
+    first, second, case = sites.first, sites.second, Case(sites.first)
+
+    def grants():
+        return second.http.get(f"{second.urls[0]}/v1/grants").json()["grants"]
+
+    first.http.put(f"{first.urls[0]}/v1/grants/reviewers", json={"role": "read"}).raise_for_status()
+    with sites.following("--with-access"):
+        sites.back_up(case, flags=[*ALL, "--with-access"])
+        eventually("the grant", grants)
+        shutil.copytree("archive", "older")
+        first.http.delete(f"{first.urls[0]}/v1/grants/reviewers").raise_for_status()
+        sites.back_up(case)
+        eventually("the grant's end", lambda: not grants())
+    put_back_the_older_archive()
+    look_at_the_archive(sites, case, "--with-access")
+    assert grants() == []
+
+
+def test_a_matter_that_was_closed_before_a_rotation_is_restored_with_the_list_of_signers(sites):  # noqa: F811
+    case = Case(sites.first)
+    sites.first.run("collection", "close", case.name, *ALL)
+    Path("signers.json").write_text(sites.first.run("signers", "--rotate"))
+    sites.first.run("backup", *ALL)
+    sites.second.run("restore", *ALL, *TRUST)
+    assert sites.copy(case).ok("GET", "")["state"] == "closed"
+
+
+def test_damage_late_in_a_large_backup_leaves_the_one_before_to_promote(sites):  # noqa: F811
+    case = Case(sites.first, shards=1)
+    case.write("a")
+    with sites.following():
+        sites.back_up(case)
+    fill(case, 40)
+    sites.first.run("backup", *ALL)
+    old = set(case.runs())
+    case.write("b")
+    sites.first.run("backup", *ALL)
+    [file] = [it for it in set(case.runs()) - old if it.suffix == ".bodies"]
+    file.write_bytes((content := file.read_bytes())[:-1] + bytes([content[-1] ^ 1]))
+    sites.second.refuse("collection", "promote", "--all")
+    sites.second.run("collection", "promote", "--all", "--without-archive")
+    assert "a" in sites.copy(case).found()
