@@ -2,6 +2,7 @@ import os
 import shutil
 import subprocess
 import uuid
+from functools import partial
 
 import pytest
 from playwright.sync_api import sync_playwright
@@ -49,10 +50,19 @@ def pytest_collection_modifyitems(config, items):
     items[:] = ordered + others
 
 
+class SharedCluster(Cluster):
+    """By default only the first collections have several shards. Here its clients give four to all."""
+
+    def client(self, urls=None, **options):
+        client = super().client(urls, **options)
+        client.create_collection = partial(client.create_collection, shards=4)
+        return client
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """Shared, so a test may add collections to it, but must not harm a node."""
-    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+    with SharedCluster(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
 
 
