@@ -141,6 +141,7 @@ def test_a_key_learns_only_that_an_id_with_a_hidden_past_is_taken(cluster, cases
             own.write([{"id": id, "matter": "acme"}])
         refusals.add(str(refusal.value).replace(f'"{id}"', ""))
     assert len(refusals) == 1
+    own.write([{"id": "free", "matter": "acme"}])
     cases.write([{"id": id, "matter": "acme"} for id in ids])
     assert ask_versions(cluster, cases, key, ids).json()["versions"] == {}
     own.write(delete=ids)

@@ -140,7 +140,7 @@ def test_a_backup_from_before_the_chains_of_scopes_must_be_renewed_for_a_new_rec
     with upgraded_case("backup_without_scope_chains") as (case, notes):
         case.write("b")
         receipt = case.ok("POST", "/search", {"scope": "m1", "snapshot": notes["idle"]})["receipt"]
-        with pytest.raises(AssertionError):
+        with pytest.raises(AssertionError, match="hash chain at snapshot"):
             assert_verified(case.cluster, [receipt])
         case.backup()
         assert_verified(case.cluster, [receipt])

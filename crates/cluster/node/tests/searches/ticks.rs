@@ -74,6 +74,7 @@ async fn a_coordinator_that_falls_silent_in_a_crowd_costs_its_searches_a_retry()
     let outcomes = crowd(&mut cluster, 700).await;
     let slowest = outcomes.iter().map(|(took, _)| *took).max().unwrap();
     assert!(slowest < Duration::from_millis(500), "on the paused clock: {slowest:?}");
+    assert!(outcomes.iter().any(|(_, profile)| profile.failovers > 0), "no search met the silence");
     assert!(outcomes[500..].iter().all(|(_, profile)| profile.failovers == 0));
 }
 

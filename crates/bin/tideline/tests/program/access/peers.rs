@@ -109,11 +109,6 @@ async fn the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader
     }
     secure.cluster.kill(3);
     secure.ok(&secure.root, "DELETE /v1/cluster/nodes/n4", json!({})).await;
-    let has_marked = || async {
-        let mark = std::fs::read(secure.folder.path().join("n1/marks/seen")).ok()?;
-        mark.windows(7).any(|it| it == b"removed").then_some(())
-    };
-    eventually("the mark", has_marked).await;
     [1, 2].into_iter().for_each(|voter| secure.cluster.kill(voter));
     let [n1, n4] =
         ["n1/node.toml", "n4/node.toml"].map(|it| NodeFile::load(&secure.folder.path().join(it)).unwrap());
@@ -139,6 +134,11 @@ async fn the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 
+    let has_marked = || async {
+        let mark = std::fs::read(secure.folder.path().join("n1/marks/seen")).ok()?;
+        mark.windows(7).any(|it| it == b"removed").then_some(())
+    };
+    eventually("the mark", has_marked).await;
     // A node that has just started has no cluster state.
     secure.cluster.kill(0);
     secure.cluster.restart(0).unwrap();
