@@ -100,8 +100,13 @@ pub async fn rewrite(archive: &Path, version: u32, key: &SecretKey) {
                 let file = archive.join(format!("cases/idempotency-keys-{digest:.16}"));
                 std::fs::rename(file, archive.join("cases/idempotency-keys")).unwrap();
             }
-            let seal =
-                Seal { version: None, ends: None, files: None, ..serde_json::from_value(seal).unwrap() };
+            let seal = Seal {
+                version: None,
+                ends: None,
+                files: None,
+                automatic: false,
+                ..serde_json::from_value(seal).unwrap()
+            };
             *manifest = json!({"version": 1, "seal": seal.signed(key), "runs": [run]});
             return;
         }
