@@ -6,7 +6,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::gist::body_start;
-use crate::{Marks, Match, Search, TextQuery, TokenRule};
 
 pub(crate) const EXCERPT_BYTES: usize = 300;
 /// How much is shown before the first highlight.
@@ -16,6 +15,14 @@ pub(crate) const ALWAYS_SHOWN_BYTES: usize = EXCERPT_BYTES - 2 * LEAD_BYTES - 2 
 /// The excerpt is chosen among the highlights that end this near to the start of the body's first one. The rest of
 /// a long text then needn't be analyzed.
 pub(crate) const REACH_BYTES: usize = 16 << 10;
+
+/// What a search has found in one text.
+#[derive(Debug, Default)]
+pub struct Marks {
+    pub highlights: Vec<Range<usize>>,
+    /// The byte that the excerpt must show, if the highlights alone would mislead it.
+    pub anchor: Option<usize>,
+}
 
 /// The few lines that stand for a text.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,24 +45,6 @@ impl Excerpt {
     /// The length of its text.
     pub fn bytes(&self) -> usize {
         self.parts.iter().map(String::len).sum()
-    }
-}
-
-/// What a shard must know of a search to cut the excerpts of its hits.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ExcerptQuery {
-    pub(crate) text: Option<TextQuery>,
-    /// See [`Filter::matches`](crate::Filter::matches).
-    pub(crate) matches: Vec<(Match, bool)>,
-    pub(crate) rule: TokenRule,
-}
-
-impl ExcerptQuery {
-    /// The search must have been validated for a collection with this `rule`.
-    pub fn new(search: &Search, rule: TokenRule) -> Self {
-        let matches = search.filter.iter().flat_map(|filter| filter.matches());
-        let matches = matches.map(|(expression, is_wanted)| (expression.clone(), is_wanted)).collect();
-        Self { text: search.query.text().cloned(), matches, rule }
     }
 }
 
@@ -100,7 +89,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Ranking, highlights};
+    use crate::{Ranking, Search, TextQuery, TokenRule, highlights};
 
     fn shown<'a>(text: &'a str, words: &str, stops_early: bool) -> &'a str {
         let mut search = Search::top(1, Ranking::Text(TextQuery::new(words)));

@@ -14,7 +14,7 @@ use self::phrases::Phrases;
 use self::tokens::{Kept, Tokens};
 use crate::excerpt::REACH_BYTES;
 use crate::gist::body_start;
-use crate::{ExcerptQuery, Held, Pacer, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
+use crate::{ExcerptQuery, Held, Marks, Pacer, Result, Search, TokenRule, TokenTest, analyzer, run_steps};
 
 /// A text is analyzed in pieces of about this size.
 const PIECE_BYTES: usize = 4 << 10;
@@ -58,14 +58,6 @@ pub async fn highlights_in_steps(
     let highlighter = Highlighter::new(search, rule, false);
     pace.spend(highlighter.effort()).await;
     Ok(highlighter.marks_in_steps(text, pace).await?.highlights)
-}
-
-/// What a search has found in one text.
-#[derive(Debug, Default)]
-pub struct Marks {
-    pub highlights: Vec<Range<usize>>,
-    /// The byte that the excerpt must show, if the highlights alone would mislead it.
-    pub anchor: Option<usize>,
 }
 
 /// A search that is prepared for finding the [`highlights`] of many texts.
