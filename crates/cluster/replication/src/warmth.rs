@@ -41,7 +41,8 @@ impl Warmth {
     pub fn level(&self) -> f32 {
         let Some(progress @ Progress { unread_bytes: 1.., .. }) = &*self.0.lock() else { return 1.0 };
         let by_bytes = 1.0 - progress.unread_bytes as f32 / progress.all_bytes as f32;
-        by_bytes.max(progress.began.elapsed().div_duration_f32(WARM_AFTER)).clamp(LEAST_WARMTH, 1.0)
+        let by_time = progress.began.elapsed().as_secs_f32() / WARM_AFTER.as_secs_f32();
+        by_bytes.max(by_time).clamp(LEAST_WARMTH, 1.0)
     }
 }
 
