@@ -1,5 +1,7 @@
 """No late request brings purged content back to an S3 store whose conditions can't cancel an upload."""
 
+import re
+
 import pytest
 
 from test_archives import Case
@@ -100,7 +102,9 @@ def test_a_cancelled_upload_brings_no_warning_about_old_versions(flawed):
     versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
     flawed.bucket.send("PUT", f"/{flawed.bucket.name}?versioning", content=versioning).raise_for_status()
     flawed.backup(refuses=puts_bodies)
-    assert [flawed.backup().stderr for _ in range(3)] == [""] * 3
+    # A backup that takes over ten seconds also says how far it has got.
+    progress = re.compile(r"^\w+: \d+%(, \d+ changes)?\n", re.MULTILINE)
+    assert [progress.sub("", flawed.backup().stderr) for _ in range(3)] == [""] * 3
 
 
 def test_notes_stay_until_a_backup_may_delete_them(flawed):
