@@ -30,6 +30,18 @@ Its archive may then have been rewritten by a purge, and no longer leads to the 
 
 They are off by default, since filters can name clients and the manifest's folder may be given to others. Once the file exists every backup of all collections rewrites it, or a restore would revive revoked keys.
 
+## Never going back
+
+Seals had a snapshot, but endings had none, and only the running command remembered that of the keys. So an older copy of the archive released holds and revived grants.
+Now the cluster records how new each is, and refuses an older one. Comparing contents is not enough: a hold that came and went between two looks leaves them equal.
+
+A hold on a matter in a separate archive had the same cause. Having each backup write to that archive too would fail whenever it is offline, and following the pointer in a restore would read an archive
+that nobody named. So the restoring cluster keeps the newest holds that it was told of, and places them when the matter arrives.
+
+A closed matter gets no new seal after a rotation. Its ending is signed anew, and vouches for the seal only if the log has that backup's digest: the chain alone would bless a thief's settings and signers.
+
+A part of a backup can't be promoted, because of the purges. So a follower reads the new files once more, before it takes any. That doesn't help if the archive is lost in the middle.
+
 ## Not built
 
 A follower doesn't split, since a batch is cut only for the shards that serve.

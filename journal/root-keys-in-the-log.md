@@ -25,7 +25,8 @@ Only the last was built.
 - The marks have the whole succession. So a node gives a forced log back the replacements that it has lost, unless the key has been replaced again since, and then they count as replaced.
 - A node that knows of no hash at all asks the others, and refuses its own if most of those that answer do. That also covers a rolling upgrade, in which the log has no hashes yet.
   If none answers it accepts the key, since `cluster found` needs that.
-- `marks/copied-keys` is gone. `keyless.rs` and `had-api-keys` stay, because a node without a root key may still be open, and a cluster that has never made an API key can be opened again.
+- Removing `marks/copied-keys` was a mistake: an added node that reached nobody then took a replaced key, which 0.8.0 had refused. The file is back, and only turns that silence into a refusal.
+- `keyless.rs` and `had-api-keys` stay, because a node without a root key may still be open, and a cluster that has never made an API key can be opened again.
 
 ## What is left
 

@@ -5,20 +5,11 @@ from blake3 import blake3
 
 from test_archives import Case
 from test_masks import is_guessable, upgraded_case
-from test_replaced_keys import add_node, replace_key, status_with
 from test_sign_on import UNMARKED
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
 )
-
-
-def test_an_added_node_that_reaches_no_other_takes_no_replaced_key(own_cluster):
-    old, _, _ = replace_key(own_cluster, "root")
-    for index in range(3):
-        own_cluster.stop(index)
-    add_node(own_cluster, "safe")
-    assert status_with(own_cluster, old, 3) != 200
 
 
 def digest(*fields):

@@ -127,6 +127,14 @@ def test_a_node_that_was_down_serves_no_document_to_a_replaced_key(tmp_path):
         assert send(cluster, cluster.key, "POST /v1/collections/mail/search", {}, node=3).status_code == 401
 
 
+def test_an_added_node_that_reaches_no_other_takes_no_replaced_key(own_cluster):
+    old, _, _ = replace_key(own_cluster, "root")
+    for index in range(3):
+        own_cluster.stop(index)
+    add_node(own_cluster, "safe")
+    assert status_with(own_cluster, old, 3) != 200
+
+
 def test_an_added_node_asks_the_others_about_its_key_while_there_is_no_quorum(own_cluster):
     old, _, _ = replace_key(own_cluster, "root")
     for index in 1, 2:

@@ -380,7 +380,8 @@ def test_a_lost_write_takes_effect_when_resent_wherever_its_backup_was_given_up(
 
 
 @pytest.mark.parametrize("flags", [[], ["--with-access"]])
-def test_a_promotion_takes_the_last_keys_if_the_site_has_followed_them(sites, flags):
+@pytest.mark.parametrize("is_by_name", [False, True])
+def test_a_promotion_takes_the_last_keys_if_the_site_has_followed_them(sites, flags, is_by_name):
     case, old = Case(sites.first), sites.first.new_key("old", role="read")
     sites.first.run("backup", *ALL, "--with-access")
     with sites.following(*flags):
@@ -388,7 +389,7 @@ def test_a_promotion_takes_the_last_keys_if_the_site_has_followed_them(sites, fl
     sites.first.run("key", "revoke", "old")
     new = sites.first.new_key("new", role="read")
     sites.first.run("backup", *ALL)
-    sites.second.run("collection", "promote", "--all")
+    sites.second.run("collection", "promote", case.name if is_by_name else "--all")
     for key in [old] if flags else [old, new]:
         with pytest.raises(tideline.Unauthorized):
             sites.second.client(key=key).whoami()

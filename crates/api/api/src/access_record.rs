@@ -18,7 +18,7 @@ pub struct AccessRecord {
     pub signed_at: String,
     pub signer: String,
     pub signature: String,
-    /// In a restore: take it only if the cluster has one of its keys already, and otherwise answer `null`.
+    /// In a restore: take it only if the cluster has an earlier copy or one of its keys, and otherwise answer `null`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_update: bool,
 }

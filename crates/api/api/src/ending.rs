@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Result};
+use tideline_model::{Digest, Result, Snapshot};
 use tideline_signature::SecretKey;
 use utoipa::ToSchema;
 
@@ -46,6 +46,11 @@ pub struct Closure {
     /// Its legal holds, each with its scope or `null`.
     #[schema(value_type = Object)]
     pub holds: BTreeMap<String, Option<Attribute>>,
+    /// The cluster's newest snapshot when this was signed.
+    #[schema(value_type = u64)]
+    pub through: Snapshot,
+    /// Whether the cluster knows this very backup as the one that it was closed into. The ending's key then vouches for the seal.
+    pub vouches: bool,
 }
 
 impl Ending {

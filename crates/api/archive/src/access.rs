@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use tideline_api::AccessRecord;
-use tideline_client::Failover;
+use tideline_client::{Failover, Failure};
+use tideline_model::ErrorCode;
 
 use crate::backup::BackupOptions;
 use crate::encryption::MAGIC;
@@ -43,8 +44,16 @@ impl Archive {
     }
 }
 
-/// Like [`restore_access`], if the archive has a record and the cluster has one of its keys already. Returns when that was signed.
+/// Like [`restore_access`], if the archive has a record that continues the cluster's keys and grants, and the caller may
+/// change those. Returns when that was signed.
 pub async fn update_access(nodes: &Failover, archive: &Archive, trust: &Trust) -> Result<Option<String>> {
+    match try_to_update_access(nodes, archive, trust).await {
+        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::Forbidden) => Ok(None),
+        updated => updated,
+    }
+}
+
+async fn try_to_update_access(nodes: &Failover, archive: &Archive, trust: &Trust) -> Result<Option<String>> {
     if archive.get_shared(ACCESS).await?.is_none() {
         return Ok(None);
     }

@@ -67,6 +67,16 @@ impl Reader {
         self.check(&mut Sound::default(), progress).await
     }
 
+    /// Reads the files that have writes after this one, and fails unless they are the ones that the seal signs.
+    pub(crate) async fn require_sound_after(&self, write: tideline_model::Snapshot) -> Result<()> {
+        let runs = self.manifest().into_iter().flat_map(|it| &it.runs).filter(|run| run.last_write > write);
+        let files = Vec::from_iter(runs.flat_map(|run| run.files()).map(|(name, it)| (name, it.clone())));
+        let checks = Vec::from_iter(
+            files.into_iter().map(|(name, it)| async move { self.check_file(&name, it).await }),
+        );
+        stream::iter(checks).buffer_unordered(self.archive.files_at_once).try_collect().await
+    }
+
     async fn check(&self, sound: &mut Sound, progress: &Progress) -> Result<()> {
         let failures = self.check_files(sound, progress).await.into_values();
         let (mut unread, damaged): (Vec<_>, Vec<_>) =

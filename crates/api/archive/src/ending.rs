@@ -71,10 +71,12 @@ pub async fn record_drop(nodes: &Failover, collection: &str, archive: &Archive) 
 }
 
 /// Likewise for a closed collection, whose record also has its holds. It then fails if the backup lacks one of its purges.
+/// One whose key `trust` doesn't have in use is signed anew.
 pub async fn record_closure(
     nodes: &Failover,
     closed: &CollectionBody,
     archive: &Archive,
+    trust: &crate::Trust,
 ) -> Result<Option<Ending>> {
     let Some(reader) = sound_backup(archive, &closed.name).await? else {
         let is_only_copy = closed.archive == Some(archive.address()?);
@@ -86,11 +88,18 @@ pub async fn record_closure(
         holds.eq(closure.holds.iter().map(|(label, scope)| (label, scope.as_ref())))
     };
     let is_behind = reader.seal().last_write < closed.snapshot;
-    let is_current =
-        reader.sound_ending().await?.and_then(|it| it.closure).is_some_and(|closure| {
-            has_holds(&closure) && (!is_behind || closure.elsewhere == closed.archive)
-        });
-    let stored = match is_current {
+    let current = reader.sound_ending().await?.filter(|ending| {
+        ending
+            .closure
+            .as_ref()
+            .is_some_and(|it| has_holds(it) && (!is_behind || it.elsewhere == closed.archive))
+    });
+    let is_current = current.is_some();
+    let can_stay = match current {
+        Some(Ending { signer, signature, .. }) => trust.is_in_use(nodes, &signer, &signature).await?,
+        None => false,
+    };
+    let stored = match can_stay {
         true => None,
         false => store(nodes, &reader, sign_ending(nodes, &reader).await?).await?,
     };

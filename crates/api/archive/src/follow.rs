@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tideline_api::{CollectionState, Ending, Seal};
 use tideline_client::{CollectionBody, Failover};
+use tideline_model::Snapshot;
 
 use crate::backup::{BackupOptions, backup};
 use crate::manifest::MANIFEST;
@@ -51,11 +52,14 @@ pub struct SecondSite<'a> {
 }
 
 impl<'a> SecondSite<'a> {
-    /// Also trusts the keys that were in use by the backups which its followers have.
+    /// Also trusts the keys that were in use by the backups which its followers have, unless the given list retires them.
     pub async fn new(nodes: &'a Failover, archive: &'a Archive, mut options: RestoreOptions) -> Result<Self> {
         let request = FollowersRequest { archive: archive.address()?, further: Vec::new() };
         let known: Followers = ask_cluster(nodes, ["restore", "followers"], &request).await?;
-        options.trust.keys.extend(known.followed_keys.iter().cloned());
+        let listed = options.trust.list.iter().flat_map(|list| &list.signers);
+        let retired =
+            BTreeSet::from_iter(listed.filter(|it| it.retired && it.node.is_some()).map(|it| &it.key));
+        options.trust.keys.extend(known.followed_keys.iter().filter(|it| !retired.contains(it)).cloned());
         Ok(Self { nodes, archive, options, known })
     }
 
@@ -135,7 +139,7 @@ impl<'a> SecondSite<'a> {
             let attempt = async {
                 reader.require_identity().await?;
                 let keys = key_check(&reader, &self.options).await?;
-                self.begin(&reader, follower.take()).await?;
+                self.begin(&reader, reader.seal().through, follower.take()).await?;
                 fill(self.nodes, &reader, keys, self.options.progress.clone()).await
             };
             match attempt.await {
@@ -146,7 +150,13 @@ impl<'a> SecondSite<'a> {
     }
 
     /// Makes this backup the follower's goal. One that is closed begins anew, since a purge may have changed its old files.
-    async fn begin(&self, reader: &Reader, follower: Option<&Follower>) -> Result<CollectionBody> {
+    /// The archive tells of the first site up to `through`.
+    async fn begin(
+        &self,
+        reader: &Reader,
+        through: Snapshot,
+        follower: Option<&Follower>,
+    ) -> Result<CollectionBody> {
         let name = &reader.seal().collection;
         self.options.trust.require(self.nodes, reader).await?;
         reader.require_files().await?;
@@ -154,7 +164,7 @@ impl<'a> SecondSite<'a> {
         match follower {
             Some(it) if it.is_closed => {
                 ensure!(
-                    it.is_before(reader.seal()),
+                    it.is_before(reader.seal()) && it.through <= through,
                     "the archive has an earlier backup of {name}, or another history"
                 );
                 take_step(self.nodes, name, &Step::Drop).await?;
@@ -163,6 +173,8 @@ impl<'a> SecondSite<'a> {
                 let reached = plan(self.nodes, name, self.archive).await?.intake()?.reached;
                 let checked = reader.writes_after(reached).try_for_each(|_| async { Ok(()) }).await;
                 checked.context("the archive doesn't continue the writes that this site has")?;
+                // A follower that has only a part of a backup can't be promoted.
+                reader.require_sound_after(reached.number).await?;
             }
             None => {}
         }
@@ -177,6 +189,9 @@ impl<'a> SecondSite<'a> {
     ) -> Result<Followed> {
         let (seal, trust) = (reader.seal(), &self.options.trust);
         let name = &seal.collection;
+        let is_older =
+            ending.closure.as_ref().zip(follower).is_some_and(|(closure, it)| closure.through < it.through);
+        ensure!(!is_older, "the archive's record of its closing is older than what this site has");
         let Some(closure) = ending.closure.as_ref().filter(|it| it.elsewhere.is_none()) else {
             let Some(follower) = follower else { return Ok(Followed::Unchanged) };
             // Anybody can sign a seal that names their own key, and an ending for it.
@@ -193,7 +208,7 @@ impl<'a> SecondSite<'a> {
                 .map_or(Followed::Dropped, Followed::Elsewhere));
         };
         let has_backup = follower.is_some_and(|it| it.has(seal));
-        if has_backup && follower.is_some_and(|it| it.is_closed && it.holds == closure.holds) {
+        if has_backup && follower.is_some_and(|it| it.is_closed && it.through == closure.through) {
             return Ok(Followed::Unchanged);
         }
         trust.require(self.nodes, reader).await?;
@@ -202,7 +217,7 @@ impl<'a> SecondSite<'a> {
             reader.read_back(&self.options.progress).await?;
         }
         if !has_backup {
-            self.begin(reader, follower).await?;
+            self.begin(reader, closure.through, follower).await?;
         }
         let (seal, archive) = (seal.clone().into(), self.archive.address()?);
         take_step(self.nodes, name, &Step::Close { seal, archive, ending: Some(ending.into()) }).await?;

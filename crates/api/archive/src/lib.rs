@@ -68,7 +68,7 @@ pub use plan::{Progress, with_retries};
 pub use reader::{Reader, RunSummary, Unchecked};
 pub use refill::restore_lost_shard;
 pub use renewal::renew;
-pub use restore::{RestoreOptions, RestoreSummary, restore, restore_as_closed};
+pub use restore::{RestoreOptions, RestoreSummary, inherit_holds, restore, restore_as_closed};
 pub use store::{Archive, COLLECTIONS_AT_ONCE, is_of_store};
 pub use trust::Trust;
 pub use verify::verify;

@@ -121,6 +121,20 @@ async fn place_holds(nodes: &Failover, restored: &CollectionBody, closure: Optio
     Ok(())
 }
 
+/// Tells the cluster of the holds in an ending, for a collection whose documents may come from another archive.
+pub async fn inherit_holds(nodes: &Failover, reader: &Reader, ending: &Ending) -> Result<()> {
+    if ending.closure.as_ref().is_none_or(|it| it.holds.is_empty()) {
+        return Ok(());
+    }
+    let step = Step::InheritHolds { seal: reader.seal().clone().into(), ending: ending.clone().into() };
+    let body = &serde_json::to_vec(&step)?;
+    repeat(nodes, |node| async move {
+        node.exchange(&ending.collection, ["restore", "step"], body.clone()).await
+    })
+    .await?;
+    Ok(())
+}
+
 /// Gives the cluster a collection that is closed into the archive, with none of its documents. Returns `false` if the
 /// cluster has that collection with some.
 pub async fn restore_as_closed(

@@ -34,17 +34,22 @@ impl Trust {
         Ok((self.list.as_deref().into_iter().chain([own]).collect(), own))
     }
 
-    pub(crate) async fn require_of_access(&self, nodes: &Failover, record: &AccessRecord) -> Result<()> {
-        let AccessRecord { signer, signature, .. } = record;
+    /// Whether a record is the user's own, or is signed by a key that is named or in use.
+    pub(crate) async fn is_in_use(&self, nodes: &Failover, signer: &String, signature: &str) -> Result<bool> {
         if self.keys.contains(signer) || self.own_backups.contains(signature) {
-            return Ok(());
+            return Ok(true);
         }
         let (lists, _) = self.lists(nodes).await?;
         let entries =
             lists.iter().flat_map(|list| &list.signers).filter(|it| it.key == *signer && it.node.is_some());
         let entries = Vec::from_iter(entries);
+        Ok(!entries.is_empty() && entries.iter().all(|entry| !entry.retired))
+    }
+
+    pub(crate) async fn require_of_access(&self, nodes: &Failover, record: &AccessRecord) -> Result<()> {
+        let AccessRecord { signer, signature, .. } = record;
         ensure!(
-            !entries.is_empty() && entries.iter().all(|entry| !entry.retired),
+            self.is_in_use(nodes, signer, signature).await?,
             "the keys and grants are signed by a key that is not known to be in use. Give their cluster's list of keys \
              with --signers FILE, or add --signer {signer}"
         );
@@ -78,6 +83,13 @@ impl Trust {
         // A key may have been retired because it was stolen, so that outweighs an older list.
         let is_retired = own.signers.iter().any(|it| it.key == *signer && it.node.is_some() && it.retired);
         if !is_retired && entries.iter().any(|entry| !entry.retired) {
+            return Ok(());
+        }
+        // A closed collection gets no new seal after a rotation, only a new ending.
+        if let Some(Ending { closure: Some(closure), signer, signature, .. }) = reader.sound_ending().await?
+            && closure.vouches
+            && self.is_in_use(nodes, &signer, &signature).await?
+        {
             return Ok(());
         }
         let doubt =

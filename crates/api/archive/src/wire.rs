@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_api::{Attribute, BeginRestore, Ending, Renewal, Seal};
+use tideline_api::{BeginRestore, Ending, Renewal, Seal};
 use tideline_model::{DocId, NodeId, Snapshot, Version};
 
 use crate::binary::{Input, Output};
@@ -127,6 +127,11 @@ pub enum Step {
         /// The record by which another cluster has closed it.
         ending: Option<Box<Ending>>,
     },
+    /// Tells of the holds in another cluster's record of a closing. The collection need not exist, so the reply is `null`.
+    InheritHolds {
+        seal: Box<Seal>,
+        ending: Box<Ending>,
+    },
     /// Without a seal, this only gives up a closing.
     Open {
         seal: Option<Box<Seal>>,
@@ -199,9 +204,9 @@ pub struct Follower {
     /// The [`Seal::gist`] of its backup, unless it has only a part of one.
     pub gist: Option<String>,
     pub created: Snapshot,
+    /// The first site's newest snapshot that it knows of, from a seal or from the record of a closing.
     pub through: Snapshot,
     pub is_closed: bool,
-    pub holds: BTreeMap<String, Option<Attribute>>,
     /// Its last write. A renewal may be lost, so only this shows whether a backup is older.
     pub last_write: Snapshot,
 }

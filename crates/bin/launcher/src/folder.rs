@@ -7,6 +7,7 @@
 //! n1/node.toml                     one folder a node, which can be copied to its machine
 //! n1/peers.toml                    some nodes that are not seeds, if there are any
 //! n1/authority.pem, node.pem, node.key, https.pem, https.key
+//! n4/marks/copied-keys             the hashes of keys that an added node has yet to confirm
 //! n1/cluster-id, marks/, data/, audit/   made by the node itself
 //! ```
 
@@ -19,7 +20,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tideline_client::{Client, Secret};
 use tideline_model::NodeId;
-use tideline_state::{NodeSpec, spread_votes};
+use tideline_state::{COPIED_KEYS_MARK, NodeSpec, spread_votes};
 use tideline_transport::tls::Authority;
 
 use crate::cluster_id::mark_as_new;
@@ -132,6 +133,18 @@ impl ClusterFolder {
             .chain(self.nodes.last())
             .try_for_each(|file| self.write_peers(file))?;
         Ok(self.nodes.len() - 1)
+    }
+
+    /// Has a new node ask the others before it accepts its keys, since they may have been replaced on the machines.
+    pub fn mark_keys_as_copied(&self, index: usize) -> Result<()> {
+        let NodeFile { access, marks, .. } = &self.nodes[index];
+        let hashes = [&access.root_key_hash, &access.monitor_key_hash].into_iter().flatten();
+        let text = String::from_iter(hashes.map(|hash| format!("{hash}\n")));
+        if text.is_empty() {
+            return Ok(());
+        }
+        create_folder(marks)?;
+        replace(&marks.join(COPIED_KEYS_MARK), &text, ANYONE_READS)
     }
 
     /// Gives the newest node its own copy of the files that its `[access]` names, if the first node's are here.

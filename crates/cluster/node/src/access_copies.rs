@@ -2,18 +2,26 @@
 
 use std::sync::Arc;
 
-use tideline_model::{ErrorCode, Result};
+use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_state::{AccessCopy, Command};
 
 use crate::Node;
 
 impl Node {
     /// Revocations come first. Returns the names that this cluster has given to other keys, which stay as they are.
+    /// It refuses a copy that is older than one which the cluster has taken.
     pub async fn restore_access(
         &self,
-        AccessCopy { keys, revoked, groups }: AccessCopy,
+        AccessCopy { site, keys, revoked, groups }: AccessCopy,
+        through: Snapshot,
     ) -> Result<Vec<String>> {
+        self.log.require_version(Version::V7, "a restore of keys and grants").await?;
+        self.commit(Command::NoteAccessCopy(site.clone(), through)).await?;
         let cluster_state = self.log.read_index().await?;
+        if cluster_state.access_copied_through(&site) > Some(through) {
+            let message = "this cluster has taken later ones than the archive's, and keeps those";
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         for key in revoked.into_iter().filter_map(|hash| cluster_state.api_key(hash)) {
             self.revoke_key(&key.name).await?;
         }
@@ -32,8 +40,12 @@ impl Node {
         Ok(taken)
     }
 
-    pub async fn has_a_key_of(&self, copy: &AccessCopy) -> Result<bool> {
+    /// Whether the copy continues what the cluster has: it has taken no later one, but an earlier one, or one of its keys.
+    pub async fn is_updated_by(&self, copy: &AccessCopy, through: Snapshot) -> Result<bool> {
         let cluster_state = self.log.read_index().await?;
+        if let Some(taken) = cluster_state.access_copied_through(&copy.site) {
+            return Ok(taken <= through);
+        }
         let mut hashes = copy.keys.iter().map(|key| key.hash).chain(copy.revoked.iter().copied());
         Ok(hashes.any(|hash| cluster_state.api_key(hash).is_some()))
     }

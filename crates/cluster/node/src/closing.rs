@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tideline_model::{Dated, Digest, Error, ErrorCode, Result, Snapshot, Version};
-use tideline_state::{Backup, ClusterState, Collection, CollectionSpec, Command, LifeStep, Origin, Stage};
+use tideline_state::{
+    Backup, ClusterState, Collection, CollectionSpec, Command, DatedHolds, LifeStep, Origin, Stage,
+};
 
 use crate::Node;
 use crate::late::{any_addressee, require_undropped};
@@ -44,6 +46,12 @@ impl Node {
             self.replication.note_restored(now.id).await?;
         }
         Ok(now)
+    }
+
+    /// See [`Command::InheritHolds`].
+    pub async fn inherit_holds(&self, name: &str, holds: DatedHolds) -> Result<()> {
+        self.log.require_version(Version::V7, "the holds of a closed collection").await?;
+        self.commit(Command::InheritHolds(name.to_owned(), holds)).await.map(drop)
     }
 
     /// Gives up a closing, or begins to fill a closed collection from an archive that has this hash chain.

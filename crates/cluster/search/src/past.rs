@@ -203,7 +203,10 @@ impl Searcher {
         }
         let is_lost = self.log.read_index().await.is_ok_and(|now| {
             now.collection(collection).is_ok_and(|collection| {
-                collection.id.0 <= began.0 && collection.shards.iter().all(|shard| shard.last_purge <= began)
+                // A follower's purges have another site's numbers, which say nothing of when they arrived.
+                collection.followed_through().is_none()
+                    && collection.id.0 <= began.0
+                    && collection.shards.iter().all(|shard| shard.last_purge <= began)
             })
         });
         Err(match is_lost {

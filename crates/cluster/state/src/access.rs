@@ -76,10 +76,24 @@ impl ClusterState {
         self.api_keys.groups.get(group).is_some_and(|it| it.is_renewed || it.grant.is_none())
     }
 
-    pub fn access_copy(&self) -> AccessCopy {
+    /// The snapshot of the newest copy of that site's keys and grants that has been taken.
+    pub fn access_copied_through(&self, site: &str) -> Option<Snapshot> {
+        self.api_keys.copied_through.get(site).copied()
+    }
+
+    pub(crate) fn note_access_copy(&mut self, at: Snapshot, site: &str, through: Snapshot) -> Snapshot {
+        if self.access_copied_through(site) >= Some(through) {
+            return self.position;
+        }
+        Arc::make_mut(&mut self.api_keys).copied_through.insert(site.to_owned(), through);
+        at
+    }
+
+    pub fn access_copy(&self, site: String) -> AccessCopy {
         let groups =
             self.api_keys.groups.iter().map(|(group, record)| (group.to_string(), record.grant.clone()));
         AccessCopy {
+            site,
             keys: self.api_keys().cloned().collect(),
             revoked: self
                 .api_keys

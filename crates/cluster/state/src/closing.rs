@@ -15,7 +15,8 @@ use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
 use crate::placement::Placer;
 use crate::{
-    Ancestor, ChainLink, ClusterState, Collection, LifeStep, NodeState, Outcome, Refusal, ShardState, Stage,
+    Ancestor, ChainLink, ClusterState, Collection, DatedHolds, LifeStep, NodeState, Outcome, Refusal,
+    ShardState, Stage,
 };
 
 impl Collection {
@@ -60,6 +61,11 @@ impl Collection {
         }
         let message = format!("the archive doesn't have exactly the writes of {}", self.name);
         Err(Error::new(ErrorCode::Conflict, message))
+    }
+
+    /// The newest snapshot of another cluster of which an archive has told it.
+    pub fn known_through(&self) -> Snapshot {
+        self.origin.iter().map(|it| it.through).fold(self.life.holds_through, Snapshot::max)
     }
 
     /// Whether all its writes come from an archive, and it can get no others. It then needs no `BeginClosing`.
@@ -111,10 +117,18 @@ impl ClusterState {
                 collection.require_writable()?;
                 Ok(self.set_stage(at, id, Stage::Closing))
             }
-            (LifeStep::Close { archive, chain, holds }, _) => {
+            (LifeStep::Close { archive, chain, backup, holds }, _) => {
                 self.close(at, &collection, archive, *chain)?;
-                let holds = holds.iter().filter(|_| collection.is_only_a_copy());
-                holds.for_each(|holds| self.collection_mut(id).replace_holds(at, holds));
+                let closed = self.collection_mut(id);
+                closed.life.closed_backup = *backup;
+                let is_news = |it: &&DatedHolds| {
+                    collection.is_only_a_copy() && it.through >= collection.known_through()
+                };
+                if let Some(DatedHolds { through, holds, .. }) = holds.as_ref().filter(is_news) {
+                    closed.replace_holds(at, holds);
+                    closed.life.holds_through = *through;
+                    self.place_inherited_holds(at, id);
+                }
                 Ok(at)
             }
             (LifeStep::Open, Stage::Closing) => Ok(self.set_stage(at, id, Stage::Open)),

@@ -39,6 +39,9 @@ pub struct ClusterState {
     /// Every id under which a collection has been closed.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) closed_ids: Arc<BTreeSet<CollectionId>>,
+    /// What restores have learnt of the holds of closed collections, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) inherited_holds: Arc<BTreeMap<String, crate::DatedHolds>>,
     pub(crate) names: Arc<BTreeMap<String, CollectionId>>,
     /// The position at which a collection of each name was last dropped.
     pub(crate) dropped: Arc<BTreeMap<String, Snapshot>>,

@@ -277,6 +277,10 @@ pub enum Command {
     },
     /// Says for each follower, with its hash chain, up to which snapshot its first site has had no other write.
     FollowFurther(Vec<(CollectionId, Digest, Snapshot)>),
+    /// Gives these holds to the restored collection of this name, even if its restore is yet to come.
+    InheritHolds(String, crate::DatedHolds),
+    /// Records that a copy of that site's keys and grants, as of this snapshot, is being taken.
+    NoteAccessCopy(String, Snapshot),
 }
 
 impl Command {
@@ -335,6 +339,7 @@ impl Command {
                 let chains = backup.scope_chains.as_ref().map_or(0, |chains| chains.count() / 2);
                 spec.schema.attributes.len() + backup.key_ends.len() + chains
             }
+            Self::InheritHolds(_, dated) => dated.holds.len(),
             Self::FollowFurther(news) => news.len() / 3,
             _ => 1,
         };

@@ -8,6 +8,9 @@ use tideline_model::{Digest, Grant, Snapshot};
 
 use crate::root_keys::{ConfiguredKey, SuccessionRecord};
 
+/// A file among a node's marks, with a line for each hash that `cluster add` has copied into its configuration.
+pub const COPIED_KEYS_MARK: &str = "copied-keys";
+
 /// A key that lets a client in, and what it allows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ApiKey {
@@ -33,11 +36,16 @@ pub(crate) struct ApiKeys {
     /// It is set from version 7 on.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub configured: BTreeMap<ConfiguredKey, SuccessionRecord>,
+    /// The snapshot of the newest [`AccessCopy`] that has been taken from each site.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub copied_through: BTreeMap<String, Snapshot>,
 }
 
 /// What another cluster needs to let the same clients in. Archives store it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AccessCopy {
+    /// Stands for the cluster that it is of.
+    pub site: String,
     pub keys: Vec<Arc<ApiKey>>,
     /// The hashes of the revoked keys.
     pub revoked: Vec<Digest>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value, Version};
 
-use crate::{ClusterState, Collection, Holds, Origin, Outcome, Refusal};
+use crate::{ClusterState, Collection, DatedHolds, Holds, Origin, Outcome, Refusal};
 
 const MAX_HOLDS: usize = 1024;
 /// Holds on scopes have a limit of their own, since each of thousands of matters may need one.
@@ -50,6 +50,35 @@ impl Collection {
 }
 
 impl ClusterState {
+    /// Keeps a closed collection's newest holds, since its documents may come from another archive, before or afterwards.
+    pub(crate) fn inherit_holds(&mut self, at: Snapshot, name: &str, dated: &DatedHolds) -> Snapshot {
+        let is_known = |it: &DatedHolds| (it.created, it.through) >= (dated.created, dated.through);
+        if self.inherited_holds.get(name).is_some_and(is_known) {
+            return self.position;
+        }
+        Arc::make_mut(&mut self.inherited_holds).insert(name.to_owned(), dated.clone());
+        if let Ok(id) = self.any_collection(name).map(|it| it.id) {
+            self.place_inherited_holds(at, id);
+        }
+        at
+    }
+
+    /// Adds those holds to a restored collection, unless its own archive is newer. It releases none.
+    pub(crate) fn place_inherited_holds(&mut self, at: Snapshot, id: CollectionId) {
+        let inherited = self.inherited_holds.clone();
+        let Ok(found) = self.any_by_id(id) else { return };
+        let is_newer = |it: &&DatedHolds| {
+            found.life.follows.is_none()
+                && found.origin.as_ref().is_some_and(|origin| origin.created == it.created)
+                && found.known_through() < it.through
+        };
+        let Some(dated) = inherited.get(&*found.name).filter(is_newer) else { return };
+        for (label, scope) in &dated.holds {
+            // A hold that it has under this label stays as it is.
+            _ = self.place_hold(at, id, label, scope.as_ref());
+        }
+    }
+
     pub(crate) fn place_hold(
         &mut self,
         at: Snapshot,

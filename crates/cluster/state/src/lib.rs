@@ -64,10 +64,10 @@ pub use command::{
 pub use commit::{
     AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
 };
-pub use credentials::{AccessCopy, ApiKey, KeysAndGrants, Safeguard, SignerRecord};
+pub use credentials::{AccessCopy, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
-pub use life_records::{Backup, Holds, Life, LifeStep, Stage};
+pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Stage};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
 pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange};

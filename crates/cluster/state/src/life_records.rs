@@ -34,6 +34,10 @@ pub struct Life {
     pub follows: Option<Arc<str>>,
     /// The [`Backup::gist`] of the last backup that it has taken.
     pub followed: Option<Digest>,
+    /// The other cluster's snapshot as of which it has its holds, if that cluster has closed it.
+    pub holds_through: Snapshot,
+    /// Stands for the backup that it was last closed into.
+    pub closed_backup: Option<Digest>,
     /// The id that it had before it was first opened again.
     pub(crate) first_id: Option<CollectionId>,
     /// Its last write when it was last closed.
@@ -63,6 +67,15 @@ pub struct Backup {
 /// Legal holds by their labels, each with its scope if it has one.
 pub type Holds = BTreeMap<String, Option<Value>>;
 
+/// The holds that a closed collection had in another cluster, at that cluster's snapshot `through`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DatedHolds {
+    /// See [`Origin::created`].
+    pub created: Snapshot,
+    pub through: Snapshot,
+    pub holds: Holds,
+}
+
 /// One step in a collection's life.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LifeStep {
@@ -71,8 +84,10 @@ pub enum LifeStep {
     Close {
         archive: Arc<str>,
         chain: Digest,
-        /// For a collection that another cluster has closed, the holds that it has there.
-        holds: Option<Holds>,
+        /// See [`Life::closed_backup`].
+        backup: Option<Digest>,
+        /// It is there if another cluster has closed the collection.
+        holds: Option<DatedHolds>,
     },
     /// Gives up a closing, or begins to open a closed collection.
     Open,

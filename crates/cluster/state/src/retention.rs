@@ -203,6 +203,7 @@ impl ClusterState {
         collection.is_restoring = true;
         collection.is_automatic |= origin.is_automatic;
         collection.last_write = origin.created;
+        self.place_inherited_holds(at, CollectionId(at.0));
         self.end_intake_if_whole(at, CollectionId(at.0));
         Ok(at)
     }

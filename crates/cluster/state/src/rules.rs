@@ -117,6 +117,8 @@ impl ClusterState {
                 self.follow(at, (spec, *seen), archive, backup)
             }
             Command::FollowFurther(news) => Ok(self.follow_further(at, news)),
+            Command::InheritHolds(name, dated) => Ok(self.inherit_holds(at, name, dated)),
+            Command::NoteAccessCopy(site, through) => Ok(self.note_access_copy(at, site, *through)),
             Command::Succession(key, step) => self.step_succession(at, *key, step),
             Command::RevokeKey(name) => self.revoke_api_key(at, name),
         }?;

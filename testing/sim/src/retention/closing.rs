@@ -37,6 +37,7 @@ impl RetentionClient {
         let close = Request::Life(LifeStep::Close {
             archive: ARCHIVE.into(),
             chain: self.chain_at(self.last_write()),
+            backup: None,
             holds: None,
         });
         let open = Request::Life(LifeStep::Open);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, ErrorCode, Result, Version};
 use tideline_node::Node;
-use tideline_state::{ClusterState, Command, ConfiguredKey, Succession, SuccessionStep};
+use tideline_state::{COPIED_KEYS_MARK, ClusterState, Command, ConfiguredKey, Succession, SuccessionStep};
 use tideline_transport::{decode, encode};
 
 const MARK: &str = "root-keys";
@@ -36,13 +36,16 @@ pub struct RootKeys {
     has_read_log: AtomicBool,
     /// The configured hashes that the other nodes have vouched for.
     vouched_for: Mutex<Vec<Digest>>,
+    /// The hashes that `cluster add` has copied from a folder, which may have been out of date.
+    copied: Vec<Digest>,
 }
 
 impl RootKeys {
     pub async fn load(node: &Node, root: Option<Digest>, monitor: Option<Digest>) -> Self {
         let both = [(ConfiguredKey::Root, root), (ConfiguredKey::Monitor, monitor)];
         let disk = node.bootstrap_disk.clone();
-        let file = node.env.blocking(move || disk.read(MARK)).await.ok().flatten();
+        let read = move || [MARK, COPIED_KEYS_MARK].map(|name| disk.read(name).ok().flatten());
+        let [file, copied] = node.env.blocking(read).await;
         let saved: Option<Records> = file.and_then(|it| decode(&it));
         let unchanged = both.map(|(key, configured)| (key, Record { configured, ..Record::default() }));
         let keys = Self {
@@ -51,6 +54,10 @@ impl RootKeys {
             records: Mutex::new(saved.unwrap_or_else(|| unchanged.into())),
             has_read_log: false.into(),
             vouched_for: Mutex::default(),
+            copied: String::from_utf8_lossy(&copied.unwrap_or_default())
+                .lines()
+                .flat_map(str::parse)
+                .collect(),
         };
         keys.publish(node, &node.log.cluster_state());
         keys
@@ -96,7 +103,8 @@ impl RootKeys {
         succession
     }
 
-    /// A node that knows of no hash but its own may be new, or its cluster may be. So only a denial counts.
+    /// A node that knows of no hash but its own may be new, or its cluster may be. So only a denial counts, unless the node
+    /// was added to a cluster that had run.
     async fn ask_others(&self, node: &Node, hash: Digest) -> Result<()> {
         if self.vouched_for.lock().contains(&hash) {
             return Ok(());
@@ -105,6 +113,13 @@ impl RootKeys {
             Some(true) => self.vouched_for.lock().push(hash),
             Some(false) => {
                 return Err(Error::new(ErrorCode::Unauthorized, "the other nodes don't use this key"));
+            }
+            None if self.copied.contains(&hash) => {
+                let message = format!(
+                    "`cluster add` copied this key to this node, but no other node answers to confirm it: only if it was \
+                     never replaced, delete marks/{COPIED_KEYS_MARK} and restart"
+                );
+                return Err(Error::new(ErrorCode::NoQuorum, message));
             }
             None => {}
         }

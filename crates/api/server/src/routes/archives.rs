@@ -14,7 +14,7 @@ use tideline_scheduler::Lane;
 use tideline_state::Stage;
 
 use super::Shared;
-use super::seals::{holds_of, seal_of};
+use super::seals::{backup_digest, holds_of, seal_of};
 use crate::archiving::site_of;
 use crate::auth::Caller;
 use crate::extract::Path;
@@ -77,7 +77,9 @@ pub async fn sign_ending(
     let closure = closed.and_then(|it| {
         let elsewhere =
             if it.chain == chain { None } else { Some(it.life.closed_into.as_deref()?.to_owned()) };
-        Some(Closure { site: site_of(&cluster_state), elsewhere, holds: holds_of(it) })
+        let (site, through) = (site_of(&cluster_state), cluster_state.position());
+        let vouches = it.life.closed_backup == Some(backup_digest(&seal));
+        Some(Closure { site, elsewhere, holds: holds_of(it), through, vouches })
     });
     let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
     Ok(json(&(is_dropped || closure.is_some()).then(|| Ending::signed(closure, &seal, now, &key))))

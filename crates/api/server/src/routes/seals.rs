@@ -58,6 +58,12 @@ pub fn holds_of(collection: &Collection) -> BTreeMap<String, Option<Attribute>> 
     collection.holds.keys().map(|label| (label.clone(), scope(label))).collect()
 }
 
+/// Stands for a backup with all its files, whether or not its seal has been renewed.
+pub fn backup_digest(seal: &Seal) -> tideline_model::Digest {
+    let (gist, files) = (seal.gist().to_string(), seal.files.as_deref().unwrap_or_default());
+    tideline_model::Digest::of_fields([gist.as_bytes(), files.as_bytes()])
+}
+
 /// What a seal says of the collection that is to be made from it.
 pub struct Unsealed {
     pub spec: CollectionSpec,

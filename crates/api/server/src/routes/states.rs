@@ -175,6 +175,7 @@ async fn run(
         Change::Promote => {
             let archive = archives.open(&location)?;
             let site = SecondSite::new(&nodes, &archive, RestoreOptions::default()).await?;
+            tideline_archive::update_access(&nodes, &archive, site.trust()).await?;
             site.take_over(&name, &BackupOptions::default()).await?;
             tideline_archive::promote(&nodes, &name).await.map(drop)
         }

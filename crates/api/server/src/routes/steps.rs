@@ -12,12 +12,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use tideline_api::{AccessRecord, BeginRestore, CollectionBody, Ending, Seal, parse};
 use tideline_archive::wire::{Follower, Followers, FollowersRequest, Step};
 use tideline_model::{Dated, Error, ErrorCode, Result, Sent, Version};
-use tideline_state::{Backup, ClusterState, Collection, Holds, LifeStep, Stage};
+use tideline_state::{Backup, ClusterState, Collection, DatedHolds, LifeStep, Stage};
 use tideline_transport::{decode, encode};
 
 use super::Shared;
 use super::collections::described;
-use super::seals::{Unsealed, holds_of, unseal};
+use super::seals::{Unsealed, backup_digest, unseal};
 use crate::App;
 use crate::archiving::site_of;
 use crate::auth::Caller;
@@ -44,7 +44,14 @@ pub async fn take_step(
         Step::Close { seal, archive, ending } => {
             let holds = ending.map(|ending| holds_in(&ending, &seal)).transpose()?;
             let chain = own_chain(&app, &name, &seal).await?;
-            node.take_step(dated, LifeStep::Close { archive: checked(archive)?, chain, holds }).await?
+            let (archive, backup) = (checked(archive)?, Some(backup_digest(&seal)));
+            node.take_step(dated, LifeStep::Close { archive, chain, backup, holds }).await?
+        }
+        Step::InheritHolds { seal, ending } => {
+            if seal.collection != name {
+                return Err(Error::invalid(format!("seal: it must be of {name:?}")).into());
+            }
+            return Ok(json(&node.inherit_holds(&name, holds_in(&ending, &seal)?).await?));
         }
         Step::Open { seal: None } => node.open_collection(dated, None).await?,
         Step::Open { seal: Some(seal) } => {
@@ -79,12 +86,13 @@ async fn own_chain(app: &App, name: &str, seal: &Seal) -> Result<tideline_model:
     seal.chain.parse()
 }
 
-fn holds_in(ending: &Ending, seal: &Seal) -> Result<Holds> {
+fn holds_in(ending: &Ending, seal: &Seal) -> Result<DatedHolds> {
     ending.check()?;
     let closure = ending.closure.as_ref().filter(|_| ending.collection == seal.collection);
     let closure =
         closure.ok_or_else(|| Error::invalid("ending: it doesn't say that this collection was closed"))?;
-    Ok(closure.holds.iter().map(|(label, scope)| (label.clone(), scope.clone().map(Into::into))).collect())
+    let holds = closure.holds.iter().map(|(label, scope)| (label.clone(), scope.clone().map(Into::into)));
+    Ok(DatedHolds { created: seal.created, through: closure.through, holds: holds.collect() })
 }
 
 async fn follow(
@@ -137,9 +145,8 @@ fn followers_of(cluster_state: &ClusterState, archive: &str) -> Followers {
         let follower = Follower {
             gist: gist.map(|it| it.to_string()),
             created: origin.created,
-            through: origin.through,
+            through: collection.known_through(),
             is_closed: collection.life.stage == Stage::Closed,
-            holds: holds_of(collection),
             last_write: collection.last_write,
         };
         followers.insert(collection.name.to_string(), follower);
@@ -160,7 +167,7 @@ pub async fn copy_access(State(app): Shared) -> HandlerResult {
     app.node.log.require_version(Version::V7, "a backup of keys and grants").await?;
     let (key, cluster_state) = app.node.key_in_use().await?;
     let record = AccessRecord {
-        content: BASE64_STANDARD.encode(encode(&cluster_state.access_copy())),
+        content: BASE64_STANDARD.encode(encode(&cluster_state.access_copy(site_of(&cluster_state)))),
         through: cluster_state.position(),
         signed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
         ..AccessRecord::default()
@@ -183,12 +190,12 @@ pub async fn restore_access(
     record.check()?;
     let copy = BASE64_STANDARD.decode(&record.content).ok().and_then(|bytes| decode(&bytes));
     let copy = copy.ok_or_else(|| Error::invalid("content: it is from a later version of Tideline"))?;
-    if record.is_update && !app.node.has_a_key_of(&copy).await? {
+    if record.is_update && !app.node.is_updated_by(&copy, record.through).await? {
         return Ok(json(&()));
     }
     if let Caller::Anyone = caller {
         let message = "a first key would lock everyone else out; start the nodes with a root key";
         return Err(Error::new(ErrorCode::Conflict, message).into());
     }
-    Ok(json(&app.node.restore_access(copy).await?))
+    Ok(json(&app.node.restore_access(copy, record.through).await?))
 }

@@ -57,7 +57,8 @@ pub fn add(Arguments { folder, hosts }: Arguments) -> Result<()> {
     let mut folder = ClusterFolder::open(&folder)?;
     let first = folder.nodes().len();
     for host in &hosts {
-        folder.add(host)?;
+        let index = folder.add(host)?;
+        folder.mark_keys_as_copied(index)?;
     }
     explain(&folder, first);
     println!(

@@ -169,12 +169,13 @@ impl Pass<'_> {
             tideline_archive::dropped_names(nodes).await.context("can't tell what has been dropped")?;
         // Only an admin of the collection is told its archive.
         let closed = all.iter().filter(|it| it.archive.is_some() && it.follows.is_none());
+        let trust = &tideline_archive::Trust::default();
         let ended = dropped.iter().map(|name| (name, None)).chain(closed.map(|it| (&it.name, Some(it))));
         let record = |(name, closed): (&String, _)| {
             let name = name.clone();
             async move {
                 let outcome = match closed {
-                    Some(closed) => tideline_archive::record_closure(nodes, closed, archive).await,
+                    Some(closed) => tideline_archive::record_closure(nodes, closed, archive, trust).await,
                     None => tideline_archive::record_drop(nodes, &name, archive).await,
                 };
                 let outcome = outcome.map(|ending| ending.into_iter().for_each(print_ending));

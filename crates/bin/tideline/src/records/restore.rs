@@ -150,14 +150,12 @@ async fn honour_ending(
     let reader = archive.reader(name).await?;
     let Some(ending) = reader.ending().await? else { return Ok(false) };
     options.trust.require_of_ending(nodes, &ending, reader.seal()).await?;
+    tideline_archive::inherit_holds(nodes, &reader, &ending).await?;
     let Ending { signed_at, closure, .. } = &ending;
     match closure.as_ref().map(|closure| &closure.elsewhere) {
         None => println!("{name}: left out, since it had been dropped by {signed_at}. Name it to restore it"),
         Some(Some(other)) => {
             println!("{name}: left out, since its last writes are only in {other}. Restore it from there");
-            for label in closure.iter().flat_map(|it| it.holds.keys()) {
-                eprintln!("{name}: it is on hold {label}. Place that again if {other} lacks it");
-            }
         }
         Some(None)
             if tideline_archive::restore_as_closed(nodes, &reader, ending.clone(), options).await? =>
@@ -216,10 +214,13 @@ async fn follow_access(
     last: &mut AccessRecord,
 ) -> Result<()> {
     let record = archive.access().await?;
-    if record.content != last.content && record.through >= last.through {
+    if record.content != last.content {
         restore_access(nodes, &record, trust).await?;
-        *last = record;
+    } else if record.through > last.through {
+        // The cluster must know how new its copy is, to refuse any from in between.
+        tideline_archive::restore_access(nodes, &record, trust).await?;
     }
+    *last = record;
     Ok(())
 }
 

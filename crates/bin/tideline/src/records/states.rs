@@ -154,13 +154,15 @@ async fn promote(Promote { names, all, without_archive, trust, access }: Promote
         let site = SecondSite::new(&nodes, archive, options).await?;
         if all {
             site.claim_archive().await.context(hint)?;
-            match tideline_archive::update_access(&nodes, archive, site.trust()).await {
-                Ok(signed_at) => signed_at.iter().for_each(|time| println!("keys and grants: as of {time}")),
-                Err(error) => {
-                    eprintln!("keys and grants: {error:#}. Check them, since they may lack a revocation");
-                    failed.push("the keys and grants".into());
-                }
+        }
+        match tideline_archive::update_access(&nodes, archive, site.trust()).await {
+            Ok(signed_at) => signed_at.iter().for_each(|time| println!("keys and grants: as of {time}")),
+            Err(error) => {
+                eprintln!("keys and grants: {error:#}. Check them, since they may lack a revocation");
+                failed.push("the keys and grants".into());
             }
+        }
+        if all {
             failed.extend(promote_each(&nodes, Some(&site), std::mem::take(&mut names)).await);
             names = site.not_yet_followed().await?;
         }

@@ -1,4 +1,4 @@
-"""Open bugs of closed collections and second sites."""
+"""Closed collections and second sites, with archives that are older, separate or damaged."""
 
 import shutil
 from pathlib import Path
@@ -9,10 +9,6 @@ from support import eventually
 from test_archives import Case
 from test_archives_by_nodes import fill
 from test_second_site import ALL, sites  # noqa: F401
-
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
 
 TRUST = ["--signers", "signers.json"]
 
@@ -29,22 +25,28 @@ def look_at_the_archive(sites, case, *flags):  # noqa: F811
         eventually("a round", lambda: "absent" in Path("follower.log").read_text())
 
 
-def test_a_hold_on_a_matter_in_a_separate_archive_outlasts_the_restore_of_both(sites):  # noqa: F811
+@pytest.mark.parametrize("order", [("archive", "cold"), ("cold", "archive")])
+@pytest.mark.parametrize("is_behind", [True, False])
+def test_a_hold_on_a_matter_in_a_separate_archive_outlasts_the_restore_of_both(sites, order, is_behind):  # noqa: F811
     case = Case(sites.first)
     case.backup()
     case.write("a", "the last write")
+    if not is_behind:
+        case.backup()
     sites.first.run("collection", "close", case.name, "--archive", "cold")
     case.ok("PUT", "/holds/case-1")
     sites.first.run("backup", *ALL)
-    for archive in ("archive", "cold"):
+    for archive in order:
         sites.second.run("restore", "--archive", archive, *TRUST)
     assert sites.copy(case).ok("GET", "")["holds"] == ["case-1"]
 
 
-def test_an_older_copy_of_the_archive_releases_no_hold_of_a_closed_follower(sites):  # noqa: F811
+@pytest.mark.parametrize("was_closed", [True, False])
+def test_an_older_copy_of_the_archive_releases_no_hold_of_a_closed_follower(sites, was_closed):  # noqa: F811
     case = Case(sites.first)
-    sites.first.run("collection", "close", case.name, *ALL)
+    sites.first.run(*(["collection", "close"] if was_closed else ["backup"]), case.name, *ALL)
     shutil.copytree("archive", "older")
+    sites.first.run("collection", "close", case.name, *ALL)
     case.ok("PUT", "/holds/case-1")
     with sites.following():
         sites.back_up(case)
