@@ -1,6 +1,8 @@
 """Closed collections and second sites, with archives that are older, separate or damaged."""
 
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -98,3 +100,26 @@ def test_damage_late_in_a_large_backup_leaves_the_one_before_to_promote(sites): 
     sites.second.refuse("collection", "promote", "--all")
     sites.second.run("collection", "promote", "--all", "--without-archive")
     assert "a" in sites.copy(case).found()
+
+
+def test_a_search_at_a_follower_that_takes_purges_fails_only_retryably(sites):  # noqa: F811
+    case, has_ended = Case(sites.first), threading.Event()
+    for number in range(8):
+        case.write(str(number))
+
+    def search():
+        errors = []
+        while not has_ended.is_set():
+            errors.append(sites.copy(case).send("POST", "/search", {}).json().get("error"))
+        return [it for it in errors if it and not it["retryable"]]
+
+    with sites.following(), ThreadPoolExecutor() as pool:
+        sites.back_up(case)
+        searches = [pool.submit(search) for _ in range(4)]
+        try:
+            for number in range(8):
+                case.purge(str(number))
+                sites.back_up(case)
+        finally:
+            has_ended.set()
+    assert [it.result() for it in searches] == [[]] * 4
