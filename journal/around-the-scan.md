@@ -65,6 +65,22 @@ The new program was `304c7882`, which also has the rota and [the new bases](weig
 
 That is less than the loss on the quiet machine, where a file that was still being rotated may have added to it. **The program without the weak basis has not been measured there.**
 
+### Without the weak basis
+
+The same script ran again on `842fabfd`, after merges had ended, on a quiet AMD EPYC with AVX2. Each collection was loaded once. These are the ranges of three runs, in searches a second.
+
+| shards of | searches | 0.8.0 | new | ratio of medians |
+|---|---|---|---|---|
+| 30,000 plain | the mix | 12,498 to 12,763 | 13,547 to 13,640 | 1.08 |
+| | all in one matter | 20,214 to 20,715 | 22,867 to 23,129 | 1.13 |
+| 300,000 plain | the mix | 5,439 to 6,262 | 5,404 to 6,415 | 1.11, within the noise |
+| | all in one matter | 10,660 to 11,528 | 9,770 to 10,462 | **0.92** |
+| 300,000 embeddings | the mix | 6,742 to 7,454 | 7,647 to 7,927 | 1.08 |
+| | all in one matter | 10,749 to 10,795 | 10,560 to 10,696 | 0.99 |
+
+By `footprint.py`, loading takes as much CPU as before at 300,000 embeddings, and **1.49 times** as much at 50,000. A cold start takes **1.8** and 1.4 times the CPU.
+Neither was profiled. We suspect the small shard's basis, and the cells that each start builds.
+
 ## Phrases and ANDs
 
 A plain phrase was tested one candidate at a time, with about four wrong guesses of a branch for each. It now takes 256 candidates and a word at a time. Where most of a block's postings are wanted, the word's positions go into a bitset.
