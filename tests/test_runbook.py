@@ -180,6 +180,9 @@ def test_a_node_that_is_missing_after_a_power_cut(tmp_path):
 def test_a_lost_majority_and_what_forcing_loses(own_cluster):
     cases, kept = load(own_cluster)
     own_cluster.run("key", "create", "leaver", "--role=read")
+    # The other two voters are a majority, so the answer can come before this one has saved the key.
+    journal = Path(own_cluster.nodes[0]["data"], "log/journal")
+    eventually("the first voter to save the key", lambda: b"leaver" in journal.read_bytes())
     own_cluster.stop(0)
     cases.write([{"id": "late"}], idempotency_key="late")
     lost = cases.search(text="price")

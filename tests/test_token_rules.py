@@ -90,7 +90,7 @@ def test_reports_show_the_words_as_they_are_searched(folded):
 def test_a_put_that_names_no_rule_fits_either(cluster):
     for rule, other in [(1, 2), (2, 1)]:
         name = uuid.uuid4().hex
-        cluster.run("collection", "create", name, f"--token-rule={rule}")
+        cluster.run("collection", "create", name, f"--token-rule={rule}", "--shards=4")
         assert cluster.client().create_collection(name).describe()["token_rule"] == rule
         cluster.client().create_collection(name, token_rule=rule)
         with pytest.raises(tideline.Conflict):
