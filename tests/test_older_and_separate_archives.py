@@ -105,16 +105,19 @@ def test_damage_late_in_a_large_backup_leaves_the_one_before_to_promote(sites): 
 def test_a_search_at_a_follower_that_takes_purges_fails_only_retryably(sites):  # noqa: F811
     case, has_ended = Case(sites.first), threading.Event()
     for number in range(8):
-        case.write(str(number))
+        case.write(str(number), "price cap " * 5000)
+
+    slow = {"filter": {"match": '"price cap"'}, "text": "price", "include": ["text", "excerpt"]}
 
     def search():
         errors = []
         while not has_ended.is_set():
-            errors.append(sites.copy(case).send("POST", "/search", {}).json().get("error"))
+            errors.append(sites.copy(case).send("POST", "/search", slow).json().get("error"))
         return [it for it in errors if it and not it["retryable"]]
 
     with sites.following(), ThreadPoolExecutor() as pool:
         sites.back_up(case)
+        assert len(sites.copy(case).ok("POST", "/search", slow)["hits"]) == 8
         searches = [pool.submit(search) for _ in range(4)]
         try:
             for number in range(8):
