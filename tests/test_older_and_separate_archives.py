@@ -48,7 +48,8 @@ def test_an_older_copy_of_the_archive_releases_no_hold_of_a_closed_follower(site
     case = Case(sites.first)
     sites.first.run(*(["collection", "close"] if was_closed else ["backup"]), case.name, *ALL)
     shutil.copytree("archive", "older")
-    sites.first.run("collection", "close", case.name, *ALL)
+    if not was_closed:
+        sites.first.run("collection", "close", case.name, *ALL)
     case.ok("PUT", "/holds/case-1")
     with sites.following():
         sites.back_up(case)
