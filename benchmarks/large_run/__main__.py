@@ -22,7 +22,19 @@ from machine import Machine
 from plan import Plan
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
-STEPS = ["start", "load", "warm-up", "steady", "zone", "faults", "flood", "twice", "no-cutoffs", "read-back"]
+STEPS = [
+    "start",
+    "load",
+    "warm-up",
+    "steady",
+    "zone",
+    "restarts",
+    "faults",
+    "flood",
+    "twice",
+    "no-cutoffs",
+    "read-back",
+]
 
 
 def add_run_options(parser):
@@ -35,11 +47,13 @@ def add_run_options(parser):
     parser.add_argument("--shape", default="embedding")
     parser.add_argument("--rate", type=float, default=1500, help="searches a second")
     parser.add_argument("--writes", type=int, default=200, help="a second")
+    parser.add_argument("--ask-voters", action="store_true", help="send requests to them, and not to the other nodes")
+    parser.add_argument("--k", help="the share of each k, as for `tideline bench`")
     parser.add_argument("--checks", type=int, default=200, help="answers to keep of each phase")
     parser.add_argument("--threads", type=int, help="of a node; by default its share of the machine's cores")
     parser.add_argument("--cores", type=int, default=4, help="of a machine, to divide the rate by")
     parser.add_argument("--steady-seconds", type=int, default=300)
-    parser.add_argument("--short-seconds", type=int, default=30, help="of a lost zone, flood, overload or lost cutoffs")
+    parser.add_argument("--short-seconds", type=int, default=30, help="of each phase but `steady` and `faults`")
     parser.add_argument("--merge-seconds", type=int, default=150, help="the longest wait for merges after the load")
     parser.add_argument("--copy-seconds", type=int, default=50, help="for the emptied machine's copy")
     parser.add_argument("--restart-seconds", type=int, default=20, help="for all nodes to start without cutoffs")

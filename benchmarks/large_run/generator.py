@@ -137,5 +137,7 @@ class Generator(Host):
         cores = len(self.plan.machines) * self.options.cores
         common = ["--skip-load", "--class-ms", 0, "--cores", cores, "--users", USERS, "--stream", stream]
         common += ["--health-check-ms", HEALTH_CHECK_MS]
+        common += ["--k", self.options.k] if self.options.k else []
+        urls = self.plan.voter_urls() if self.options.ask_voters else self.urls
         with open(self.out / f"{name}.txt", "w") as report:
-            return self.bench(self.urls, *common, *arguments, stdout=report, stderr=subprocess.STDOUT)
+            return self.bench(urls, *common, *arguments, stdout=report, stderr=subprocess.STDOUT)

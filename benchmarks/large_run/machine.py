@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from host import Host, wait_for
-from plan import FAULT_SECONDS, FAULTS, ZONES, sleep_until, timetable
+from plan import FAULT_SECONDS, FAULT_SLOTS, FAULTS, ZONES, sleep_until, timetable
 
 LOAD_TRIES = 3
 # A slowed machine's nodes run for a quarter of each period.
@@ -104,8 +104,8 @@ class Machine(Host):
         wait_for(lambda: is_ready() or time.time() > until, 0.2)
         self.note("ready" if is_ready() else "not ready")
 
-    def kill(self):
-        self.send(signal.SIGKILL)
+    def kill(self, signal_number=signal.SIGKILL):
+        self.send(signal_number)
         wait_for(lambda: not any(node.read_proc("stat") for node in self.nodes), 0.05)
         # A process gives up its ports a moment after its memory.
         time.sleep(1)
@@ -130,6 +130,12 @@ class Machine(Host):
         if phase.name == "zone" and self.plan.zone(self.options.host) == ZONES[0]:
             sleep_until(phase.fault_time(0))
             self.cut_off(phase.fault_time(0) + self.options.short_seconds)
+        if phase.name == "restarts" and self.options.host in (hosts := self.plan.machines_in(ZONES[2])):
+            sleep_until(phase.fault_time(0) + self.options.short_seconds * hosts.index(self.options.host) / len(hosts))
+            self.note("stopping")
+            self.kill(signal.SIGTERM)
+            self.start()
+            self.await_ready(until=phase.begins + phase.seconds)
         if phase.name == "no-cutoffs" and self.shards:
             sleep_until(phase.begins - self.options.restart_seconds)
             self.kill()
@@ -140,20 +146,24 @@ class Machine(Host):
 
     def suffer_faults(self, phase):
         faults = dict(zip(FAULTS, [self.killed, self.paused, self.cut_off, self.slowed], strict=True))
-        slots = [*faults.items(), *faults.items(), ("emptied", self.emptied)]
-        *victims, emptied = self.plan.victims()
-        hosts = [*victims, *["leader"] * len(FAULTS), emptied]
-        for slot, (host, (name, fault)) in enumerate(zip(hosts, slots, strict=True)):
+        faults["emptied"] = self.emptied
+        for slot, (victim, name) in enumerate(FAULT_SLOTS):
             sleep_until(phase.fault_time(slot))
-            if host == self.options.host or (host == "leader" and self.leads()):
-                self.note(f"fault: {'the leader' if host == 'leader' else 'a machine'} {name}")
-                fault(time.time() + FAULT_SECONDS)
-                if fault in (self.killed, self.emptied):
-                    is_last = slot == len(slots) - 1
+            if self.is_victim(victim, name):
+                self.note(f"fault: {victim} {name}")
+                faults[name](time.time() + FAULT_SECONDS)
+                if name in ("killed", "emptied"):
+                    is_last = slot == len(FAULT_SLOTS) - 1
                     self.await_ready(until=phase.begins + phase.seconds if is_last else phase.fault_time(slot + 1) - 1)
 
-    def leads(self):
-        return not self.shards and self.api.ask(f"{self.nodes[0].url}/v1/cluster").get("leader") == self.nodes[0].name
+    def is_victim(self, victim, fault):
+        if victim == "a machine":
+            return self.options.host == self.plan.victims()[fault]
+        if self.options.host not in self.plan.voters:
+            return False
+        leader = self.api.ask(f"{self.nodes[0].url}/v1/cluster").get("leader")
+        followers = [name for number in range(len(self.plan.voters)) if (name := f"n{number + 1}") != leader]
+        return self.nodes[0].name == (leader if victim == "the leader" else followers[-1])
 
     def killed(self, until):
         self.kill()

@@ -8,6 +8,11 @@ from pathlib import Path
 
 FAULTS = ["killed", "paused", "cut off", "slowed"]
 FAULT_SECONDS = 10
+# Who suffers what, in turn. A coordinator is a voter that doesn't lead. The machine's copy takes longest, and so is last.
+FAULT_SLOTS = [
+    *((victim, fault) for victim in ("a machine", "a coordinator", "the leader") for fault in FAULTS),
+    *((victim, "emptied") for victim in ("a coordinator", "the leader", "a machine")),
+]
 # A fault, and as long again without one.
 FAULT_SLOT_SECONDS = 2 * FAULT_SECONDS
 # Each phase begins with the usual traffic alone. This is a whole number of its cycles of bursts.
@@ -56,14 +61,19 @@ class Plan:
         return [(host, port) for host in self.machines for port in self.ports()]
 
     def victims(self):
-        """The machine that suffers each fault, and then the one that loses its disk. They are of one zone, and so
-        share no shard."""
-        faults = len(FAULTS) + 1
-        hosts = [host for host in self.machines if self.zone(host) == ZONES[1]]
-        return [hosts[fault * len(hosts) // faults] for fault in range(faults)]
+        """The machine that suffers each fault. They are of one zone, and so share no shard."""
+        faults = [*FAULTS, "emptied"]
+        hosts = self.machines_in(ZONES[1])
+        return {fault: hosts[place * len(hosts) // len(faults)] for place, fault in enumerate(faults)}
+
+    def machines_in(self, zone):
+        return [host for host in self.machines if self.zone(host) == zone]
 
     def urls(self):
         return [f"https://{host}:{port}" for host, port in self.data_nodes()]
+
+    def voter_urls(self):
+        return [f"https://{host}:{self.first_port}" for host in self.voters]
 
 
 @dataclass
@@ -83,8 +93,9 @@ def timetable(options, begins):
     lengths = {
         "warm-up": 2 * LEAD_IN_SECONDS,
         "steady": options.steady_seconds,
-        "faults": LEAD_IN_SECONDS + 2 * len(FAULTS) * FAULT_SLOT_SECONDS + FAULT_SECONDS + options.copy_seconds,
+        "faults": LEAD_IN_SECONDS + (len(FAULT_SLOTS) - 1) * FAULT_SLOT_SECONDS + FAULT_SECONDS + options.copy_seconds,
         "zone": short + FAULT_SLOT_SECONDS,
+        "restarts": short + FAULT_SLOT_SECONDS,
         "flood": short,
         "twice": short,
         "no-cutoffs": LEAD_IN_SECONDS + short,

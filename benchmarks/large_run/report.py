@@ -137,10 +137,11 @@ def windows(records, phase, searches):
         yield "it returns", healed, ends
         return
     skipped = {"flood": LEAD_IN_SECONDS, "twice": LEAD_IN_SECONDS, "no-cutoffs": 2 * LEAD_IN_SECONDS}
+    skipped["restarts"] = LEAD_IN_SECONDS
     yield phase["name"], begins + skipped.get(phase["name"], 0), ends
     if phase["name"] == "faults":
         for unix, fault in records.faults():
-            yield fault, unix, ends if fault.endswith("emptied") else unix + FAULT_SLOT_SECONDS
+            yield fault, unix, ends if fault == "a machine emptied" else unix + FAULT_SLOT_SECONDS
 
 
 def write(records):
