@@ -34,6 +34,7 @@ mod past;
 mod patch;
 mod place;
 mod protection;
+mod qualifier;
 mod query;
 mod rank;
 mod recent;
@@ -83,6 +84,7 @@ pub use past::PastQuery;
 pub use patch::{Edit, Operation, Patch, Salt};
 pub use place::{HistoryTag, Place};
 pub use protection::{Decision, Protections, Reach};
+pub use qualifier::Qualifier;
 pub use query::{
     Answer, CutoffChange, Hit, HitForm, Include, PatchByFilter, Profile, Query, QueryTerm, Ranking,
     RankingKind, Rrf, Search, TextQuery, Weights,

@@ -36,7 +36,8 @@ type List<'a> = Box<dyn Iterator<Item = Counted<'a>> + Send + 'a>;
 impl View {
     /// Returns one tally for each of the query's columns. `held` grows by the memory of the tallies.
     pub async fn tally(&self, query: &TallyQuery, held: &mut Held, pace: &mut Pacer) -> Result<Vec<Tally>> {
-        let counted = self.counted(query.filter.as_ref(), &query.matching, pace).await?;
+        let filter = query.filter.as_ref().map(|filter| filter.for_collection(self.qualifier()));
+        let counted = self.counted(filter.as_deref(), &query.matching, pace).await?;
         let mut tallies = Vec::new();
         for column in &query.columns {
             tallies.push(match &column.source {
@@ -61,7 +62,7 @@ impl View {
     /// This shard's share of [`Filter::related_fingerprint`], computed from its own documents. The
     /// proof compares the sum of all shares with the values that the coordinator collected.
     pub async fn related_share(&self, filter: &Filter, pace: &mut Pacer) -> Result<u64> {
-        let mut share = 0u64;
+        let (mut share, filter) = (0u64, filter.for_collection(self.qualifier()));
         for related in filter.all_related() {
             let filter = related.to.local_digest();
             let question = Digest::of_fields([&filter.0[..], related.by.as_bytes()]);

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use tideline_kernels::Isa;
 use tideline_model::scope_chain::ScopeKeys;
 use tideline_model::{
-    Change, DocId, Filter, Pacer, Presence, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
+    Change, DocId, Filter, Pacer, Presence, Qualifier, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists};
 use tideline_runtime::{read_many_here, with_neighbours};
@@ -31,6 +31,7 @@ struct ViewState {
     settings: Settings,
     snapshot: Snapshot,
     scope: Option<Scope>,
+    qualifier: Qualifier,
     segments: Arc<[Arc<Segment>]>,
     searchable: Arc<Searchable>,
     found_terms: OnceLock<FoundTerms>,
@@ -91,6 +92,7 @@ impl View {
             settings: *settings,
             snapshot,
             scope: None,
+            qualifier: Qualifier::default(),
             segments,
             searchable,
             found_terms: OnceLock::new(),
@@ -112,6 +114,17 @@ impl View {
                 ..(*self.0).clone()
             })),
         }
+    }
+
+    /// The same view, for a search of several collections that gives its ids this qualifier.
+    pub fn qualified(mut self, qualifier: Qualifier) -> View {
+        Arc::make_mut(&mut self.0).qualifier = qualifier;
+        self
+    }
+
+    #[inline]
+    pub fn qualifier(&self) -> Qualifier {
+        self.0.qualifier
     }
 
     /// A view of the same files at an earlier snapshot.

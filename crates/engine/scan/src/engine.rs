@@ -92,8 +92,10 @@ impl Engine {
         mut query: ShardQuery,
         advisor: Arc<dyn Advisor>,
     ) -> Result<Vec<ShardHits>> {
+        // The shortcut lists ids, which another collection may use for other documents.
         if let Some(filter) = &mut query.filter
             && filter.clauses().any(|clause| matches!(clause, Filter::Similar(_)))
+            && views.iter().all(|view| view.qualifier().is_empty())
         {
             Box::pin(self.list_similar(&views, filter, &advisor)).await?;
         }

@@ -125,7 +125,9 @@ impl Shared {
         let pace = &mut Pacer::within(&self.room);
         let everything = Filter::And(Vec::new());
         let filter = self.query.filter.as_ref().unwrap_or(&everything);
-        let digest = *self.digest.get_or_init(|| SegmentView::digest_to_remember(filter));
+        let is_shared = || !segments.are_qualified() || !filter.differs_by_collection();
+        let digest =
+            *self.digest.get_or_init(|| is_shared().then(|| SegmentView::digest_to_remember(filter))?);
         while let Some(task) = self.begin_task(segments.len()) {
             let mut state = match task {
                 Task::Segment(segment) => {
@@ -134,7 +136,11 @@ impl Shared {
                     let is_new = known.is_none();
                     let selection = match known {
                         Some(within) => Selection { within, matcher: None },
-                        None => reader.select(filter, pace).await?,
+                        None => {
+                            reader
+                                .select(&filter.for_collection(segments.qualifier(segment as u32)), pace)
+                                .await?
+                        }
                     };
                     if let Some(attribute) = self.sorted_attribute() {
                         reader.fold_patches(attribute, &selection.within, pace).await?;

@@ -4,7 +4,7 @@ use std::ops::Index;
 use std::sync::OnceLock;
 
 use tideline_index::{Cluster, SegmentView, View};
-use tideline_model::{Filter, Result, TextQuery};
+use tideline_model::{Filter, Qualifier, Result, TextQuery};
 use tideline_postings::{DocSet, Term, look_up};
 
 pub struct Shards {
@@ -72,6 +72,22 @@ impl Segments {
 
     pub fn iter(&self) -> impl Iterator<Item = &SegmentView> {
         (0..self.len()).map(|segment| &self[segment])
+    }
+
+    /// Whether they are of a search of several collections.
+    pub fn are_qualified(&self) -> bool {
+        self.views.first().is_some_and(|view| !view.qualifier().is_empty())
+    }
+
+    #[inline]
+    pub fn qualifier(&self, segment: u32) -> Qualifier {
+        self.views[self.places[segment as usize].0].qualifier()
+    }
+
+    /// What orders documents that tie. Their own ids do so only within one segment.
+    #[inline]
+    pub fn id(&self, segment: u32, ordinal: u32) -> (Qualifier, &str) {
+        (self.qualifier(segment), self[segment as usize].id(ordinal))
     }
 
     /// The query's terms for each of some segments in turn. They are found together, so that the cache

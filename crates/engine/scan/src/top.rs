@@ -1,6 +1,6 @@
 //! The best documents that a scan has found, and the highest cutoff that it has obeyed.
 
-use tideline_model::{DocId, RankKey, Score};
+use tideline_model::{DocId, Qualifier, RankKey, Score};
 
 use crate::shards::{Segments, Shards};
 
@@ -29,12 +29,13 @@ pub struct Top {
 
 impl Found {
     #[inline]
-    pub fn place(self, segments: &Segments) -> (Score, &str) {
-        (self.score, segments[self.segment as usize].id(self.ordinal))
+    fn id(self, segments: &Segments) -> (Qualifier, &str) {
+        segments.id(self.segment, self.ordinal)
     }
 
     fn key(self, segments: &Segments) -> RankKey {
-        RankKey { score: self.score, id: self.place(segments).1.into() }
+        let (qualifier, id) = self.id(segments);
+        RankKey { score: self.score, id: (*qualifier.qualify(id)).into() }
     }
 }
 
@@ -67,7 +68,7 @@ impl Top {
 
     /// About how much memory [`Self::finish`] takes. Only a sample of the ids is looked up.
     pub fn bytes_to_finish(&self, segments: &Segments) -> usize {
-        let sample = self.found.chunks_exact(HITS_A_SAMPLE).map(|some| some[0].place(segments).1.len());
+        let sample = self.found.chunks_exact(HITS_A_SAMPLE).map(|some| some[0].id(segments).1.len());
         let samples = sample.len().max(1);
         // A short id lies within its key, and the allocator rounds a long one up.
         let id_bytes = sample.filter(|&length| length > size_of::<DocId>()).sum::<usize>() / samples * 9 / 8;
@@ -83,18 +84,21 @@ impl Top {
     ) -> (Vec<Vec<RankKey>>, Option<RankKey>) {
         self.trim(segments);
         if let Some(advice) = &advice {
-            self.found.retain(|found| reaches(advice, found.score, || found.place(segments).1));
+            self.found.retain(|found| reaches(advice, found.score, || found.id(segments)));
         }
         let usual = self.found.len().div_ceil(shards.views.len().max(1));
         let mut hits = Vec::from_iter(shards.views.iter().map(|_| Vec::with_capacity(usual + usual / 8)));
         for run in self.found.chunk_by(|a, b| a.segment == b.segment) {
             let segment = &segments[run[0].segment as usize];
+            let qualifier = segments.qualifier(run[0].segment);
+            let key = |(found, id): (&Found, &str)| RankKey {
+                score: found.score,
+                id: (*qualifier.qualify(id)).into(),
+            };
             let keys = &mut hits[shards.owner(run[0].segment)];
             for some in run.chunks(IDS_AT_ONCE) {
                 let ids = segment.ids(some.iter().map(|found| found.ordinal));
-                keys.extend(
-                    some.iter().zip(ids).map(|(found, id)| RankKey { score: found.score, id: id.into() }),
-                );
+                keys.extend(some.iter().zip(ids).map(key));
             }
         }
         let hits = hits.into_iter().map(RankKey::sorted).collect();
@@ -122,19 +126,20 @@ impl Top {
         }
         self.found.truncate(kept);
         let room = self.limit - kept;
-        let by_rank = |a: &Found, b: &Found| RankKey::compare(a.place(segments), b.place(segments));
-        self.last_kept = Some(tied.select_nth_unstable_by(room - 1, by_rank).1.key(segments));
+        self.last_kept =
+            Some(tied.select_nth_unstable_by_key(room - 1, |it| it.id(segments)).1.key(segments));
         self.found.extend(&tied[..room]);
     }
 }
 
 /// Whether a document ranks at or before `key`.
 #[inline]
-pub fn reaches<'a>(key: &RankKey, score: Score, id: impl FnOnce() -> &'a str) -> bool {
+pub fn reaches<'a>(key: &RankKey, score: Score, id: impl FnOnce() -> (Qualifier, &'a str)) -> bool {
     if score != key.score {
         return score > key.score;
     }
-    RankKey::compare((score, id()), (key.score, key.id.as_str())).is_le()
+    let (qualifier, id) = id();
+    id <= qualifier.own_bound(key.id.as_str())
 }
 
 fn higher(a: Option<RankKey>, b: Option<RankKey>) -> Option<RankKey> {

@@ -153,7 +153,7 @@ impl Filter {
             Filter::In { attribute, values } => {
                 attribute.len() + values.iter().map(|it| size_of::<Value>() + it.bytes()).sum::<usize>()
             }
-            Filter::Related(it) => it.values.as_ref().map_or(0, |values| values.bytes()),
+            Filter::Related(it) => it.value_bytes(),
             Filter::Between { attribute, lower, upper } => {
                 let bytes = |bound: &Bound<Value>| match bound {
                     Bound::Included(value) | Bound::Excluded(value) => value.bytes(),

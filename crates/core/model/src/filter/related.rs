@@ -5,13 +5,15 @@
 //! coordinator first collects the values that the inner filter's documents hold from all shards,
 //! and stores them in the filter. For a later page it only *names* them, since the shards remember what passed.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::nesting::nested;
-use crate::{Counts, CountsSummary, Error, Filter};
+use crate::{Counts, CountsSummary, Digest, Error, Filter, Qualifier};
 
 /// A document passes if it passes `to`, or if it has the same value of the keyword attribute `by`
 /// as a document that does.
@@ -26,6 +28,10 @@ pub struct Related {
     /// Stands in for the values. It needs version 7. A shard that needs more fails with [`Related::lacks_values`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<Box<CountsSummary>>,
+    /// In a search of several collections these replace `values`, since no family reaches from one into another. A
+    /// collection without an entry has none. See [`Filter::for_collection`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by_collection: Option<Arc<BTreeMap<Qualifier, Arc<Counts>>>>,
 }
 
 impl Hash for Related {
@@ -44,7 +50,26 @@ impl Related {
 
     /// That of its values, if they have been collected or named.
     pub fn summary(&self) -> Option<CountsSummary> {
-        self.values.as_deref().map(Counts::summary).or(self.named.as_deref().copied())
+        let Some(by_collection) = &self.by_collection else {
+            return self.values.as_deref().map(Counts::summary).or(self.named.as_deref().copied());
+        };
+        let each =
+            Vec::from_iter(by_collection.iter().map(|(qualifier, values)| (qualifier, values.summary())));
+        Some(CountsSummary {
+            digest: Digest::of(&postcard::to_stdvec(&each).expect("plain data")),
+            fingerprint: each.iter().map(|it| it.1.fingerprint).fold(0, u64::wrapping_add),
+            values: each.iter().map(|it| it.1.values).sum(),
+        })
+    }
+
+    /// The memory that its values take.
+    pub fn value_bytes(&self) -> usize {
+        let by_collection = self.by_collection.iter().flat_map(|it| it.values());
+        self.values.iter().chain(by_collection).map(|values| values.bytes()).sum()
+    }
+
+    fn is_collected(&self) -> bool {
+        self.values.is_some() || self.by_collection.is_some()
     }
 
     pub fn lacks_values() -> Error {
@@ -54,7 +79,40 @@ impl Related {
 
 impl Filter {
     pub fn related(by: impl Into<String>, to: Filter) -> Self {
-        Filter::Related(Box::new(Related { by: by.into(), to, values: None, named: None }))
+        Filter::Related(Box::new(Related {
+            by: by.into(),
+            to,
+            values: None,
+            named: None,
+            by_collection: None,
+        }))
+    }
+
+    /// The filter as one collection's shards run it, in which each `related` has only that collection's values.
+    pub fn for_collection(&self, qualifier: Qualifier) -> Cow<'_, Self> {
+        if qualifier.is_empty() || !self.differs_by_collection() {
+            return Cow::Borrowed(self);
+        }
+        let mut own = self.clone();
+        let mut rest = vec![&mut own];
+        while let Some(clause) = rest.pop() {
+            match clause {
+                Filter::And(parts) | Filter::Or(parts) => rest.extend(parts),
+                Filter::Not(part) => rest.push(part),
+                Filter::Related(related) => {
+                    if let Some(all) = related.by_collection.take() {
+                        related.values = Some(all.get(&qualifier).cloned().unwrap_or_default());
+                    }
+                    rest.push(&mut related.to);
+                }
+                _ => {}
+            }
+        }
+        Cow::Owned(own)
+    }
+
+    pub fn differs_by_collection(&self) -> bool {
+        self.clauses().any(|clause| matches!(clause, Filter::Related(it) if it.by_collection.is_some()))
     }
 
     /// Every `related` in the filter, including those inside other ones.
@@ -74,10 +132,10 @@ impl Filter {
             Filter::And(parts) | Filter::Or(parts) => parts.iter_mut().find_map(Filter::next_uncollected),
             Filter::Not(part) => part.next_uncollected(),
             Filter::Related(related) => {
-                if related.to.all_related().iter().any(|inner| inner.values.is_none()) {
+                if related.to.all_related().iter().any(|inner| !inner.is_collected()) {
                     return related.to.next_uncollected();
                 }
-                related.values.is_none().then_some(related)
+                (!related.is_collected()).then_some(related)
             }
             _ => None,
         }

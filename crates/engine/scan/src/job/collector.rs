@@ -1,6 +1,6 @@
 //! Takes the scored documents of one slice, and decides which of them the cutoff lets through.
 
-use tideline_model::{RankKey, Result, Score};
+use tideline_model::{Qualifier, RankKey, Result, Score};
 
 use super::Job;
 use crate::shards::Segments;
@@ -50,7 +50,8 @@ impl<'a> Collector<'a> {
 
     /// In a listing, the ids up to this one are on earlier pages.
     pub fn last_listed_id(&self) -> &'a str {
-        self.after().filter(|after| after.score == Score::ZERO).map_or("", |after| after.id.as_str())
+        let own = |after: &'a RankKey| self.segments.qualifier(self.segment).own_bound(after.id.as_str());
+        self.after().filter(|after| after.score == Score::ZERO).map_or("", own)
     }
 
     fn after(&self) -> Option<&'a RankKey> {
@@ -101,7 +102,7 @@ impl<'a> Collector<'a> {
         self.batch.clear();
     }
 
-    fn id(&self, ordinal: u32) -> &'a str {
-        self.segments[self.segment as usize].id(ordinal)
+    fn id(&self, ordinal: u32) -> (Qualifier, &'a str) {
+        self.segments.id(self.segment, ordinal)
     }
 }

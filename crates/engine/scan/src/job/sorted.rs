@@ -48,12 +48,18 @@ pub fn scan(job: &Job, sort: &Sort, slice: &Slice, top: &Mutex<SortedTop>) -> Re
     let shard = job.shards.owner(slice.segment);
     let limit = job.query.limit as usize;
     let after = job.query.after.as_ref().map(|after| sort.parse(after)).transpose()?;
-    let after = after.as_ref().map(|(value, id)| SortKey { value: value.as_deref(), id: id.as_str() });
+    let qualifier = job.segments().qualifier(slice.segment);
+    let after = after
+        .as_ref()
+        .map(|(value, id)| SortKey { value: value.as_deref(), id: qualifier.own_bound(id.as_str()) });
+    let offer = |top: &mut SortedTop, key: SortKey| {
+        top.offer(sort, limit, SortKey { id: &qualifier.qualify(key.id), ..key }, shard);
+    };
     match sort {
         &Sort::By { ref attribute, descending } => {
             // One more than the limit, so that a trim shows whether anything was withheld.
             let page = SortedPage { attribute, descending, after, limit: limit + 1 };
-            segment.first_sorted(page, &slice.passing, |key| top.lock().offer(sort, limit, key, shard))?;
+            segment.first_sorted(page, &slice.passing, |key| offer(&mut top.lock(), key))?;
         }
         Sort::Sample(seed) => {
             let ids = slice.passing.iter().map(|ordinal| segment.id(ordinal));
@@ -61,7 +67,7 @@ pub fn scan(job: &Job, sort: &Sort, slice: &Slice, top: &Mutex<SortedTop>) -> Re
             let keys = drawn.iter().map(|(digest, id)| SortKey { value: Some(digest), id });
             let mut top = top.lock();
             for key in keys.filter(|&key| after.is_none_or(|after| sort.compare(key, after).is_gt())) {
-                top.offer(sort, limit, key, shard);
+                offer(&mut top, key);
             }
         }
     }

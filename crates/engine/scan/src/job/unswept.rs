@@ -46,8 +46,8 @@ impl Job {
         let mut list = Shortlist::new(self.query.limit, f32::NEG_INFINITY);
         for (&ordinal, dot) in ordinals.iter().zip(dots.values()) {
             let score = Score::new(dot as f32);
-            let is_paged_past =
-                self.query.after.as_ref().is_some_and(|it| reaches(it, score, || segment.id(ordinal)));
+            let id = || self.segments().id(slice.segment, ordinal);
+            let is_paged_past = self.query.after.as_ref().is_some_and(|it| reaches(it, score, id));
             if !is_paged_past && score.value() >= list.threshold() {
                 let (lower, upper) = (score.value(), score.value());
                 list.push(Survivor { lower, upper, text: Score::ZERO, segment: slice.segment, ordinal });

@@ -5,6 +5,7 @@ mod matching;
 mod odd_vectors;
 mod passages;
 mod prefixes;
+mod qualified;
 mod running;
 mod seeds;
 mod sharing;

@@ -191,7 +191,8 @@ impl<'a> SweepQuery<'a> {
             return;
         }
         if let Some(after) = &self.job.query.after {
-            let is_paged_past = |score| reaches(after, score, || self.segment.id(ordinal));
+            let is_paged_past =
+                |score| reaches(after, score, || self.job.segments().id(self.slice.segment, ordinal));
             if is_paged_past(lower) {
                 return;
             } else if is_paged_past(upper) {
