@@ -8,7 +8,8 @@ from pathlib import Path
 
 FAULTS = ["killed", "paused", "cut off", "slowed"]
 FAULT_SECONDS = 10
-# Who suffers what, in turn. A coordinator is a voter that doesn't lead. The machine's copy takes longest, and so is last.
+# Who suffers what, in turn. A coordinator is a voter that doesn't lead.
+# The machine's copy takes longest, and so is last.
 FAULT_SLOTS = [
     *((victim, fault) for victim in ("a machine", "a coordinator", "the leader") for fault in FAULTS),
     *((victim, "emptied") for victim in ("a coordinator", "the leader", "a machine")),
