@@ -25,17 +25,16 @@ const CODINGS_PER_PAGE: u32 = 10_000;
 pub async fn check(traffic: &Traffic, firm: &Firm, step: &mut RateStep) -> Result<usize> {
     let Bench { target, corpus, checks, .. } = &traffic.bench;
     let mut samples = Vec::from_iter(step.searches.iter_mut().filter_map(|it| Some(*it.sample.take()?)));
-    for (task, _) in Task::SHARES.into_iter().filter(|_| *checks > 0) {
+    for task in Task::SHARES.map(|it| firm.in_place_of(it.0)).into_iter().filter(|_| *checks > 0) {
         if samples.iter().all(|sample| sample.0.class != Class::Day(task)) {
             samples.push(traffic.ask_patiently(Class::Day(task)).await?);
         }
     }
     let count = samples.len();
     for (asked, response) in samples {
-        let Class::Day(task) = asked.class else { bail!("a sample is of another mix") };
-        let (matter, snapshot) = (firm.matter_asked(task, asked.number), response.snapshot());
+        let (matter, snapshot) = (asked.matter, response.snapshot());
         let codings = match matter {
-            Some(matter) => codings(target, matter, snapshot).await?,
+            Some(matter) => codings(target, firm, matter, snapshot).await?,
             None => BTreeMap::new(),
         };
         let collection = Collection { firm: firm.clone(), corpus: corpus.clone(), codings };
@@ -50,7 +49,12 @@ pub async fn check(traffic: &Traffic, firm: &Firm, step: &mut RateStep) -> Resul
 }
 
 /// The last coding of each of a matter's documents that has one.
-async fn codings(target: &Target, matter: u64, snapshot: Snapshot) -> Result<BTreeMap<DocId, u64>> {
+async fn codings(
+    target: &Target,
+    firm: &Firm,
+    matter: u64,
+    snapshot: Snapshot,
+) -> Result<BTreeMap<DocId, u64>> {
     let mut listing = Search {
         filter: Some(Filter::Exists(Firm::CODING.to_owned())),
         scope: Some(Scope::new(Firm::name_of(matter))),
@@ -59,9 +63,9 @@ async fn codings(target: &Target, matter: u64, snapshot: Snapshot) -> Result<BTr
     };
     listing.include.attributes = true;
     let (mut codings, options) = (BTreeMap::new(), SearchOptions::default());
+    let collection = firm.collection(&target.collection, matter);
     loop {
-        let page =
-            target.with_retries(matter, |node| node.search(&target.collection, &listing, &options)).await?;
+        let page = target.with_retries(matter, |node| node.search(&collection, &listing, &options)).await?;
         for hit in &page.hits {
             let coding = hit.document.as_deref().and_then(coding_of);
             codings

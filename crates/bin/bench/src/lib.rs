@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use greedy::GreedyWorkload;
-pub use load::{age, load, numbers_in_shard};
+pub use load::{Slice, age, create, load, numbers_in_shard};
 pub use rate::RateSearch;
 pub use record::{check_records, check_writes};
 pub use schedule::arrivals;

@@ -14,7 +14,8 @@ use crate::workload::{Class, Workload};
 pub async fn print_setup(bench: &Bench, cores: f64) -> Result<()> {
     let Bench { target, workload, writes_per_second, step, .. } = bench;
     let corpus = bench.corpus.settings();
-    let collection = target.with_retries(0, |node| node.collection(&target.collection)).await?;
+    let largest = workload.collection(&target.collection, Some(0));
+    let collection = target.with_retries(0, |node| node.collection(&largest)).await?;
     println!(
         "corpus   {} documents, {} dimensions, {} words on average, {:?}, seed {}",
         corpus.documents, corpus.dimensions, corpus.words, corpus.shape, corpus.seed

@@ -44,16 +44,22 @@ impl Target {
         Ok(target)
     }
 
-    /// Creates the collection. It succeeds if another load generator has already created it with
+    /// Creates a collection. It succeeds if another load generator has already created it with
     /// the same schema.
-    pub async fn create(&self, schema: Schema, shards: Option<u32>, replicas: Option<u32>) -> Result<()> {
+    pub async fn create(
+        &self,
+        name: &str,
+        schema: Schema,
+        shards: Option<u32>,
+        replicas: Option<u32>,
+    ) -> Result<()> {
         let settings = CollectionSettings::new(schema.clone(), shards, replicas);
-        match self.with_retries(0, |node| node.create_collection(&self.collection, &settings)).await {
+        match self.with_retries(0, |node| node.create_collection(name, &settings)).await {
             Err(failure) if failure.code() == Some(ErrorCode::Conflict) => {
-                let found = self.with_retries(0, |node| node.collection(&self.collection)).await?;
+                let found = self.with_retries(0, |node| node.collection(name)).await?;
                 let is_same = (found.dimensions, found.metric, found.attributes)
                     == (schema.dimensions, schema.metric, schema.attributes);
-                ensure!(is_same, "{} exists already, with another schema", self.collection);
+                ensure!(is_same, "{name} exists already, with another schema");
                 Ok(())
             }
             outcome => Ok(outcome.map(drop)?),

@@ -38,9 +38,8 @@ pub struct Traffic {
     next_number: AtomicU64,
     /// Writes are numbered apart, so that their timing can't change which searches a stream has.
     next_write: AtomicU64,
-    /// The newest write that this process has seen acknowledged. Every later search must include
-    /// it.
-    acknowledged: AtomicU64,
+    /// Each collection's newest write that this process has seen acknowledged. Every later search must include it.
+    acknowledged: Mutex<BTreeMap<String, Snapshot>>,
     /// Every write that it has seen acknowledged, at any rate.
     writes: Mutex<Vec<Acknowledged>>,
     in_flight: Semaphore,
@@ -85,7 +84,7 @@ impl Traffic {
             bench,
             next_number,
             next_write,
-            acknowledged: AtomicU64::new(0),
+            acknowledged: Mutex::default(),
             writes: Mutex::default(),
             in_flight,
         })
@@ -116,7 +115,8 @@ impl Traffic {
     /// Generates a request and waits for its answer, without measuring it.
     pub async fn ask_patiently(&self, class: Class) -> Result<(Asked, Response)> {
         let (target, asked) = (&self.bench.target, self.next_request(Some(class)));
-        let send = |node| asked.send(node, &target.collection, PATIENT_TIMEOUT);
+        let collection = self.bench.workload.collection(&target.collection, asked.matter);
+        let send = |node| asked.send(node, &collection, PATIENT_TIMEOUT);
         let response = target.with_retries(asked.number, send).await?;
         Ok((asked, response))
     }
@@ -146,13 +146,14 @@ impl Traffic {
 
     async fn search(&self, asked: Asked, due: Instant, is_sample: bool) -> Result<SearchRecord> {
         let (target, turn, class) = (&self.bench.target, asked.number, asked.class);
-        let must_see = Snapshot(self.acknowledged.load(SeqCst));
+        let collection = self.bench.workload.collection(&target.collection, asked.matter);
+        let must_see = self.with_acknowledged(&collection, |newest| *newest);
         let sent = async {
             let _slot = self.in_flight.acquire().await;
             let send = |node: &Client| {
                 let node = self.as_user(node, turn);
-                let asked = &asked;
-                async move { asked.send(&node, &target.collection, SEARCH_TIMEOUT).await }
+                let (asked, collection) = (&asked, &collection);
+                async move { asked.send(&node, collection, SEARCH_TIMEOUT).await }
             };
             target.fail_over(turn, send).await
         };
@@ -210,12 +211,13 @@ impl Traffic {
         let (target, coding) = (&self.bench.target, self.take_write());
         let number = firm.coded_by(coding);
         let id = Corpus::id(number);
-        let fetch = target.fail_over(coding, |node| node.document(&target.collection, &id, None));
+        let collection = firm.collection(&target.collection, firm.matter_of(number));
+        let fetch = target.fail_over(coding, |node| node.document(&collection, &id, None));
         match within(WRITE_TIMEOUT, due, fetch).await {
             Ok(document) => check_fetched(firm, number, document)?,
             Err(why) => return Ok(Err(why)),
         }
-        Ok(self.commit(coding, &firm.write(coding..coding + 1), due).await.map(|_| due.elapsed()))
+        Ok(self.commit(&collection, coding, &firm.write([coding]), due).await.map(|_| due.elapsed()))
     }
 
     async fn revise(&self, due: Instant) -> Latency {
@@ -226,21 +228,32 @@ impl Traffic {
             (document.id.clone(), (revision, Change::Upsert(document)))
         });
         let (revisions, changes) = BTreeMap::from_iter(revisions).into_values().unzip();
-        let snapshot = self.commit(turn, &Write::new(changes), due).await?;
+        let snapshot = self.commit(&self.bench.target.collection, turn, &Write::new(changes), due).await?;
         self.writes.lock().expect("nothing panics with the lock").push(Acknowledged { snapshot, revisions });
         Ok(due.elapsed())
     }
 
-    async fn commit(&self, turn: u64, write: &Write, due: Instant) -> Result<Snapshot, String> {
+    async fn commit(
+        &self,
+        collection: &str,
+        turn: u64,
+        write: &Write,
+        due: Instant,
+    ) -> Result<Snapshot, String> {
         let target = &self.bench.target;
         // A silent node may still carry out a write that was given up and sent to another. The time
         // keeps the key apart from that of an earlier run with the same stream.
         let key =
             target.health_check.map(|_| format!("{turn}-{:?}", UNIX_EPOCH.elapsed().unwrap_or_default()));
-        let sent = target.fail_over(turn, |node| node.write(&target.collection, write, key.as_deref()));
+        let sent = target.fail_over(turn, |node| node.write(collection, write, key.as_deref()));
         let snapshot = within(WRITE_TIMEOUT, due, sent).await?;
-        self.acknowledged.fetch_max(snapshot.0, SeqCst);
+        self.with_acknowledged(collection, |newest| *newest = snapshot.max(*newest));
         Ok(snapshot)
+    }
+
+    fn with_acknowledged<T>(&self, collection: &str, work: impl FnOnce(&mut Snapshot) -> T) -> T {
+        let mut all = self.acknowledged.lock().expect("nothing panics with the lock");
+        work(all.entry(collection.to_owned()).or_default())
     }
 
     fn as_user(&self, node: &Client, turn: u64) -> Client {

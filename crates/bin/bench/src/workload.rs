@@ -29,6 +29,8 @@ pub struct Asked {
     pub number: u64,
     pub class: Class,
     pub request: Request,
+    /// The matter of a day's request, if it has one.
+    pub matter: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -42,7 +44,7 @@ impl Workload {
     pub(crate) fn request(&self, corpus: &Corpus, only: Option<Class>, number: u64) -> Asked {
         let ranked = |mix: &Mix| {
             let (class, search) = corpus.search(mix, number);
-            Asked { number, class: Class::Ranked(class), request: search.into() }
+            Asked { number, class: Class::Ranked(class), request: search.into(), matter: None }
         };
         match (self, only) {
             (_, Some(Class::Ranked(class))) => ranked(&Mix {
@@ -53,8 +55,17 @@ impl Workload {
             (Self::Ranked(mix), _) => ranked(mix),
             (Self::Day(firm), _) => {
                 let task = if let Some(Class::Day(task)) = only { task } else { firm.task(number) };
-                Asked { number, class: Class::Day(task), request: firm.request(task, number) }
+                let (request, matter) = (firm.request(task, number), firm.matter_asked(task, number));
+                Asked { number, class: Class::Day(task), request, matter }
             }
+        }
+    }
+
+    /// The name of the collection for a request in this matter.
+    pub(crate) fn collection(&self, base: &str, matter: Option<u64>) -> String {
+        match (self, matter) {
+            (Self::Day(firm), Some(matter)) => firm.collection(base, matter),
+            _ => base.to_owned(),
         }
     }
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_bench::{
-    Bench, GreedyWorkload, Target, Workload, age, check_records, check_writes, load, numbers_in_shard,
+    Bench, GreedyWorkload, Slice, Target, Workload, age, check_records, check_writes, create, load,
+    numbers_in_shard,
 };
 use tideline_cli::{Login, server_program, stop_signal};
 use tideline_client::{Client, Protocol};
@@ -78,7 +79,10 @@ struct CorpusArguments {
     /// The firm's number of matters
     #[arg(long, default_value = "2000", requires = "day")]
     matters: NonZeroU64,
-    /// After loading, tag this many documents at random, as years of review would have
+    /// Give each matter a collection of its own, such as bench-m7. No search then covers all matters
+    #[arg(long, requires = "day")]
+    apart: bool,
+    /// After loading, tag this many documents at random, as years of review would have. A slice gets its share of them
     #[arg(long, value_name = "TAGS", default_value_t = 0, requires = "day")]
     age: u64,
     /// The number of documents
@@ -218,26 +222,42 @@ impl CorpusArguments {
     }
 
     fn firm(&self) -> Option<Firm> {
-        self.day.then(|| Firm::new(self.corpus(), self.matters.get()))
+        self.day.then(|| Firm::new(self.corpus(), self.matters.get()).with_matters_apart(self.apart))
     }
 
-    async fn load(&self, target: &Target) -> Result<()> {
-        let corpus = self.corpus();
-        let documents = self.documents.get();
+    fn slice(&self, collection: &str) -> Slice {
         let (index, slices) = self.load_only.unwrap_or((0, 1));
-        let (count, took) = if self.by_shard {
-            let numbers = numbers_in_shard(&corpus, index as u32, slices as u32);
-            let count = numbers.len() as u64;
-            (count, load(target, 0..count, move |place| corpus.document(numbers[place as usize])).await?)
-        } else {
-            let numbers = documents * index / slices..documents * (index + 1) / slices;
-            let firm = self.firm();
+        if let Some(firm) = self.firm() {
+            let named = |(matter, numbers)| (firm.collection(collection, matter), numbers);
+            return firm.slice(index, slices).into_iter().map(named).collect();
+        }
+        let documents = self.documents.get();
+        let numbers = match self.by_shard {
+            true => numbers_in_shard(&self.corpus(), index as u32, slices as u32),
+            false => (documents * index / slices..documents * (index + 1) / slices).collect(),
+        };
+        vec![(collection.to_owned(), numbers)]
+    }
+
+    /// Loads and ages what the options ask for.
+    async fn prepare(&self, target: &Target, cluster: &ClusterArguments) -> Result<()> {
+        if self.skip_load && self.age == 0 {
+            return Ok(());
+        }
+        let (corpus, firm, slice) = (self.corpus(), self.firm(), self.slice(&cluster.collection));
+        if !self.skip_load {
+            let schema = firm.as_ref().map_or_else(|| corpus.schema(), Firm::schema);
+            create(target, &slice, &schema, cluster.shards, cluster.replicas).await?;
             let document =
                 move |it| firm.as_ref().map_or_else(|| corpus.document(it), |firm| firm.document(it));
-            (numbers.end - numbers.start, load(target, numbers, document).await?)
-        };
-        let seconds = took.as_secs_f64();
-        println!("loaded   {count} documents in {seconds:.1} s: {:.0} a second", count as f64 / seconds);
+            let seconds = load(target, &slice, document).await?.as_secs_f64();
+            let count: usize = slice.iter().map(|it| it.1.len()).sum();
+            println!("loaded   {count} documents in {seconds:.1} s: {:.0} a second", count as f64 / seconds);
+        }
+        if let Some(firm) = self.firm().filter(|_| self.age > 0) {
+            let (count, took) = age(target, &slice, firm, self.age).await?;
+            println!("tagged   {count} times in {:.1} s", took.as_secs_f64());
+        }
         Ok(())
     }
 }
@@ -252,15 +272,7 @@ async fn measure(
     if !traffic.check_writes.is_empty() {
         return check_writes(&target, &corpus, &traffic.check_writes).await;
     }
-    if !wanted.skip_load {
-        let schema = firm.as_ref().map_or_else(|| corpus.schema(), Firm::schema);
-        target.create(schema, cluster.shards, cluster.replicas).await?;
-        wanted.load(&target).await?;
-    }
-    if let Some(firm) = firm.clone().filter(|_| wanted.age > 0) {
-        let took = age(&target, firm, wanted.age).await?;
-        println!("tagged   {} times in {:.1} s", wanted.age, took.as_secs_f64());
-    }
+    wanted.prepare(&target, &cluster).await?;
     if wanted.load_only.is_some() {
         return Ok(());
     }

@@ -51,6 +51,29 @@ async fn a_day_is_right_only_on_all_of_the_firms_documents() {
 }
 
 #[tokio::test]
+async fn slices_load_and_age_a_collection_for_each_matter() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::start(Path::new(PROGRAM), folder.path(), 1).await.unwrap();
+    let firm = "--day --apart --matters 5 --documents 1000 --dimensions 16 --words 60";
+    let (bench, mut tags) = (format!("bench --url {} {firm}", cluster.nodes()[0].url), 0);
+    for slice in ["2/3", "0/3", "1/3"] {
+        let (succeeded, printed) = run(&format!("{bench} --age 1500 --load-only {slice}")).await;
+        assert!(succeeded, "{printed}");
+        tags += printed
+            .split_whitespace()
+            .skip_while(|&it| it != "tagged")
+            .nth(1)
+            .unwrap()
+            .parse::<u32>()
+            .unwrap();
+    }
+    assert_eq!(tags, 1500);
+    assert!(cluster.clients()[0].collection("bench-m4").await.is_ok());
+    let (_, printed) = run(&format!("{bench} --skip-load --rate 10 --seconds 2 --class-ms 0")).await;
+    assert!(printed.contains("answers checked against the reference"), "{printed}");
+}
+
+#[tokio::test]
 async fn clients_in_a_closed_loop_report_a_rate_and_its_cpu() {
     let corpus = "--documents 500 --dimensions 16 --words 20";
     let (succeeded, printed) = run(&format!("bench --nodes 1 {corpus} --clients 2 --seconds 1")).await;

@@ -65,7 +65,12 @@ impl Task {
 impl Firm {
     /// The kind of the day's `number`-th request.
     pub fn task(&self, number: u64) -> Task {
-        self.corpus.rng(Purpose::Task, number).weighted(&Task::SHARES)
+        self.in_place_of(self.corpus.rng(Purpose::Task, number).weighted(&Task::SHARES))
+    }
+
+    /// What the firm's lawyers do if they want to do `task`.
+    pub fn in_place_of(&self, task: Task) -> Task {
+        if self.is_apart && task == Task::RankedEverywhere { Task::Ranked } else { task }
     }
 
     /// The matter of the day's `number`-th request. Large matters are searched most often.

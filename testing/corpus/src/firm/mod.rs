@@ -6,7 +6,6 @@
 mod day;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 pub use day::{Request, Task};
@@ -39,6 +38,7 @@ pub struct Firm {
     corpus: Arc<Corpus>,
     matters: u64,
     sizes: Zipf,
+    is_apart: bool,
 }
 
 impl Firm {
@@ -46,7 +46,30 @@ impl Firm {
     pub const CODING: &str = "coding";
 
     pub fn new(corpus: Arc<Corpus>, matters: u64) -> Self {
-        Self { corpus, matters, sizes: Zipf::new(matters, 5.0) }
+        Self { corpus, matters, sizes: Zipf::new(matters, 5.0), is_apart: false }
+    }
+
+    /// Whether each matter has a collection of its own. No search then covers all matters.
+    pub fn with_matters_apart(self, is_apart: bool) -> Self {
+        Self { is_apart, ..self }
+    }
+
+    /// The name of the collection that has a matter.
+    pub fn collection(&self, base: &str, matter: u64) -> String {
+        if self.is_apart { format!("{base}-m{matter}") } else { base.to_owned() }
+    }
+
+    /// The `index`-th of so many equal slices of the documents, which have as few collections each as they can. For each
+    /// of those it gives one of its matters, and its documents' numbers in ascending order.
+    pub fn slice(&self, index: u64, slices: u64) -> Vec<(u64, Vec<u64>)> {
+        let documents = self.corpus.settings.documents;
+        let key = |first| (if self.is_apart { self.matter_of(first) } else { 0 }, first);
+        let mut boxes = Vec::from_iter((0..documents).step_by(BOX_DOCUMENTS as usize).map(key));
+        boxes.sort_unstable();
+        let [start, end] = [index, index + 1].map(|it| (boxes.len() as u64 * it / slices) as usize);
+        let numbers = |&(_, first): &(u64, u64)| first..documents.min(first + BOX_DOCUMENTS);
+        let collections = boxes[start..end].chunk_by(|a, b| a.0 == b.0);
+        collections.map(|boxes| (boxes[0].0, boxes.iter().flat_map(numbers).collect())).collect()
     }
 
     pub fn matters(&self) -> u64 {
@@ -107,8 +130,8 @@ impl Firm {
     }
 
     /// One write with these codings. Of those of one document it has only the last.
-    pub fn write(&self, codings: Range<u64>) -> Write {
-        let last = BTreeMap::from_iter(codings.map(|coding| (self.coded_by(coding), coding)));
+    pub fn write(&self, codings: impl IntoIterator<Item = u64>) -> Write {
+        let last = BTreeMap::from_iter(codings.into_iter().map(|coding| (self.coded_by(coding), coding)));
         let patch = |(number, coding)| Change::Patch(Patch::new(Corpus::id(number), self.coding(coding)));
         Write::new(last.into_iter().map(patch).collect())
     }
