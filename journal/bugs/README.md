@@ -199,6 +199,7 @@ Each entry is about one bug that was found at `bcd56c1` or later: its cause, and
 - [The runbook's order after a force kept a lost purge from being repeated](log-and-replicas/bug-runbook-places-holds-before-purges.md)
 - [`status` showed a node with a frozen disk as merely `up`](log-and-replicas/bug-status-gives-no-reason-for-a-zone.md)
 - [An undated write just after a purge was refused needlessly](log-and-replicas/bug-write-after-a-purge-is-refused.md)
+- [A collection that was opened during drains had one replica](log-and-replicas/bug-opened-with-one-replica.md)
 
 ## Import and export
 

@@ -17,7 +17,7 @@ use tideline_node::Node;
 use tideline_reference::History;
 use tideline_runtime::Disk;
 use tideline_search::{Options, Salvage};
-use tideline_state::{Backup, CollectionSpec, LifeStep, Origin};
+use tideline_state::{Backup, Collection, CollectionSpec, LifeStep, Origin};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::task::AbortHandle;
 
@@ -76,6 +76,8 @@ enum Request {
 #[allow(clippy::large_enum_variant, reason = "there is only one at a time")]
 enum Reply {
     Done,
+    /// After a step in its life, the collection is like this.
+    Shown(Arc<Collection>),
     Written(Snapshot),
     Found(Answer),
     Page(HistoryPage),
@@ -282,6 +284,7 @@ impl RetentionClient {
                 return Err("a closed or following collection took a write".to_owned());
             }
             (Request::Life(LifeStep::Close { .. }), Ok(_)) => self.closings += 1,
+            (_, Ok(Reply::Shown(collection))) => closing::check_replicas(&collection)?,
             (Request::Search(at), Err(error))
                 if error.code == ErrorCode::SnapshotPurged && self.has_lost(at) => {}
             (_, Err(error)) => {
@@ -383,7 +386,7 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
         Request::Follow(spec, archive, backup) => {
             node.follow(spec, archive, backup).await.map(|_| Reply::Done)
         }
-        Request::Life(step) => node.take_step(COLLECTION, step).await.map(|_| Reply::Done),
+        Request::Life(step) => node.take_step(COLLECTION, step).await.map(Reply::Shown),
         Request::RefusedWrite => {
             let write = Write::new(vec![Change::Delete(memo(0))]);
             replication.write(COLLECTION, write, None).await.map(Reply::Written)

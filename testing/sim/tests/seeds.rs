@@ -291,8 +291,8 @@ fn a_voter_that_runs_short_of_things_keeps_its_snapshot_behind_what_it_has_appli
     assert!(run.status.success(), "a voter's snapshot was ahead of what it had applied");
 }
 
+/// See `journal/bugs/log-and-replicas/bug-opened-with-one-replica.md`.
 #[test]
-#[should_panic(expected = "after healing")]
 fn a_collection_that_was_opened_again_keeps_an_intact_replica() {
     run(270_130_073, Scenario::Closings).unwrap();
 }

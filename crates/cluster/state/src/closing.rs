@@ -170,14 +170,16 @@ impl ClusterState {
         Ok(self.set_stage(at, id, Stage::Closed))
     }
 
-    /// A cluster that has shrunk meanwhile gives each shard as many replicas as it can.
+    /// A cluster that has shrunk meanwhile gives each shard as many replicas as it can. A drain takes none away, as it takes
+    /// none from a collection that stayed open.
     fn begin_opening(&mut self, at: Snapshot, closed: Arc<Collection>) -> Outcome {
         closed.require_own()?;
-        let replicas = closed.replicas.min(self.count_nodes(NodeState::takes_replicas));
+        let replicas = closed.replicas.min(self.count_nodes(NodeState::may_hold_replicas));
         if replicas == 0 {
-            return Err(Error::new(ErrorCode::NoQuorum, "all nodes are draining").into());
+            return Err(Error::new(ErrorCode::NoQuorum, "no node may hold replicas").into());
         }
-        let (placer, mut opened) = (Placer::new(self, self.placement_order(closed.uid)), (*closed).clone());
+        let placer = Placer::with_enough_nodes(self, self.placement_order(closed.uid), replicas);
+        let mut opened = (*closed).clone();
         opened.replace_shards(at, placer.place_shards(closed.shard_count(), replicas));
         opened.id = CollectionId(at.0);
         opened.life.first_id.get_or_insert(closed.id);

@@ -53,12 +53,25 @@ struct Candidate<'a> {
 
 impl<'a> Placer<'a> {
     pub fn new(state: &'a ClusterState, order: PlacementOrder) -> Self {
+        Self::with_enough_nodes(state, order, 0)
+    }
+
+    /// Also uses draining nodes, if the others are too few for so many replicas. One that has been drained of all may be
+    /// switched off already, so it comes last.
+    pub fn with_enough_nodes(state: &'a ClusterState, order: PlacementOrder, replicas: u32) -> Self {
         let held = state.replicas_by_node();
         let candidate = |NodeState { spec: node, .. }: &'a NodeState| {
             let held = held.get(&node.id).copied().unwrap_or(0);
             Candidate { node, given: 0, held, room: Some(usize::MAX), lot: 0 }
         };
-        let candidates = Vec::from_iter(state.nodes().filter(|node| node.takes_replicas()).map(candidate));
+        let mut candidates =
+            Vec::from_iter(state.nodes().filter(|node| node.takes_replicas()).map(candidate));
+        let mut draining = Vec::from_iter(
+            state.nodes().filter(|node| node.draining && node.may_hold_replicas()).map(candidate),
+        );
+        draining.sort_by_key(|each| each.held == 0);
+        draining.truncate((replicas as usize).saturating_sub(candidates.len()));
+        candidates.append(&mut draining);
         Self { order, candidates, peers: Peers::default() }
     }
 

@@ -5,11 +5,21 @@
 use std::sync::Arc;
 
 use tideline_model::{Snapshot, Write};
-use tideline_state::{Backup, LifeStep, Origin};
+use tideline_state::{Backup, Collection, LifeStep, Origin};
 
 use super::{Request, RetentionClient};
 
 const ARCHIVE: &str = "cold";
+
+/// No node is removed in these runs, so a collection that isn't closed must have all its replicas.
+pub(super) fn check_replicas(collection: &Collection) -> Result<(), String> {
+    match collection.shards.iter().find(|shard| shard.replicas.len() < collection.replicas as usize) {
+        Some(shard) => {
+            Err(format!("a shard has {} of {} replicas", shard.replicas.len(), collection.replicas))
+        }
+        None => Ok(()),
+    }
+}
 
 impl RetentionClient {
     /// Takes each run of the restore as a backup of its own, and searches the one before while that arrives.

@@ -105,3 +105,16 @@ fn a_cluster_that_has_shrunk_opens_a_collection_on_the_nodes_that_it_has() {
     story.take(LifeStep::Open);
     assert_eq!((story.replicas().len(), story.cases().replicas), (2, 3));
 }
+
+#[test]
+fn drains_cost_a_collection_no_replica_when_it_is_opened() {
+    for drained in [&[3][..], &[2, 3], &[1, 2, 3]] {
+        let mut story = story();
+        story.close();
+        for &node in drained {
+            story.log(&Command::DrainNode { node: NodeId(node), draining: true }).unwrap();
+        }
+        story.take(LifeStep::Open);
+        assert_eq!(story.replicas().len(), 3, "{drained:?}");
+    }
+}
