@@ -89,12 +89,14 @@ def restart_all(cluster):
 
 
 @contextmanager
-def relay(cluster, after):
-    """Gives a URL of the first node. `after(path, body)` follows each answer. With `False` it hangs up."""
+def relay(cluster, after, before=lambda *_: None):
+    """Gives a URL of the first node. `before(path, body)` can hold a request up, and `after(path, body)`
+    follows each answer. With `False` it hangs up."""
 
     class Relay(BaseHTTPRequestHandler):
         def relay(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            before(self.path, body)
             response = cluster.http.request(self.command, cluster.urls[0] + self.path, content=body)
             if self.path == "/livez" or after(self.path, body) is not False:
                 self.send_response(response.status_code)

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -159,7 +160,7 @@ def test_a_follower_closes_and_opens_with_its_first_site(sites):
 
 
 def test_between_two_batches_a_follower_answers_as_of_its_last_whole_backup(sites):
-    case, seen = Case(sites.first, shards=2), []
+    case, seen = Case(sites.first, shards=2), {}
     first = case.write("a")
     with sites.following():
         sites.back_up(case)
@@ -167,15 +168,25 @@ def test_between_two_batches_a_follower_answers_as_of_its_last_whole_backup(site
     case.purge(ids[0])
     sites.first.run("backup", *ALL)
 
-    def look(path, _):
+    def end(which, batch):
+        return int(re.search(rb'"%b":\[(\d+),' % which, batch)[1])
+
+    def await_turn(path, batch):
+        """The command sends all batches at once."""
+        if path.endswith("/restore/blocks"):
+            eventually("the look after the batch before", lambda: end(b"after", batch) in [first, *seen])
+
+    def look(path, batch):
         if path.endswith("/restore/blocks"):
             answer = sites.copy(case).send("POST", "/search", {"k": 1, "count": True}).json()
-            seen.append((answer["snapshot"], answer["count"]) if "hits" in answer else answer)
+            shown = (answer["snapshot"], answer["count"]) if "hits" in answer else answer
+            seen.setdefault(end(b"through", batch), shown)
 
-    last = (case.ok("GET", "")["snapshot"], len(ids))
-    with relay(sites.second, look) as url, sites.following("--url", url):
+    last = case.ok("GET", "")["snapshot"]
+    with relay(sites.second, look, before=await_turn) as url, sites.following("--url", url):
         eventually("the last batch", lambda: last in seen)
-    assert set(seen) == {(first, 1), last}
+    assert seen.pop(last) == (last, len(ids))
+    assert seen and seen == dict.fromkeys(seen, (first, 1))
 
 
 def test_a_timer_merges_small_runs_while_a_follower_reads_them(sites):
