@@ -1,13 +1,13 @@
-//! What one full shard of a large cluster serves, with the cutoffs that the other shards would give it.
+//! What one full node of a large cluster serves, with the cutoffs that the other nodes would give it.
 //!
 //!     tideline serve --data FOLDER &
-//!     tideline bench --url http://127.0.0.1:7700 --documents 5000000 --shape embedding --shards 1 --load-only 0/1
+//!     tideline bench --url http://127.0.0.1:7700 --documents 1250000 --shape embedding --shards 4 --load-only 0/1
 //!     # Let the merges end, stop the node, and then:
 //!     cargo run --release -p tideline-bench --example one_of_many -- FOLDER
 //!
 //! One real node gets the default mix of searches as frames, and this program plays their coordinators and the other
-//! shards. It uses the cores that it is allowed, and the players' CPU counts as the node's. There are no writes, no TLS
-//! and no relays. Every answer must equal, down to its floor, the one that the shard gives without quota or cutoff.
+//! nodes. It uses the cores that it is allowed, and the players' CPU counts as the node's. There are no writes, no TLS
+//! and no relays. Every answer must equal, down to its floor, the one that the node gives without quota or cutoff.
 
 mod others;
 mod scan;
@@ -25,8 +25,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 use tideline_bench::{RateSearch, arrivals};
 use tideline_corpus::{Corpus, Kind, Mix, SeededRng, Settings, Shape};
+use tideline_kernels::Isa;
 use tideline_model::{Query, Ranking, ShardQuery};
-use tideline_runtime::DiskReads;
+use tideline_runtime::{DiskReads, Recycling};
+use tideline_scan::Engine;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -35,21 +37,24 @@ use shard::Shard;
 
 /// The same allocator as in the real program.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Recycling<mimalloc::MiMalloc> = Recycling::NEW;
 
 const PREPARED_AT_ONCE: usize = 256;
 const LATENCY_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
 struct Arguments {
-    /// The data of a stopped `tideline serve`, whose collection `bench` has one shard
+    /// The data of a stopped `tideline serve`, with the collection `bench`
     folder: PathBuf,
     /// The shape that the collection was loaded with
     #[arg(long, default_value = "embedding")]
     shape: Shape,
-    /// The shards of the cluster that is played
-    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(50..))]
-    shards: u32,
+    /// The nodes of the cluster that is played, each with as many shards as the real one
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(25..))]
+    nodes: u32,
+    /// The instruction set of the scans, such as Avx2 [default: the best]
+    #[arg(long)]
+    isa: Option<String>,
     /// The cutoffs, in turn: none, streamed, lost, final (handed over with the request), or a number, which hands
     /// over the score at that multiple of k
     #[arg(long, value_delimiter = ',', default_value = "none,streamed,final")]
@@ -108,8 +113,11 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let modes = arguments.cutoffs.iter().map(|name| name.parse()).collect::<Result<Vec<Mode>>>()?;
     let cores = std::thread::available_parallelism()?.get();
-    let shard =
-        Arc::new(Shard::open(&arguments.folder, cores, arguments.memory_mib.map(|mib| mib << 20)).await?);
+    let is_chosen = |isa: &Isa| arguments.isa.as_ref().is_none_or(|name| format!("{isa:?}").contains(name));
+    let isa = Isa::available().find(is_chosen).context("this processor lacks that instruction set")?;
+    let engine = Engine::with_settings(tideline_scan::Settings { threads: cores, isa, ..Default::default() });
+    let memory_bytes = arguments.memory_mib.map(|mib| mib << 20);
+    let shard = Arc::new(Shard::open(&arguments.folder, engine, cores, memory_bytes).await?);
     println!(
         "k,cutoffs,searches_a_second,per_core,cpu_ms,p50_ms,p99_ms,vectors_read,disk_reads,hits_sent,reports,repaired_percent"
     );
@@ -153,7 +161,7 @@ impl Bench {
             let scans = rankings.into_iter().map(|ranking| {
                 let (filter, statistics) = (search.filter.clone(), Default::default());
                 let query = ShardQuery { ranking, statistics, filter, after: None, limit, count: false };
-                Scan::prepare(&shard, query, arguments.shards, modes, number)
+                Scan::prepare(&shard, query, arguments.nodes, modes, number)
             });
             try_join_all(scans).await
         };

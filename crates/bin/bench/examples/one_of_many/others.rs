@@ -22,7 +22,7 @@ pub struct Shortfall {
 
 struct Document {
     score: f32,
-    shard: u32,
+    node: u32,
     /// How far its shard's scan has got when it comes to this document.
     scanned: u16,
 }
@@ -31,15 +31,15 @@ struct Document {
 pub struct Others(Vec<Document>);
 
 impl Others {
-    /// `real` are the real shard's best hits. It is shard 0 of the `shards`.
-    pub fn like(real: &[RankKey], k: u32, shards: u32, rng: &mut SeededRng) -> Self {
+    /// `real` are the real shard's best hits. It is node 0 of the `nodes`.
+    pub fn like(real: &[RankKey], k: u32, nodes: u32, rng: &mut SeededRng) -> Self {
         let mut rank = 0.0;
         let draw = |_| {
-            rank -= (1.0 - rng.fraction()).ln() / f64::from(shards - 1);
-            let shard = 1 + rng.below((shards - 1).into()) as u32;
+            rank -= (1.0 - rng.fraction()).ln() / f64::from(nodes - 1);
+            let node = 1 + rng.below((nodes - 1).into()) as u32;
             Some(Document {
                 score: score_at(real, rank)?,
-                shard,
+                node,
                 scanned: rng.below(ScanProgress::ALL.into()) as u16,
             })
         };
@@ -57,8 +57,14 @@ impl Others {
 
     /// What `ranker` orders once the scans have got to each milestone, and to their end. If they send seeds first, those
     /// have the share `seeded` of their best documents.
-    pub fn play(&self, mut ranker: Ranker, shortfall: Shortfall, seeded: Option<f32>) -> Vec<(u16, Order)> {
-        let shards = ranker.dispatch().shard_count();
+    pub fn play(
+        &self,
+        mut ranker: Ranker,
+        nodes: u32,
+        shortfall: Shortfall,
+        seeded: Option<f32>,
+    ) -> Vec<(u16, Order)> {
+        let shards = ranker.dispatch().shard_count() / nodes;
         let round = ranker.dispatch().round();
         let mut orders = Vec::new();
         let mut milestones = ScanProgress::MILESTONES;
@@ -68,15 +74,15 @@ impl Others {
                 .filter(|_| scanned == 0)
                 .map_or(scanned, |it| (it * f32::from(ScanProgress::ALL)) as u16);
             let shortfall = if scanned == ScanProgress::ALL { shortfall.last } else { shortfall.early };
-            let mut reports = vec![ScanProgress { shards: 1, scanned, scores: Vec::new() }; shards as usize];
+            let mut reports = vec![ScanProgress { shards, scanned, scores: Vec::new() }; nodes as usize];
             for document in self.0.iter().filter(|it| it.scanned < seen) {
-                reports[document.shard as usize].scores.push(Score::new(document.score - shortfall));
+                reports[document.node as usize].scores.push(Score::new(document.score - shortfall));
             }
             for (number, report) in (0..).zip(reports) {
                 ranker.receive(
                     NodeId(number),
                     AttemptId { round, number },
-                    Reply::Progress(ShardId(number), report),
+                    Reply::Progress(ShardId(number * shards), report),
                 );
                 ranker.advance();
             }

@@ -69,24 +69,24 @@ impl Scan {
     pub async fn prepare(
         shard: &Shard,
         query: ShardQuery,
-        shards: u32,
+        nodes: u32,
         modes: &[Mode],
         seed: u64,
     ) -> Result<Self> {
-        let k = query.limit;
+        let (k, shards) = (query.limit, nodes * shard.shards()?);
         let goal = RankingGoal { k, sums: None, side: query.ranking.side() };
         let mut ranker =
-            Ranker::new(shard.plan(&Task::ScanWhole(query.clone()), shards)?, goal).streaming_cutoffs();
+            Ranker::new(shard.plan(&Task::ScanWhole(query.clone()), nodes)?, goal).streaming_cutoffs();
         ranker.advance();
         let (.., Order::Ask(mut request)) = ranker.dispatch().take_orders().swap_remove(0) else {
             bail!("a round begins with its requests")
         };
         (request.client.user, request.client.weight) = (seed, 1);
-        let deep = ShardQuery { limit: KNOWN_HITS + 2 * k / shards, ..query.clone() };
+        let deep = ShardQuery { limit: KNOWN_HITS + 2 * k / nodes, ..query.clone() };
         let (known, shortfall) =
             explore(shard, NodeRequest { task: encode(&Task::ScanWhole(deep)), ..request.clone() }).await?;
         let seeded = seeded_share(shard, &request, shards, &known, shortfall).await?;
-        let others = Others::like(&known, k, shards, &mut SeededRng::new(&[seed]));
+        let others = Others::like(&known, k, nodes, &mut SeededRng::new(&[seed]));
         let handed = modes.iter().filter_map(|&mode| match mode {
             Mode::Handed(multiple) => {
                 Some((mode, others.score_of_rank(&known, (f64::from(k) * multiple) as usize)?))
@@ -107,7 +107,7 @@ impl Scan {
             known,
             last_score,
             handed,
-            orders: others.play(ranker, shortfall, seeded),
+            orders: others.play(ranker, nodes, shortfall, seeded),
         })
     }
 
@@ -138,9 +138,9 @@ impl Scan {
     }
 
     fn check(&self, Scanned { hits, floor, .. }: &Scanned) -> Result<()> {
-        let promised = self.known.iter().take_while(|&hit| floor.as_ref().is_none_or(|floor| hit <= floor));
+        let is_promised = |hit: &&RankKey| floor.as_ref().is_none_or(|floor| *hit <= floor);
         ensure!(
-            hits.iter().eq(promised),
+            hits.iter().take_while(is_promised).eq(self.known.iter().take_while(is_promised)),
             "WRONG ANSWER: {hits:?} are not the shard's hits down to {floor:?}"
         );
         Ok(())
@@ -150,7 +150,8 @@ impl Scan {
 /// Finds the real shard's best hits, and how its reports compare with them.
 async fn explore(shard: &Shard, request: NodeRequest) -> Result<(Vec<RankKey>, Shortfall)> {
     let watch = |cutoff| {
-        let pruning = Pruning::Advised { cutoff, shards: 1, is_streamed: true };
+        let pruning =
+            Pruning::Advised { cutoff, shards: request.shard_requests.len() as u32, is_streamed: true };
         shard.ask(NodeRequest { pruning, is_watched: true, ..request.clone() }, Duration::ZERO, end_the_wait)
     };
     let unadvised = watch(None).await?;

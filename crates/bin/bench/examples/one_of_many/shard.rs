@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tideline_model::{NodeId, RankKey, ShardId};
 use tideline_node::{Config, Node, Settings};
@@ -40,14 +40,19 @@ pub struct Shard {
 pub struct Scanned {
     pub reports: Vec<ScanProgress>,
     pub hits: Vec<RankKey>,
+    /// The highest of its shards' floors.
     pub floor: Option<RankKey>,
 }
 
 impl Shard {
     /// Opens the data folder of a `tideline serve` that has stopped.
-    pub async fn open(folder: &Path, threads: usize, memory_bytes: Option<u64>) -> Result<Self> {
+    pub async fn open(
+        folder: &Path,
+        engine: Engine,
+        threads: usize,
+        memory_bytes: Option<u64>,
+    ) -> Result<Self> {
         let env = Env::real(folder.to_owned())?;
-        let engine = Engine::new(threads);
         let mut settings = Settings::default();
         settings.replication.cores = threads;
         if let Some(limit) = memory_bytes {
@@ -79,16 +84,20 @@ impl Shard {
         Ok(Self { node, engine, inboxes, asked: AtomicU64::new(0) })
     }
 
-    /// A round of so many `shards`, each on a node of its own. The first is the real one.
-    pub fn plan(&self, task: &Task, shards: u32) -> Result<RoundPlan> {
+    /// How many shards it has.
+    pub fn shards(&self) -> Result<u32> {
+        Ok(self.node.log.cluster_state().collection("bench")?.shards.len() as u32)
+    }
+
+    /// A round of so many `nodes`. The first is the real one.
+    pub fn plan(&self, task: &Task, nodes: u32) -> Result<RoundPlan> {
         let state = self.node.log.cluster_state();
         let collection = state.collection("bench")?;
-        ensure!(collection.shard_count() == 1, "the collection must have one shard");
-        let snapshot = collection.last_write;
-        let needs = collection.shards[0].needed_for(snapshot);
-        let target = |shard| ShardTarget {
-            request: ShardRequest { shard: ShardId(shard), needs, ..ShardRequest::default() },
-            replicas: vec![NodeId(shard)],
+        let (snapshot, each) = (collection.last_write, self.shards()?);
+        let target = |shard| {
+            let needs = collection.shards[(shard % each) as usize].needed_for(snapshot);
+            let request = ShardRequest { shard: ShardId(shard), needs, ..ShardRequest::default() };
+            ShardTarget { request, replicas: vec![NodeId(shard / each)] }
         };
         Ok(RoundPlan {
             round: RoundId::default(),
@@ -98,7 +107,7 @@ impl Shard {
             snapshot,
             scope: None,
             task: encode(task),
-            targets: (0..shards).map(target).collect(),
+            targets: (0..nodes * each).map(target).collect(),
         })
     }
 
@@ -113,10 +122,11 @@ impl Shard {
             AttemptId { round: RoundId { boot_id: 1, number: self.asked.fetch_add(1, Relaxed) }, number: 0 };
         let (sender, mut inbox) = mpsc::unbounded_channel();
         self.inboxes.lock().insert(attempt, sender);
+        let mut open = request.shard_requests.len();
         self.node.searcher.frame(COORDINATOR, encode(&Frame::Order(attempt, Order::Ask(request))));
         let mut scanned = Scanned::default();
         let mut renewals = interval_at(Instant::now() + RENEW_EVERY, RENEW_EVERY);
-        loop {
+        while open > 0 {
             let reply = tokio::select! {
                 reply = inbox.recv() => reply.context("the inbox is open")?,
                 _ = renewals.tick() => {
@@ -135,15 +145,16 @@ impl Shard {
                 Reply::Hits(_, hits, _) => scanned.hits.extend(hits),
                 Reply::Ended(_, hits, ending) => {
                     scanned.hits.extend(hits);
-                    scanned.floor = ending.floor;
-                    break;
+                    scanned.floor = scanned.floor.into_iter().chain(ending.floor).min();
+                    open -= 1;
                 }
-                Reply::Answer(..) => break,
+                Reply::Answer(..) => open -= 1,
                 Reply::Refused(_, error) => bail!("the node refused a request: {error}"),
                 _ => {}
             }
         }
         self.inboxes.lock().remove(&attempt);
+        scanned.hits.sort_unstable();
         Ok(scanned)
     }
 
