@@ -59,7 +59,7 @@ impl Default for Settings {
             saves_patch_logs: true,
             common_term_documents: 256,
             max_unfolded_patches: 256,
-            min_vectors_for_basis: 24_576,
+            min_vectors_for_basis: 98_304,
             format: Format::Two,
             open_threads: std::thread::available_parallelism().map_or(1, usize::from),
         }

@@ -18,8 +18,6 @@ pub struct Plan {
     pub slices: Vec<Slice>,
     /// The number of documents in all slices.
     pub documents: u64,
-    /// For each segment, the documents of all its slices.
-    pub passing: Vec<DocSet>,
 }
 
 /// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
@@ -87,7 +85,7 @@ impl Plan {
         // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.
         slices.sort_by_key(|slice| slice.position.angle);
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
-        Ok(Self { slices, documents, passing: passing.into_iter().map(|it| it.documents).collect() })
+        Ok(Self { slices, documents })
     }
 }
 

@@ -7,7 +7,6 @@ use tideline_model::{Error, Result};
 
 use crate::block::Rows;
 use crate::block::passages::{Entries, Passages};
-use crate::cells::{Cells, Effort};
 use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, Parts, WHOLE_MAGIC};
 use crate::{Basis, Block, Planes, RotatedQueries, RowMap, planar, whole};
 
@@ -28,8 +27,6 @@ pub struct Codes {
     /// The number of entries, which are the documents unless there are `passages`.
     documents: u32,
     passages: Option<Passages>,
-    /// Codes with a basis have them.
-    cells: Option<Cells>,
 }
 
 impl Head {
@@ -78,25 +75,20 @@ impl Codes {
     pub fn new(head: Head, blocks: Bytes, planes: Planes, dimensions: u32, documents: u32) -> Result<Self> {
         assert!(blocks.is_empty() || blocks.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
         let dimensions = dimensions as usize;
-        let (starts, passages, cells) = Default::default();
-        let codes = Self { head, blocks, planes, starts, dimensions, documents, passages, cells };
-        let mut members = Vec::new();
+        let (starts, passages) = Default::default();
+        let codes = Self { head, blocks, planes, starts, dimensions, documents, passages };
         let mut parts = Parts(&codes.blocks);
         let mut starts = Vec::new();
         let mut rows = 0;
         for number in 0..documents.div_ceil(BLOCK_ROWS) {
             starts.push((codes.blocks.len() - parts.0.len(), rows));
-            let block = codes.read_block(number, rows, &mut parts)?;
-            if let Rows::Planar(planar) = block.rows {
-                let member = |row| [rows as u32 + row, number * BLOCK_ROWS + block.document_of(row)];
-                members.extend((0..planar.count() as u32).map(member));
+            if let Rows::Planar(planar) = codes.read_block(number, rows, &mut parts)?.rows {
                 rows = planar.place().end;
             }
         }
         parts.finish()?;
         codes.planes.check(codes.basis().map_or(0, |basis| basis.planes()), rows)?;
-        let cells = codes.basis().map(|basis| Cells::new(basis, &codes.planes.guessing(), members));
-        Ok(Self { starts, cells, ..codes })
+        Ok(Self { starts, ..codes })
     }
 
     /// Groups the entries into the documents of `map`. The codes must have been read as [`RowMap::entries`] documents.
@@ -105,9 +97,7 @@ impl Codes {
         if !map.has_passages() {
             return self;
         }
-        let passages = Passages::new(map, &self);
-        let cells = self.cells.map(|cells| cells.grouped_by(passages.owners()));
-        Self { passages: Some(passages), cells, ..self }
+        Self { passages: Some(Passages::new(map, &self)), ..self }
     }
 
     /// The number of a document's first entry.
@@ -132,10 +122,7 @@ impl Codes {
 
     /// The memory that the codes hold on to. That leaves out the basis, which segments share, and the late planes.
     pub fn heap_bytes(&self) -> usize {
-        self.blocks.len()
-            + self.planes.heap_bytes()
-            + self.passages.as_ref().map_or(0, Passages::heap_bytes)
-            + self.cells.as_ref().map_or(0, Cells::heap_bytes)
+        self.blocks.len() + self.planes.heap_bytes() + self.passages.as_ref().map_or(0, Passages::heap_bytes)
     }
 
     /// For bytes that this process did not write: whether no use of them can panic or give a NaN.
@@ -153,24 +140,6 @@ impl Codes {
         self.basis().is_some_and(|basis| {
             in_memory < basis.planes() && rotated.by(isa, query, basis).needs_more_than(in_memory)
         })
-    }
-
-    /// Wanted documents that may be among the best for this query, each with a guess at its score, in no order. One with
-    /// passages may come several times. Codes without a basis have none.
-    pub fn seeds(
-        &self,
-        isa: Isa,
-        query: &[f32],
-        rotated: &RotatedQueries,
-        effort: Effort,
-        is_wanted: impl Fn(u32) -> bool,
-    ) -> Vec<(f32, u32)> {
-        let Some((basis, cells)) = self.basis().zip(self.cells.as_ref()) else { return Vec::new() };
-        let query = rotated.by(isa, query, basis);
-        let planes = self.planes.guessing();
-        let seeds = cells.seeds(&query.integers, &planes, effort, is_wanted).into_iter();
-        let guess = |product| query.scale.scores([product - query.integers.bias(planes.len()); 2])[0];
-        seeds.map(|(product, document)| (guess(product), document)).collect()
     }
 
     /// The block that starts at document `number * BLOCK_ROWS`.

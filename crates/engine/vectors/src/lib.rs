@@ -12,7 +12,6 @@
 mod basis;
 mod block;
 mod builder;
-mod cells;
 mod codes;
 mod contenders;
 mod layout;
@@ -25,7 +24,6 @@ mod whole;
 pub use basis::Basis;
 pub use block::{Block, CodedQuery, Request, UpperBounds};
 pub use builder::Builder;
-pub use cells::Effort;
 pub use codes::{Codes, Head};
 pub use contenders::Contenders;
 pub use layout::BLOCK_ROWS;

@@ -28,8 +28,8 @@ const FIT_VECTORS: usize = 16_384;
 /// Divisors of [`crate::Settings::min_vectors_for_basis`]. The first gives the fewest vectors for
 /// which a file is rotated, since it must then hold a copy of the basis. The second gives the
 /// fewest on which a basis is fitted.
-const ROTATED_FILE_SHARE: usize = 8;
-const FITTED_FILE_SHARE: usize = 4;
+const ROTATED_FILE_SHARE: usize = 32;
+const FITTED_FILE_SHARE: usize = 16;
 /// With fewer vectors than this for each dimension, a fit would mostly learn the noise of its
 /// sample.
 const MIN_VECTORS_PER_DIMENSION: usize = 2;

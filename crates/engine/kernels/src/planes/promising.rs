@@ -23,7 +23,7 @@ impl PlaneQuery {
 
     /// The `count` largest close products with these `rows` of the first few planes, in no order, each with its place among
     /// the rows.
-    pub fn best_products(&self, planes: &[&[Line]], rows: &[u32], count: usize) -> Vec<(i32, u32)> {
+    pub(super) fn best_products(&self, planes: &[&[Line]], rows: &[u32], count: usize) -> Vec<(i32, u32)> {
         let mut products = vec![0; rows.len()];
         kernel::first_products(self.isa, FirstFactors { query: &self.close, planes, rows }, &mut products);
         let (mut best, mut kept, mut least) = (vec![(0, 0); products.len().min(2 * count + 1)], 0, i32::MIN);

@@ -148,11 +148,6 @@ impl PlaneQuery {
         prefetch(&self.words[0]);
     }
 
-    /// What the bias in a row's bytes adds to its close product in so many planes.
-    pub fn bias(&self, planes: usize) -> i32 {
-        self.close[planes - 1].bias
-    }
-
     /// The least rough bound that reaches a close `threshold`.
     #[inline]
     pub(super) fn rough_threshold(&self, threshold: i32) -> i32 {

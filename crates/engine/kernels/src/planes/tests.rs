@@ -268,7 +268,7 @@ proptest! {
             assert_eq!(products(found), all[..count.min(all.len())]);
             let scattered = Vec::from_iter((0..chance.below(70)).map(|_| chance.below(5 * GROUP_ROWS) as u32));
             let planes = [&rows.codes[0][..], &rows.codes[1]];
-            let product = |place: u32| rows.product(scattered[place as usize] as usize, &query.close, 4) + query.coded.bias(2);
+            let product = |place: u32| rows.product(scattered[place as usize] as usize, &query.close, 4) + i32::from(CODE_BIAS) * query.close.values[..128].iter().sum::<i32>();
             let best = query.coded.best_products(&planes, &scattered, count);
             assert!(best.len() == count.min(scattered.len()) && best.iter().all(|&(it, place)| it == product(place)));
             let others = (0..scattered.len() as u32).filter(|place| best.iter().all(|it| it.1 != *place));

@@ -1,12 +1,12 @@
 //! Finds a few good documents before the first sweep. Their estimates give the scan its first speculative cutoff.
 //!
 //! How far a sweep multiplies each row depends on its cutoff, so the sooner that is near the final one, the better.
-//! *Seeds* are documents that were picked for being good: those in the cells nearest to the query, or a sum's best texts.
-//! More than the limit of them reach their cutoff, and the advisor may pool them with other nodes'. Where there are no
-//! cells to use, a few arbitrary documents give an early guess. `journal/seeded-cutoff.md` has the measurements.
+//! A sum's best texts are *seeds*: documents that were picked for being good. More than the limit of them reach their
+//! cutoff, and the advisor may pool them with other nodes'. Without seeds, a few arbitrary documents give an early guess.
+//! `journal/scouting.md` and `journal/seeded-cutoff.md` have the measurements.
 
 use tideline_model::{Score, score};
-use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Effort};
+use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery};
 
 use super::Job;
 use super::best_texts::BestTexts;
@@ -15,20 +15,6 @@ use crate::plan::{Plan, Slice};
 use crate::shortlist::{Survivor, nth_highest};
 use crate::speculation::{Estimated, Scouted, early_rank};
 
-/// Of `n` documents, a search reads from cells this share, so many times `sqrt(n)`, and so many more for each hit. That
-/// takes about a twentieth of the sweep's time.
-const READ_SHARE: f64 = 0.002;
-const READ_FACTOR: f64 = 1.5;
-const READ_PER_HIT: f64 = 12.0;
-/// The best of those are estimated: so many for each hit, and so many more.
-const SEEDS_PER_HIT: usize = 2;
-const SPARE_SEEDS: usize = 12;
-/// A segment offers up to this many times its share of the seeds.
-const OFFERED_EXCESS: f64 = 4.0;
-/// With fewer documents for each hit, a sample of the first slice gives a better cutoff for less.
-const MIN_DOCUMENTS_PER_HIT: u64 = 2048;
-/// If a smaller share of a segment passes the filter, finding those in its cells costs more than it saves.
-const MIN_PASSING_SHARE: f64 = 0.06;
 /// A shorter scan would be over before a cutoff came back.
 const MIN_REPORTING_SLICES: u32 = 4;
 /// Without seeds, a vector search looks at the first planes of so many documents. It does that alone, so more cost more than they save.
@@ -51,49 +37,12 @@ struct Seed {
 
 impl Job {
     pub(super) fn scout(&self, plan: &Plan) -> Option<Scouted> {
-        let is_advised = self.advisor.cutoff().is_some();
         let seeds = self.best_texts.get().and_then(|texts| self.seeds_among(texts));
-        let seeds = seeds.or_else(|| (!is_advised).then(|| self.seeds_from_cells(plan))?);
         let seeds =
             seeds.map(|seeds| self.estimated(seeds, plan)).filter(|it| it.len() > self.query.limit as usize);
-        seeds.map(Scouted::Seeds).or_else(|| (!is_advised).then(|| self.scout_first_planes(plan))?)
-    }
-
-    /// There are none unless most of the documents are in cells that are worth a look.
-    fn seeds_from_cells(&self, plan: &Plan) -> Option<Vec<Seed>> {
-        let (limit, documents) = (self.query.limit, plan.documents as f64);
-        if plan.documents < MIN_DOCUMENTS_PER_HIT * u64::from(limit.max(1)) {
-            return None;
-        }
-        let share =
-            READ_SHARE + (READ_FACTOR * documents.sqrt() + READ_PER_HIT * f64::from(limit)) / documents;
-        let count = SEEDS_PER_HIT * limit as usize + SPARE_SEEDS;
-        let mut in_segments = vec![0.0; plan.passing.len()];
-        plan.slices.iter().for_each(|it| in_segments[it.segment as usize] += f64::from(it.documents));
-        let with_cells = (0..).zip(in_segments).filter_map(|(segment, wanted)| {
-            let view = &self.segments()[segment as usize];
-            let is_worth = wanted >= MIN_PASSING_SHARE * f64::from(view.rows()) && share * wanted >= 1.0;
-            let codes = view.codes().filter(|codes| is_worth && codes.basis().is_some())?;
-            let members = (share * codes.entries_of(0..view.rows()).len() as f64) as usize;
-            let seeds = count.min((OFFERED_EXCESS * wanted / documents * count as f64).ceil() as usize);
-            Some((segment, codes, Effort { members, seeds }, wanted))
-        });
-        let with_cells = Vec::from_iter(with_cells);
-        if 2.0 * with_cells.iter().map(|&(.., wanted)| wanted).sum::<f64>() < documents {
-            return None;
-        }
-        let mut guesses = Vec::new();
-        for (segment, codes, effort, _) in with_cells {
-            let is_wanted = |ordinal| plan.passing[segment as usize].contains(ordinal);
-            let seeds =
-                codes.seeds(self.settings.isa, self.vector(), &self.rotated, effort, is_wanted).into_iter();
-            guesses
-                .extend(seeds.map(|(guess, ordinal)| (guess, Seed { segment, ordinal, text: Score::ZERO })));
-        }
-        if guesses.len() > count {
-            guesses.select_nth_unstable_by(count, |a, b| b.0.total_cmp(&a.0));
-        }
-        Some(guesses.into_iter().take(count).map(|(_, seed)| seed).collect())
+        seeds
+            .map(Scouted::Seeds)
+            .or_else(|| self.advisor.cutoff().is_none().then(|| self.scout_first_planes(plan))?)
     }
 
     /// Most of a sum's hits are among its very best texts.
@@ -115,10 +64,9 @@ impl Job {
         )
     }
 
-    /// Each document once, in ascending order. The advisor hears of them too.
+    /// In ascending order. The advisor hears of them too.
     fn estimated(&self, mut seeds: Vec<Seed>, plan: &Plan) -> Vec<Estimated> {
         seeds.sort_unstable_by_key(|it| (it.segment, it.ordinal));
-        seeds.dedup_by_key(|it| (it.segment, it.ordinal));
         let bounded = self.bound_each(&seeds).into_iter();
         let mut seeds = Vec::from_iter(bounded.map(|it| ((it.segment, it.ordinal), self.estimate(&it))));
         seeds.sort_unstable_by_key(|&(document, _)| document);

@@ -6,14 +6,15 @@ use parking_lot::Mutex;
 use tideline_corpus::{Corpus, Shape};
 use tideline_kernels::Isa;
 use tideline_model::{
-    Advisor, Change, Document, Filter, Passage, RankKey, Ranking, Score, Search, Snapshot, Value, Write,
+    Advisor, Change, Document, Filter, Passage, RankKey, Ranking, Score, Search, Snapshot, TextQuery, Value,
+    Weights, Write,
 };
 use tideline_scan::{Engine, Settings};
 
 use crate::twin::{Case, Twin};
 
 const DOCUMENTS: u64 = 6000;
-/// Each query is the vector of a document with such a number, which then scores 1. No other comes near that.
+/// Each query has the vector and the own word of a document with such a number, which then scores 1. No other comes near that.
 const ASKED_EVERY: u64 = 500;
 const ITSELF: f32 = 0.99;
 
@@ -55,8 +56,12 @@ fn twin(passages: usize) -> Twin {
     let (corpus, mut write) = (corpus(), corpus().write(0..DOCUMENTS));
     let asked_vectors = Vec::from_iter(asked().map(|number| vector_of(&corpus, number)));
     for (number, change) in (0u64..).zip(&mut write.changes) {
-        let Change::Upsert(Document { vector, passages: own, attributes, .. }) = change else { continue };
+        let Change::Upsert(Document { text, vector, passages: own, attributes, .. }) = change else {
+            continue;
+        };
         let is_asked = number.is_multiple_of(ASKED_EVERY);
+        *text = "common ".repeat(1 + number as usize % 31) + &"filler ".repeat(number as usize % 37);
+        *text += &format!("own{number}");
         attributes.insert("privileged".into(), Value::Boolean(is_asked));
         if is_asked {
             let passage = Passage { start: 0, end: 0, vector: vector_of(&corpus, number) };
@@ -89,7 +94,9 @@ async fn seeds(isa: Isa, case: &Case) -> Vec<f32> {
 async fn found_themselves(twin: &Twin, at: u64, change: impl Fn(Search) -> Search) -> usize {
     let (corpus, mut found) = (corpus(), 0);
     for (number, isa) in asked().zip(Vec::from_iter(Isa::available()).into_iter().cycle()) {
-        let search = Search::top(2, Ranking::Vector(vector_of(&corpus, number)));
+        let (text, vector) = (TextQuery::new(&format!("common own{number}")), vector_of(&corpus, number));
+        let weights = Weights { text: 0.001, vector: 1.0 };
+        let search = Search::top(2, Ranking::Sum { text, vector, weights });
         let search = change(corpus.schema().validate_search(search).unwrap());
         let case = twin.case(&search, Snapshot(at)).unwrap();
         let [best, second] = [0, 1].map(|place| case.all.hits[place].score.value());

@@ -109,14 +109,6 @@ impl Passages {
         self.starts[document as usize]
     }
 
-    /// Each entry's document.
-    pub fn owners(&self) -> Vec<u32> {
-        let owners = (0..).zip(self.starts.windows(2));
-        owners
-            .flat_map(|(document, ends)| std::iter::repeat_n(document, (ends[1] - ends[0]) as usize))
-            .collect()
-    }
-
     pub fn block<'a>(&'a self, codes: &'a dyn Entries, number: u32) -> Block<'a> {
         let (rows, first) = (self.rows(codes, number), (number * BLOCK_ROWS) as usize);
         let count = rows.documents() as usize;

@@ -24,7 +24,7 @@ use tideline_model::Result;
 
 use bound::RotatedQuery;
 pub use encoder::Encoder;
-pub use planes::{GUESSING_PLANES, LatePlanes, PlaneBytes, Planes};
+pub use planes::{LatePlanes, PlaneBytes, Planes};
 pub use sweep::Request;
 
 use crate::Probe;
@@ -79,10 +79,6 @@ impl<'a> Rows<'a> {
         let read_codes = || whole::Rows::read(parts, basis.dimensions(), outliers.len());
         let outlier_codes = (!outliers.is_empty()).then(read_codes).transpose()?;
         Ok(Self { basis, planes, first, count, outliers, outlier_codes })
-    }
-
-    pub fn count(&self) -> usize {
-        self.count
     }
 
     /// Its rows in the planes, with their padding.

@@ -8,7 +8,7 @@ use tideline_kernels::{Line, Measures, PLANE_DIMENSIONS, Plane};
 use tideline_model::{Error, Result};
 
 /// A query's best rows are guessed from so many planes. One tells the best from the good too poorly.
-pub const GUESSING_PLANES: usize = 2;
+const GUESSING_PLANES: usize = 2;
 
 /// One plane of some rows: 64 bytes of codes for each, and four of measures.
 #[derive(Clone, PartialEq, Eq)]
