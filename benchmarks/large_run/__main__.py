@@ -3,6 +3,7 @@
     large_run prepare --folder CLUSTER --voters HOST... --machines HOST... --generators HOST [HOST]
     large_run run --folder CLUSTER --host HOST --data FOLDER --out FOLDER --documents N      on every host at once
     large_run report FETCHED          once each host's --out has been copied to a folder of its own in FETCHED
+    large_run times FETCHED           says where the time went
     large_run check FETCHED           holds the sampled answers against the reference; it needs no cluster
     large_run plot SECONDS.csv WINDOWS.csv PLOT.png      draws the two tables that `report` wrote
     large_run rehearse --work FOLDER --documents 80000 --rate 100 --threads 2       all of it on this machine
@@ -17,6 +18,7 @@ from pathlib import Path
 
 import rehearsal
 import report
+import times
 from generator import Generator
 from machine import Machine
 from plan import Plan
@@ -77,7 +79,7 @@ def parse_options():
     prepare.add_argument("--first-port", type=int, default=7700)
 
     add_run_options(commands.add_parser("run", parents=[common]))
-    for name in ("report", "check"):
+    for name in ("report", "check", "times"):
         commands.add_parser(name, parents=[common]).add_argument("fetched", type=Path)
     plot = commands.add_parser("plot")
     for name in ("seconds", "windows", "target"):
@@ -117,6 +119,9 @@ def main():
         host.run()
     elif options.command == "report":
         report.write(report.Records(options.fetched, options.name))
+    elif options.command == "times":
+        voters = report.Records(options.fetched, options.name).run["plan"]["voters"]
+        times.print_tables(options.fetched, options.name, len(voters))
     elif options.command == "check":
         report.check(report.Records(options.fetched, options.name), options.generator)
     elif options.command == "plot":
