@@ -10,7 +10,7 @@ from pathlib import Path
 
 from api import Api
 
-TIMEOUT_SECONDS = 1200
+TIMEOUT_SECONDS = 2400
 CPU_COLUMNS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 
 

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from host import Host, wait_for
@@ -117,12 +118,14 @@ class Machine(Host):
     def load(self):
         """Each write goes to one shard, so that parts are large. A load that failed can be run again."""
         wait_for(lambda: self.api.request(f"{self.nodes[0].url}/v1/collections/{self.collection()}"))
-        shards = self.plan.shards
-        left = list(zip(itertools.cycle(self.nodes), self.shards, strict=False))
-        for _ in range(LOAD_TRIES):
-            loads = [self.bench([node.url], "--load-only", f"{shard}/{shards}", "--by-shard") for node, shard in left]
-            left = [it for it, load in zip(left, loads, strict=True) if load.wait() != 0]
-        self.note("the load failed" if left else "loaded")
+        # Each loader takes about 300 MB, for which the nodes' limits leave no room.
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            loaded = list(pool.map(self.load_shard, self.shards, itertools.cycle(self.nodes)))
+        self.note("loaded" if all(loaded) else "the load failed")
+
+    def load_shard(self, shard, node):
+        command = [[node.url], "--load-only", f"{shard}/{self.plan.shards}", "--by-shard"]
+        return any(self.bench(*command).wait() == 0 for _ in range(LOAD_TRIES))
 
     def take_part(self, phase):
         if phase.name == "faults":
