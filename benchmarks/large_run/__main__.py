@@ -120,8 +120,8 @@ def main():
     elif options.command == "report":
         report.write(report.Records(options.fetched, options.name))
     elif options.command == "times":
-        voters = report.Records(options.fetched, options.name).run["plan"]["voters"]
-        times.print_tables(options.fetched, options.name, len(voters))
+        run = report.Records(options.fetched, options.name).run
+        times.print_tables(options.fetched, options.name, len(run["plan"]["voters"]), run["phases"][0]["begins"])
     elif options.command == "check":
         report.check(report.Records(options.fetched, options.name), options.generator)
     elif options.command == "plot":

@@ -28,14 +28,27 @@ def print_head(*cells: str) -> None:
     print("|---" * len(cells) + "|")
 
 
-def first_event(host: Path, name: str) -> float | None:
-    lines = (line.partition(" ") for line in (host / "events.txt").read_text().splitlines())
-    return next((float(unix) for unix, _, event in lines if event == name), None)
+def first_events(hosts: list[Path], name: str) -> dict[Path, float]:
+    files = (file for host in hosts for file in host.glob("events.txt"))
+    lines = [(file.parent, line.partition(" ")) for file in files for line in file.read_text().splitlines()]
+    return {host: float(unix) for host, (unix, _, event) in reversed(lines) if event == name}
+
+
+def usage(host: Path, begins: float, ends: float) -> list[Row]:
+    rows = csv.DictReader((host / "usage.csv").read_text().splitlines())
+    return [row for row in rows if begins - 1 <= float(row["unix"]) <= ends + 1]
+
+
+def last_busy(host: Path, begins: float, ends: float) -> float:
+    """When its nodes last used over half a core for five seconds."""
+    rows = usage(host, begins, ends)
+    spans = zip(rows, rows[5:], strict=False)
+    busy = (float(now["unix"]) for then, now in spans if int(now["node_ticks"]) - int(then["node_ticks"]) > 250)
+    return max(busy, default=begins)
 
 
 def shares(host: Path, begins: float, ends: float) -> dict[str, float]:
-    usage = csv.DictReader((host / "usage.csv").read_text().splitlines())
-    rows = [row for row in usage if begins - 1 <= float(row["unix"]) <= ends + 1]
+    rows = usage(host, begins, ends)
     ticks = {name: sum(int(rows[-1][it]) - int(rows[0][it]) for it in parts) for name, parts in ACTIVITIES.items()}
     return {name: spent / max(1, sum(ticks.values())) for name, spent in ticks.items()}
 
@@ -45,15 +58,12 @@ def mean_shares(hosts: Iterable[Path], begins: float, ends: float) -> list[str]:
     return [f"{fmean(it[name] for it in each):.0%}" for name in ACTIVITIES]
 
 
-def print_step(machines: list[Path], begun: str, ended: str) -> None:
+def print_step(name: str, begins: float, ended: dict[Path, float]) -> None:
     """Activities count until nine machines in ten had finished."""
-    ends = sorted((unix, host) for host in machines if (unix := first_event(host, ended)))
-    if not ends:
-        return
-    begins = min(filter(None, (first_event(host, begun) for host in machines)))
+    ends = sorted((unix, host) for host, unix in ended.items())
     most = (len(ends) - 1) * 9 // 10
     seconds = [f"{ends[place][0] - begins:.0f} s" for place in (len(ends) // 2, most, -1)]
-    print_row(ended, *seconds, *mean_shares(machines, begins, ends[most][0]))
+    print_row(name, *seconds, *mean_shares(ended, begins, ends[most][0]))
     print_row("the last tenth", "", "", "", *mean_shares([host for _, host in ends[most:]], begins, ends[most][0]))
 
 
@@ -83,12 +93,16 @@ def print_phase(path: Path, machines: list[Path], voters: list[Path]) -> None:
         print_row(name, *mean_shares(hosts, begins, ends))
 
 
-def print_tables(fetched: Path, name: str, voter_count: int) -> None:
+def print_tables(fetched: Path, name: str, voter_count: int, traffic_begins: float) -> None:
     numbers = {log.parent: int(log.name[1:].partition(".")[0]) for log in fetched.glob(f"*/{name}/n*.log.xz")}
     voters = [host for host, number in numbers.items() if number <= voter_count]
     machines = [host for host in numbers if host not in voters]
-    print_head("step", "half", "90%", "last", *ACTIVITIES)
-    print_step(machines, "started", "ready")
-    print_step(machines, "ready", "loaded")
+    if loaded := first_events(machines, "loaded"):
+        started, ready = first_events(machines, "started"), first_events(machines, "ready")
+        begins = min(ready.values())
+        print_head("step", "half", "90%", "last", *ACTIVITIES)
+        print_step("ready", min(started.values()), ready)
+        print_step("loaded", begins, loaded)
+        print_step("merged", begins, {host: last_busy(host, begins, traffic_begins - 1) for host in machines})
     for path in sorted(fetched.glob(f"*/{name}/*/searches.csv.xz")):
         print_phase(path, machines, voters)
