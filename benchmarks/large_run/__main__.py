@@ -71,7 +71,7 @@ def parse_options():
 
     prepare = commands.add_parser("prepare", parents=[common])
     prepare.add_argument("--folder", type=Path, required=True)
-    prepare.add_argument("--voters", nargs="+", required=True, help="three or five, which hold no replicas")
+    prepare.add_argument("--voters", nargs="+", required=True, help="they coordinate, and the first five also vote")
     prepare.add_argument("--machines", nargs="+", required=True)
     prepare.add_argument("--generators", nargs="+", required=True, help="`flood` and `twice` need a second")
     prepare.add_argument("--shards", type=int, default=400)
@@ -121,7 +121,10 @@ def main():
         report.write(report.Records(options.fetched, options.name))
     elif options.command == "times":
         run = report.Records(options.fetched, options.name).run
-        times.print_tables(options.fetched, options.name, len(run["plan"]["voters"]), run["phases"][0]["begins"])
+        phases = [phase["name"] for phase in run["phases"]]
+        times.print_tables(
+            options.fetched, options.name, len(run["plan"]["voters"]), run["phases"][0]["begins"], phases
+        )
     elif options.command == "check":
         report.check(report.Records(options.fetched, options.name), options.generator)
     elif options.command == "plot":

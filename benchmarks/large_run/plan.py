@@ -22,10 +22,12 @@ LEAD_IN_SECONDS = 10
 GAP_SECONDS = 10
 # The first is the one that is cut off.
 ZONES = "abc"
+MOST_FOUNDERS = 5
 
 
 @dataclass
 class Plan:
+    # They hold no replicas, and coordinate the searches. Only the founders among them really vote.
     voters: list[str]
     machines: list[str]
     # The first sends the usual traffic, and a second the flood and the overload.
@@ -40,9 +42,10 @@ class Plan:
 
     def write(self, folder, program):
         """Also writes each node's configuration and certificate."""
-        founders = [f"{host}:{self.first_port}@no-replicas" for host in self.voters]
-        others = [f"{host}:{port}@{self.zone(host)}" for host, port in self.data_nodes()]
-        for command in (["init", *founders], ["add", *others]):
+        nodes = [f"{host}:{self.first_port}@no-replicas" for host in self.voters]
+        nodes += [f"{host}:{port}@{self.zone(host)}" for host, port in self.data_nodes()]
+        founders = min(len(self.voters), MOST_FOUNDERS)
+        for command in (["init", *nodes[:founders]], ["add", *nodes[founders:]]):
             subprocess.run([program, "cluster", *command, "--folder", folder], check=True, stdout=subprocess.DEVNULL)
         Path(folder, "plan.json").write_text(json.dumps(asdict(self)))
 

@@ -93,7 +93,7 @@ def print_phase(path: Path, machines: list[Path], voters: list[Path]) -> None:
         print_row(name, *mean_shares(hosts, begins, ends))
 
 
-def print_tables(fetched: Path, name: str, voter_count: int, traffic_begins: float) -> None:
+def print_tables(fetched: Path, name: str, voter_count: int, traffic_begins: float, phases: list[str]) -> None:
     numbers = {log.parent: int(log.name[1:].partition(".")[0]) for log in fetched.glob(f"*/{name}/n*.log.xz")}
     voters = [host for host, number in numbers.items() if number <= voter_count]
     machines = [host for host in numbers if host not in voters]
@@ -104,5 +104,6 @@ def print_tables(fetched: Path, name: str, voter_count: int, traffic_begins: flo
         print_step("ready", min(started.values()), ready)
         print_step("loaded", begins, loaded)
         print_step("merged", begins, {host: last_busy(host, begins, traffic_begins - 1) for host in machines})
-    for path in sorted(fetched.glob(f"*/{name}/*/searches.csv.xz")):
-        print_phase(path, machines, voters)
+    for phase in phases:
+        for path in fetched.glob(f"*/{name}/{phase}/searches.csv.xz"):
+            print_phase(path, machines, voters)
