@@ -35,6 +35,9 @@ const SLOWEST_PROBE_TICKS: u32 = 8;
 /// An attempt is abandoned when its node has been quiet for this many ticks, counted as if the first probe
 /// had been sent after [`PROBE_TICKS`]. This doubles each time that the same replica is tried again.
 const SILENCE_TICKS: u32 = 8;
+/// For how many quiet ticks [`Dispatch::hear_elsewhere`] can stand in for an attempt's own replies. Only a probe finds
+/// out that one of those was lost.
+const SPARED_TICKS: u32 = 6;
 /// With [`Dispatch::set_long_timeouts`], a round waits this many times as long.
 const LONG_TIMEOUT_FACTOR: u32 = 4;
 /// Even a node that keeps replying is probed this often, because that renews the attempt's lease.
@@ -111,6 +114,8 @@ struct Attempt {
     is_backup: bool,
     age_ticks: u32,
     quiet_ticks: u32,
+    /// The ticks since its last reply that don't count as quiet, because its node replied to other rounds.
+    spared_ticks: u32,
     /// How many quiet ticks pass before the first probe.
     probe_ticks: u32,
     timeout_ticks: u32,
@@ -268,6 +273,19 @@ impl Dispatch {
         }
     }
 
+    /// Says which nodes have replied to any round since the last tick. Those are alive, so a busy coordinator sends
+    /// few probes, and doesn't take one late answer to a probe for a fault.
+    pub fn hear_elsewhere(&mut self, has_replied: impl Fn(NodeId) -> bool) {
+        for attempt in self.attempts.values_mut() {
+            if attempt.probed_ticks().is_none()
+                && attempt.spared_ticks < SPARED_TICKS
+                && has_replied(attempt.node)
+            {
+                attempt.spared_ticks += std::mem::take(&mut attempt.quiet_ticks);
+            }
+        }
+    }
+
     /// Returns the orders that should be sent now.
     pub fn take_orders(&mut self) -> Vec<(NodeId, AttemptId, Order)> {
         std::mem::take(&mut self.orders)
@@ -351,7 +369,7 @@ impl Dispatch {
             return None;
         }
         if let Some(attempt) = self.attempts.get_mut(&id.number).filter(|attempt| attempt.node == from) {
-            attempt.quiet_ticks = 0;
+            (attempt.quiet_ticks, attempt.spared_ticks) = (0, 0);
             if matches!(reply, Reply::Running(_)) {
                 attempt.probe_ticks = SLOWEST_PROBE_TICKS.min(2 * attempt.probe_ticks);
             }
@@ -491,6 +509,7 @@ impl Dispatch {
                 is_backup,
                 age_ticks: 0,
                 quiet_ticks: 0,
+                spared_ticks: 0,
                 probe_ticks: PROBE_TICKS,
                 timeout_ticks,
             },

@@ -48,6 +48,7 @@ struct Peer {
     open_circuit: Option<Cause>,
     /// It has said nothing since it was given up.
     is_silent: bool,
+    heard_at: Option<Instant>,
     is_being_checked: bool,
     /// Set by a check that failed.
     next_check: Option<Instant>,
@@ -118,9 +119,16 @@ impl Peers {
     pub fn heard_from(&self, node: NodeId) {
         let mut peers = self.known.lock();
         let Some(peer) = peers.get_mut(&node) else { return };
+        peer.heard_at = Some(Instant::now());
         if std::mem::take(&mut peer.is_silent) {
             self.spoke.notify_waiters();
         }
+    }
+
+    /// Tells whether a node has said anything in the last `time`. It holds a lock until it is dropped.
+    pub fn heard_within(&self, time: Duration) -> impl Fn(NodeId) -> bool {
+        let (peers, now) = (self.known.lock(), Instant::now());
+        move |node| peers.get(&node).and_then(|peer| peer.heard_at).is_some_and(|at| now < at + time)
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {

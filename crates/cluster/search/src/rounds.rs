@@ -428,14 +428,16 @@ impl<R: Round> Running<'_, R> {
             budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
         );
         self.round.dispatch().excuse(|node| self.rounds.network.is_moving_backlog(node));
+        self.round.dispatch().hear_elsewhere(self.rounds.peers.heard_within(TICK));
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive or fallen one in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
         // A coordinator is asked alone, but unlike a lone replica it has others that are as good.
         let of_coordinator = (may_move_any && self.work == Work::Coordination).then_some(Hedge::Unresponsive);
+        let usual = self.rounds.rotas.paces.lock().usual_time(self.work, Instant::now());
         if let Some(hedge) = self
             .stragglers
-            .hedge(&self.rounds.log.router().grid())
+            .hedge(&self.rounds.log.router().grid(), usual)
             .or(of_coordinator)
             .filter(|_| !budget.is_spent())
         {
@@ -539,7 +541,12 @@ impl<R: Round> Drop for Running<'_, R> {
         }
         if let Some(median) = self.stragglers.median.filter(|_| self.work != Work::Coordination) {
             self.rounds.peers.note_round(median);
-            self.rounds.rotas.paces.lock().note_round(self.work, self.stragglers.timings(), Instant::now());
+            self.rounds.rotas.paces.lock().note_round(
+                self.work,
+                median,
+                self.stragglers.timings(),
+                Instant::now(),
+            );
             if dispatch.failovers() > 0 {
                 *self.trace.lost_to_faults.lock() += self.began.elapsed().saturating_sub(median);
             }

@@ -11,7 +11,8 @@ use tokio::time::Instant;
 use crate::health::GRACE;
 use crate::rota::Timing;
 
-/// A node that answers probes is a straggler once it has taken this many times as long as the median.
+/// A node that answers probes is a straggler once it has taken this many times as long as the median, and as long as
+/// such rounds usually take. A quick scan that finds a pass held or under way takes as long as that pass.
 const STRAGGLER_FACTOR: u32 = 3;
 /// If more than two nodes are left, and more than one in this many, the cause is load, which a hedge would add to.
 const FEW_NODES: usize = 2;
@@ -85,7 +86,7 @@ impl Stragglers {
         self.timings.len() == 1 && self.ended == 0
     }
 
-    pub fn hedge(&self, grid: &Grid) -> Option<Hedge> {
+    pub fn hedge(&self, grid: &Grid, usual: Duration) -> Option<Hedge> {
         let unanswered =
             self.timings.iter().zip(&self.open_shards).filter(|it| *it.1 > 0).map(|it| it.0.node);
         // A zone holds a replica of every shard, so most of a round's nodes may be cut off together.
@@ -96,7 +97,7 @@ impl Stragglers {
         let are_few =
             self.timings.len() - self.ended <= FEW_NODES.max(self.timings.len() / NODES_PER_STRAGGLER);
         match self.began.elapsed().checked_sub(GRACE)? {
-            elapsed if elapsed > median * STRAGGLER_FACTOR && are_few => Some(Hedge::All),
+            elapsed if elapsed > median.max(usual) * STRAGGLER_FACTOR && are_few => Some(Hedge::All),
             elapsed if elapsed > median => Some(Hedge::Fallen),
             _ => None,
         }

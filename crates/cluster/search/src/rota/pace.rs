@@ -26,6 +26,10 @@ const WAIT_EXPONENT: f32 = 0.2;
 const MOST_PROMPTNESS: f32 = 1.3;
 /// How long a node's cores and its cost of a scan are remembered.
 const SPEED_MEMORY: Duration = Duration::from_secs(3);
+/// How long the times of rounds are remembered, and how many imagined rounds that took no time are among them. So
+/// they count only while searches overlap.
+const ROUND_MEMORY: Duration = Duration::from_secs(1);
+const QUICK_ROUNDS: f64 = 2.0;
 /// A node has *fallen* while it has less than this share of the cores that it lately had.
 const FALL: f32 = 0.6;
 /// Speeds count in full from this time of a scan. For a shorter one, no move would be worth a cold cache.
@@ -59,6 +63,8 @@ struct Pace {
 
 pub(crate) struct Paces {
     nodes: BTreeMap<NodeId, Pace>,
+    /// For each kind of work, how long the median node of a round has taken.
+    round_seconds: [FadingMean; 3],
     scan_seconds: FadingMean,
     disk_share: FadingMean,
     crowded_until: Instant,
@@ -73,7 +79,8 @@ fn median(numbers: impl Iterator<Item = f32>) -> Option<f32> {
 impl Paces {
     pub fn new(now: Instant) -> Self {
         let [scan_seconds, disk_share] = [SPEED_MEMORY, DISK_MEMORY].map(|it| FadingMean::new(it, now));
-        Self { nodes: BTreeMap::default(), scan_seconds, disk_share, crowded_until: now }
+        let round_seconds = [FadingMean::new(ROUND_MEMORY, now); 3];
+        Self { nodes: BTreeMap::default(), round_seconds, scan_seconds, disk_share, crowded_until: now }
     }
 
     fn of(&mut self, node: NodeId, now: Instant) -> &mut Pace {
@@ -102,7 +109,13 @@ impl Paces {
         self.of(node, now).waits[work as usize].add(wait.min(LONGEST_WAIT).as_secs_f64(), now);
     }
 
-    pub fn note_round(&mut self, work: Work, timings: &[Timing], now: Instant) {
+    /// How long the median node of such a round has lately taken.
+    pub fn usual_time(&self, work: Work, now: Instant) -> Duration {
+        Duration::from_secs_f64(self.round_seconds[work as usize].value(QUICK_ROUNDS, now))
+    }
+
+    pub fn note_round(&mut self, work: Work, median_time: Duration, timings: &[Timing], now: Instant) {
+        self.round_seconds[work as usize].add(median_time.min(LONGEST_WAIT).as_secs_f64(), now);
         for Timing { node, took, spent, .. } in timings {
             let own = Duration::from_micros(spent.map_or(0, |spent| spent.work_us));
             self.note_wait(*node, work, took.saturating_sub(own), now);
@@ -181,7 +194,7 @@ mod tests {
                     Spent { elapsed_us: 200_000, queue_us: 100_000, cpu_us, disk_us, ..Spent::default() };
                 Timing { node: NODES[place], shards: 4, took: Duration::from_millis(200), spent: Some(spent) }
             });
-            paces.note_round(Work::Long, &timings, *now);
+            paces.note_round(Work::Long, timings[0].took, &timings, *now);
         }
     }
 
