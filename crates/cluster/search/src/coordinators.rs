@@ -4,42 +4,64 @@
 //! Any node can coordinate any search, so nodes need not agree on this.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::NodeId;
+use tideline_scheduler::FadingMean;
 use tideline_state::NodeSpec;
+use tokio::time::Instant;
 
 const NODES_PER_COORDINATOR: usize = 50;
 const FEWEST_COORDINATORS: usize = 3;
-/// With so many searches waiting on it a coordinator's ticks are full. More would only queue for its cores.
-const SEARCHES_PER_COORDINATOR: usize = 16;
 /// At most one node in this many coordinates, or an overload would end the sharing of packets just when it is needed.
 const FEWEST_NODES_PER_COORDINATOR: usize = 4;
+/// More nodes coordinate once the async threads of those that do are busy for this share of the time. Each further
+/// one sends every node packets of its own, and if it has shards, every search waits for its slower scans.
+const BUSY_ENOUGH: f32 = 0.75;
+/// Threads that are busier than this may have any amount of work waiting, so it is taken to be twice what they do.
+const SATURATED: f32 = 0.95;
+const MEASURED_OVER: Duration = Duration::from_millis(250);
+const MEMORY: Duration = Duration::from_secs(2);
 
-/// Counts the searches that this node coordinates, and estimates how many wait on all coordinators together.
-#[derive(Default)]
+/// Measures how busy this node is with coordinating, and estimates how many coordinators all searches need.
 pub(crate) struct Traffic {
-    /// Each search here holds a clone.
-    here: Arc<()>,
-    everywhere: Mutex<usize>,
+    /// When the threads' busy time was last read, that time, and its share of the period before.
+    here: Mutex<(Instant, Duration, f32)>,
+    needed: Mutex<FadingMean>,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self {
+            here: Mutex::new((now, Duration::ZERO, 0.0)),
+            needed: Mutex::new(FadingMean::new(MEMORY, now)),
+        }
+    }
 }
 
 impl Traffic {
-    /// Counts a search until the first result is dropped. The second is how many are under way here.
-    pub fn begin_search(&self) -> (Arc<()>, usize) {
-        (self.here.clone(), Arc::strong_count(&self.here) - 1)
+    /// The share of the time for which this node's async threads have lately been busy.
+    pub fn busy_share(&self, busy_time: impl FnOnce() -> Duration) -> f32 {
+        let (mut here, now) = (self.here.lock(), Instant::now());
+        let (at, before, _) = *here;
+        if now >= at + MEASURED_OVER {
+            let busy = busy_time();
+            *here = (now, busy, busy.saturating_sub(before).div_duration_f32(now - at));
+        }
+        here.2
     }
 
-    /// Takes the number of searches that waited on one of so many coordinators, and not on shards.
-    pub fn note(&self, searches: usize, coordinators: usize) {
-        let mut everywhere = self.everywhere.lock();
-        *everywhere = everywhere.midpoint(searches.saturating_mul(coordinators));
+    /// Takes the [busy share](Self::busy_share) of one of so many coordinators.
+    pub fn note(&self, busy_share: f32, coordinators: usize) {
+        let work = if busy_share > SATURATED { 2.0 } else { busy_share.max(0.0) };
+        self.needed.lock().add(f64::from(work / BUSY_ENOUGH) * coordinators as f64, Instant::now());
     }
 
     /// How many of a cluster's `nodes` should coordinate.
     pub fn coordinators_wanted(&self, nodes: usize) -> usize {
-        let for_traffic = self.everywhere.lock().div_ceil(SEARCHES_PER_COORDINATOR);
+        let for_traffic = self.needed.lock().value(1.0, Instant::now()).ceil() as usize;
         for_traffic.max(nodes.div_ceil(NODES_PER_COORDINATOR)).clamp(FEWEST_COORDINATORS, most(nodes))
     }
 }
@@ -80,17 +102,21 @@ mod tests {
         pick(Vec::from_iter((0..nodes).map(spec)).iter(), wanted).iter().map(|it| it.0).collect()
     }
 
-    #[test]
-    fn more_nodes_coordinate_while_many_searches_wait_on_them() {
-        let traffic = Traffic::default();
-        let settled = |searches: usize| {
-            for _ in 0..20 {
+    #[tokio::test(start_paused = true)]
+    async fn more_nodes_coordinate_only_while_those_that_do_are_busy() {
+        let (traffic, mut busy_time) = (Traffic::default(), Duration::ZERO);
+        let mut settled = async |nodes_worth_of_work: f32| {
+            let step = Duration::from_millis(50);
+            for _ in 0..400 {
+                tokio::time::advance(step).await;
                 let coordinators = traffic.coordinators_wanted(100);
-                traffic.note(searches.div_ceil(coordinators), coordinators);
+                busy_time += step.mul_f32((nodes_worth_of_work / coordinators as f32).min(1.0));
+                traffic.note(traffic.busy_share(|| busy_time), coordinators);
             }
             traffic.coordinators_wanted(100)
         };
-        assert_eq!([30, 150, 9000, 10].map(settled), [3, 10, 25, 3]);
+        let counts = [settled(2.1).await, settled(7.3).await, settled(90.0).await, settled(0.5).await];
+        assert_eq!(counts, [3, 10, 25, 3]);
     }
 
     #[test]

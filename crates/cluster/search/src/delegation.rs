@@ -55,8 +55,8 @@ struct Request {
 #[derive(Serialize, Deserialize)]
 struct Outcome {
     coordinator: NodeId,
-    /// How many searches it had under way.
-    searches: usize,
+    /// For which share of the time its async threads were busy.
+    busy_share: f32,
     answer: Result<Answer>,
     /// The position of the log that it read.
     position: Snapshot,
@@ -82,23 +82,16 @@ impl Searcher {
         }
         let (began, before) = (Instant::now(), time_on_shards());
         let delegated = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
-        let (first, searches, answer) = match delegated {
-            Some(outcome) => (outcome.coordinator, outcome.searches, outcome.answer),
+        let (first, busy_share, answer) = match delegated {
+            Some(outcome) => (outcome.coordinator, outcome.busy_share, outcome.answer),
             None => {
-                let (_counted, searches) = self.rounds.traffic.begin_search();
-                (
-                    self.network.me(),
-                    searches,
-                    self.answer_here(trace, name, search.clone(), asker, None).await,
-                )
+                let answer = self.answer_here(trace, name, search.clone(), asker, None).await;
+                (self.network.me(), self.busy_share(), answer)
             }
         };
-        // The others are taken to spend their time as this one has. More coordinators would not shorten a scan.
-        let on_shards = time_on_shards() - before;
-        let share_on_shards = on_shards.div_duration_f32(began.elapsed()).min(1.0);
-        let wait = began.elapsed().saturating_sub(on_shards);
+        let wait = began.elapsed().saturating_sub(time_on_shards() - before);
         self.rounds.rotas.paces.lock().note_wait(coordinators[0], Work::Coordination, wait, Instant::now());
-        self.rounds.traffic.note((searches as f32 * (1.0 - share_on_shards)) as usize, drawn_from);
+        self.rounds.traffic.note(busy_share, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
         match answer {
             Err(error) if may_be_for_a_broken_link(&error, first == self.network.me()) && has_time() => {
@@ -214,7 +207,6 @@ impl Searcher {
         let _request = room.hold(REQUEST_COPIES * request.len())?;
         let Request { collection, search, form, validated_under, asker, is_watched, tolerates_slow_nodes } =
             decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
-        let (_counted, searches) = self.rounds.traffic.begin_search();
         let search = Search { form, ..search };
         let trace = Trace { is_watched, tolerates_slow_nodes, ..Trace::default() };
         let work = async {
@@ -234,7 +226,7 @@ impl Searcher {
         let held = room.hold(2 * bytes)?;
         let outcome = Outcome {
             coordinator: self.network.me(),
-            searches,
+            busy_share: self.busy_share(),
             answer,
             position: *trace.position.lock(),
             profile: trace.profile().clone(),
@@ -243,6 +235,10 @@ impl Searcher {
             disk_reads: context.disk_reads(),
         };
         Ok((self.quickly_or_in_a_turn(bytes, move || encode(&outcome)).await, held))
+    }
+
+    fn busy_share(&self) -> f32 {
+        self.rounds.traffic.busy_share(|| self.env.async_busy_time())
     }
 
     async fn quickly_or_in_a_turn<T: Send + 'static>(

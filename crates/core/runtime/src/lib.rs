@@ -111,6 +111,13 @@ impl Env {
         self.rng.lock().next_u64()
     }
 
+    /// For how long the mean async thread has been at work or waiting for a core. Simulated work takes no time.
+    pub fn async_busy_time(&self) -> std::time::Duration {
+        let metrics = tokio::runtime::Handle::current().metrics();
+        let threads = if self.simulated { 0 } else { metrics.num_workers() };
+        (0..threads).map(|thread| metrics.worker_total_busy_duration(thread) / threads as u32).sum()
+    }
+
     /// Runs CPU work on about `bytes` bytes as one turn of the scheduler, and charges the current request for
     /// it. The work is skipped if the caller stops waiting before its turn comes.
     pub async fn compute<T: Send + 'static>(
