@@ -9,6 +9,8 @@ use tideline_state::ClusterState;
 
 /// Counting the terms of no more hits than this, in small shards, takes less time than a change of threads.
 const QUICK_HITS: usize = 128;
+/// The same for shards of any size. The scan has just read the blocks of postings that hold these hits.
+const FEW_HITS: usize = 16;
 
 /// Moves an early request on to the latest write that this node knows of in any of its shards. A replica hears of
 /// its own writes long before a coordinator does, so this is likelier to be what the search will need.
@@ -29,14 +31,19 @@ pub(crate) async fn with_guesses(
     query: &ShardQuery,
     are_views_small: bool,
 ) -> Result<(Vec<ShardHits>, Vec<Guess>)> {
-    let is_quick = are_views_small && results.iter().map(|it| it.hits.len()).sum::<usize>() <= QUICK_HITS;
+    let hits = results.iter().map(|it| it.hits.len()).sum::<usize>();
+    let is_quick = hits <= if are_views_small { QUICK_HITS } else { FEW_HITS };
     let text = query.ranking.text().cloned().unwrap_or_default();
     let statistics = query.statistics.clone();
     let count = move || {
         let guess = |(view, result): (&View, &ShardHits)| {
             Ok(Guess {
                 statistics: statistics.clone(),
-                counts: view.term_counts(&text, &result.hits)?,
+                counts: if result.hits.is_empty() {
+                    Vec::new()
+                } else {
+                    view.term_counts(&text, &result.hits)?
+                },
                 visible: Vec::new(),
             })
         };

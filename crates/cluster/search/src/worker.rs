@@ -44,6 +44,8 @@ use crate::{Searcher, Settings, guessing, tally};
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
 const QUICK_TERMS: usize = 32;
+/// The statistics of larger shards take a turn, which so many of them share.
+const SHARDS_A_TURN: usize = 16;
 /// A decoded task takes about this many times its encoded size, unless its values are short.
 const DECODING_FACTOR: usize = 2;
 /// What a scan takes for each hit that it may return: among its best so far, as a key, and in a frame.
@@ -214,6 +216,21 @@ impl Worker {
         self.env.compute(0, move || view.statistics(&text)).await
     }
 
+    /// For views that [need few look-ups](needs_few_look_ups).
+    async fn statistics_of_each(&self, views: Vec<&View>, text: &TextQuery) -> Vec<Result<Statistics>> {
+        if views.iter().all(|view| is_quick(view, text)) {
+            return View::statistics_of_each(&views, text);
+        }
+        let mut shares = Vec::with_capacity(views.len());
+        for some in views.chunks(SHARDS_A_TURN) {
+            let (some, text) = (Vec::from_iter(some.iter().copied().cloned()), text.clone());
+            shares.extend(
+                self.env.compute(0, move || View::statistics_of_each(&Vec::from_iter(&some), &text)).await,
+            );
+        }
+        shares
+    }
+
     async fn terms_within(
         &self,
         view: &View,
@@ -238,8 +255,13 @@ fn decode_task(encoded: Bytes, room: &Room) -> Result<Option<(Task, Held)>> {
     Ok(Some((task, held)))
 }
 
+/// Whether the statistics read no file of history, and take little more than a look-up for each term and segment.
+fn needs_few_look_ups(view: &View, text: &TextQuery) -> bool {
+    text.terms.len() <= QUICK_TERMS && view.is_in_memory()
+}
+
 fn is_quick(view: &View, text: &TextQuery) -> bool {
-    text.terms.len() <= QUICK_TERMS && view.rows() <= QUICK_ROWS && view.is_in_memory()
+    view.rows() <= QUICK_ROWS && needs_few_look_ups(view, text)
 }
 
 impl LeafTask {
@@ -289,7 +311,7 @@ impl LeafTask {
                 self.scan(members, query).await;
             }
             Task::Statistics(ref text) => {
-                let (members, others) = self.members_at_once(Some(text));
+                let (members, others) = self.members_at_once(Some(text)).await;
                 if others.is_empty() {
                     self.report_times();
                 }
@@ -380,22 +402,22 @@ impl LeafTask {
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
         let (mut members, others) = match &with_related {
             Some(_) => (Vec::new(), self.ask.shard_requests.iter().collect()),
-            None => self.members_at_once(query.ranking.text()),
+            None => self.members_at_once(query.ranking.text()).await,
         };
         members.extend(join_all(others.into_iter().map(member)).await.into_iter().flatten());
         members
     }
 
-    /// The shards that need no waiting and no other thread, and then the parts that do or that fail.
+    /// The shards that need no waiting but for one turn, and then the parts that do or that fail.
     /// With hundreds of small shards, a future for each would cost more than their work.
-    fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&ShardRequest>) {
+    async fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&ShardRequest>) {
         let wanted = self.ask.shard_requests.iter().map(|part| (self.key(part), part.needs));
         let views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
         let mut ready = Vec::with_capacity(views.len());
         let mut others = Vec::new();
         let is_usable = self.check_lineage().is_ok();
         let is_ready = |view: &View| match text {
-            Some(text) => is_quick(view, text),
+            Some(text) => needs_few_look_ups(view, text),
             None => view.is_in_memory() || !view.may_load_history(),
         };
         for (part, view) in self.ask.shard_requests.iter().zip(views) {
@@ -407,7 +429,7 @@ impl LeafTask {
             }
         }
         let shares = match text {
-            Some(text) => View::statistics_of_each(&Vec::from_iter(ready.iter().map(|it| &it.1)), text),
+            Some(text) => self.worker.statistics_of_each(ready.iter().map(|it| &it.1).collect(), text).await,
             None => vec![Ok(Statistics::default()); ready.len()],
         };
         let mut members = Vec::with_capacity(ready.len());
