@@ -37,6 +37,8 @@ const REQUEST_COPIES: usize = 3;
 const ITEM_BYTES: usize = 64;
 /// An outcome of up to this size is encoded or decoded in less time than a change of threads takes.
 const QUICK_BYTES: usize = 256 << 10;
+/// A sender that lacks more of the log than this fetches it by itself.
+const MAX_NEWS_BYTES: usize = 64 << 10;
 
 /// The content of a [`Task::Coordinate`].
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,8 @@ struct Request {
     form: HitForm,
     /// See [`rules_of`]. The sender's cluster state may have been out of date.
     validated_under: Digest,
+    /// The position of that cluster state.
+    position: Snapshot,
     asker: Asker,
     is_watched: bool,
     tolerates_slow_nodes: bool,
@@ -60,6 +64,8 @@ struct Outcome {
     answer: Result<Answer>,
     /// The position of the log that it read.
     position: Snapshot,
+    /// The part of the log that the sender lacked. While writes keep coming, each search would have to fetch it.
+    news: Option<Bytes>,
     profile: Profile,
     lost_to_faults: Duration,
     /// In the order of [`Phase::ALL`].
@@ -136,6 +142,7 @@ impl Searcher {
         let context = RequestContext::current();
         Phase::ALL.into_iter().zip(&outcome.times).for_each(|((phase, _), &time)| context.add(phase, time));
         context.add_disk_reads(outcome.disk_reads);
+        outcome.news.take().inspect(|news| self.log.take_news(news));
         let reached = timed(Phase::Snapshot, self.reach(outcome.position, outcome.coordinator)).await;
         Some(Outcome { answer: reached.and(outcome.answer), ..outcome })
     }
@@ -158,6 +165,7 @@ impl Searcher {
             form: search.form.clone(),
             search,
             validated_under: rules_of(collection),
+            position: known.position(),
             asker: asker.clone(),
             is_watched: trace.is_watched,
             tolerates_slow_nodes: trace.tolerates_slow_nodes,
@@ -199,14 +207,27 @@ impl Searcher {
 
     /// Coordinates another node's search. Returns its outcome, with the memory that is needed until that has been
     /// sent. An error is a refusal, after which the sender goes elsewhere.
-    pub(crate) async fn coordinate_for_peer(&self, request: &[u8], room: &Room) -> Result<(Bytes, Held)> {
+    pub(crate) async fn coordinate_for_peer(
+        &self,
+        peer: NodeId,
+        request: &[u8],
+        room: &Room,
+    ) -> Result<(Bytes, Held)> {
         let refusal = |why| Error::new(ErrorCode::ShardRejoining, why);
         if !self.log.is_ready() {
             return Err(refusal("the coordinator is not ready"));
         }
         let _request = room.hold(REQUEST_COPIES * request.len())?;
-        let Request { collection, search, form, validated_under, asker, is_watched, tolerates_slow_nodes } =
-            decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
+        let Request {
+            collection,
+            search,
+            form,
+            validated_under,
+            position,
+            asker,
+            is_watched,
+            tolerates_slow_nodes,
+        } = decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
         let search = Search { form, ..search };
         let trace = Trace { is_watched, tolerates_slow_nodes, ..Trace::default() };
         let work = async {
@@ -224,7 +245,9 @@ impl Searcher {
         let answer = answer.transpose().ok_or_else(|| refusal("the collection has changed"))?;
         let bytes = answer.as_ref().map_or(0, answer_bytes);
         let held = room.hold(2 * bytes)?;
+        self.log.hear_of_position(peer, position);
         let outcome = Outcome {
+            news: self.log.news_for(peer, MAX_NEWS_BYTES),
             coordinator: self.network.me(),
             busy_share: self.busy_share(),
             answer,

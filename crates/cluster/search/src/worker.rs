@@ -373,7 +373,7 @@ impl LeafTask {
         };
         let outcome = async {
             self.check_lineage()?;
-            searcher.coordinate_for_peer(request, &self.room).await
+            searcher.coordinate_for_peer(self.channel.coordinator.node, request, &self.room).await
         };
         match outcome.await {
             Ok((outcome, _held)) => {
