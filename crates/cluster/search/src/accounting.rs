@@ -52,7 +52,7 @@ pub(crate) fn context_for(client: Requester) -> Arc<RequestContext> {
     context
 }
 
-pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration, cores: f32) -> Spent {
+pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration, idle: Duration, cores: f32) -> Spent {
     let time_in = |phase| microseconds(context.time_in(phase));
     Spent {
         elapsed_us: microseconds(elapsed),
@@ -61,6 +61,7 @@ pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration, cores: f32) 
         work_us: time_in(Phase::Work),
         cpu_us: time_in(Phase::Cpu),
         disk_us: time_in(Phase::Disk),
+        idle_us: microseconds(idle),
         disk_reads: context.disk_reads(),
         millicores: ((cores * 1e3) as u64).max(1),
     }

@@ -29,6 +29,7 @@ pub(crate) struct ReplyChannel {
     pub attempt: AttemptId,
     pub scan: Mutex<NodeScan>,
     has_last_cutoff: Notify,
+    pub waited_for_cutoff: Mutex<Duration>,
     cancelled: AtomicBool,
 }
 
@@ -53,6 +54,7 @@ impl ReplyChannel {
             attempt,
             scan: Mutex::new(scan),
             has_last_cutoff: Notify::new(),
+            waited_for_cutoff: Mutex::default(),
             cancelled: AtomicBool::new(false),
         }
     }
@@ -134,7 +136,11 @@ impl Advisor for ScanAdvisor {
         let channel = self.channel.clone();
         let for_ticks = if channel.coordinator.is_bundled { WAIT_FOR_TICKS } else { Duration::ZERO };
         let wait = self.began.elapsed().clamp(SHORTEST_WAIT, LONGEST_WAIT) + for_ticks;
-        Some(Box::pin(async move { _ = timeout(wait, channel.has_last_cutoff.notified()).await }))
+        let since = Instant::now();
+        Some(Box::pin(async move {
+            _ = timeout(wait, channel.has_last_cutoff.notified()).await;
+            *channel.waited_for_cutoff.lock() = since.elapsed();
+        }))
     }
 
     fn is_cancelled(&self) -> bool {

@@ -424,9 +424,11 @@ impl<R: Round> Running<'_, R> {
     fn tick(&mut self) {
         let budget = &self.rounds.budget;
         let before = self.round.dispatch().failovers();
-        self.round.dispatch().set_long_timeouts(
-            budget.is_spent() || self.trace.tolerates_slow_nodes || self.stragglers.awaits_most(),
-        );
+        // Long queues for scans don't keep a coordinator from answering its probes.
+        let expects_delays = self.trace.tolerates_slow_nodes && self.work != Work::Coordination;
+        self.round
+            .dispatch()
+            .set_long_timeouts(budget.is_spent() || expects_delays || self.stragglers.awaits_most());
         self.round.dispatch().excuse(|node| self.rounds.network.is_moving_backlog(node));
         self.round.dispatch().hear_elsewhere(self.rounds.peers.heard_within(TICK));
         self.round.tick();

@@ -362,7 +362,8 @@ impl LeafTask {
         let (context, replication) = (RequestContext::current(), &self.worker.replication);
         replication.note_work(self.ask.collection, context.time_in(Phase::Cpu));
         let cores = self.worker.engine.scheduler().cores() * replication.warmth();
-        self.channel.send(Reply::Spent(spent_by(&context, self.began.elapsed(), cores)));
+        let idle = *self.channel.waited_for_cutoff.lock();
+        self.channel.send(Reply::Spent(spent_by(&context, self.began.elapsed(), idle, cores)));
     }
 
     /// The search's own times are in its outcome.

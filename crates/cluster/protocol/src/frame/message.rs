@@ -254,6 +254,9 @@ pub struct Spent {
     pub cpu_us: u64,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub disk_us: u64,
+    /// The wait for the last cutoff, which is a wait for slower nodes.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub idle_us: u64,
     /// How many of its reads missed the page cache.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub disk_reads: u64,

@@ -57,7 +57,7 @@ struct Pace {
     cores: Option<(f32, f32, Instant)>,
     /// The logarithm of its CPU time for a shard, relative to the median node of each round.
     cost: FadingMean,
-    /// For each kind of work, the seconds of an attempt that were not its own work.
+    /// For each kind of work, the seconds of an attempt that were neither its own work nor a wait for others.
     waits: [FadingMean; 3],
 }
 
@@ -117,7 +117,8 @@ impl Paces {
     pub fn note_round(&mut self, work: Work, median_time: Duration, timings: &[Timing], now: Instant) {
         self.round_seconds[work as usize].add(median_time.min(LONGEST_WAIT).as_secs_f64(), now);
         for Timing { node, took, spent, .. } in timings {
-            let own = Duration::from_micros(spent.map_or(0, |spent| spent.work_us));
+            let own =
+                Duration::from_micros(spent.map_or(0, |spent| spent.work_us.saturating_add(spent.idle_us)));
             self.note_wait(*node, work, took.saturating_sub(own), now);
         }
         let ended = timings.iter().filter_map(|it| Some((it, it.spent?))).filter(|_| work == Work::Long);
