@@ -142,6 +142,20 @@ async fn a_node_that_is_behind_the_log_has_caught_up_when_it_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_answer_brings_the_writes_that_its_node_lacks_without_a_call() {
+    let mut cluster = Cluster::of(NODES, 1, 1).await;
+    let asked = NodeId(ASKED as u32 + 1);
+    cluster.decide_calls(move |call| if call.from == asked { Delivery::IsLost } else { Delivery::Arrives });
+    for _ in 0..3 {
+        cluster.write().await;
+    }
+    let (node, newest) = (cluster.nodes[ASKED].clone(), *cluster.snapshots.last().unwrap());
+    assert!(node.log.cluster_state().position() < newest);
+    timed(&mut cluster).await;
+    assert!(node.log.cluster_state().position() >= newest);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_coordinator_gets_few_searches_until_it_has_recovered() {
     let mut cluster = Cluster::of(NODES, 1, 1).await;
     cluster.nodes.iter().for_each(|node| node.env.make_threads_prompt());

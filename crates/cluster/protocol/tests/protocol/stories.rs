@@ -109,6 +109,24 @@ fn a_hedge_gives_up_no_work_for_an_absent_replica() {
 }
 
 #[test]
+fn a_node_that_replies_to_other_rounds_is_probed_later_but_a_lost_request_is_still_noticed() {
+    let first_probes = [0, 3, u32::MAX].map(|replies_until| {
+        let mut world = world(1, 2, 2, 3);
+        world.in_flight.clear();
+        let is_probed = |&tick: &u32| {
+            world.ranker.dispatch().hear_elsewhere(|_| tick <= replies_until);
+            world.tick();
+            !world.in_flight.is_empty()
+        };
+        let first_probe = (1..100).find(is_probed);
+        finish(&mut world, 64, Some);
+        assert_served(&world);
+        first_probe
+    });
+    assert_eq!(first_probes, [2, 4, 8].map(Some));
+}
+
+#[test]
 fn the_cutoff_keeps_most_hits_at_home() {
     let mut world = world(40, 4, 1, 50);
     finish(&mut world, 4, Some);
