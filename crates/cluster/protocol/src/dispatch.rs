@@ -273,15 +273,13 @@ impl Dispatch {
         }
     }
 
-    /// Says which nodes have replied to any round since the last tick. Those are alive, so a busy coordinator sends
-    /// few probes, and doesn't take one late answer to a probe for a fault.
+    /// Puts off the probes of the nodes that have replied to any round since the last tick. Those are alive, so a busy
+    /// coordinator sends few probes, and seldom takes a late answer to one for a fault.
     pub fn hear_elsewhere(&mut self, has_replied: impl Fn(NodeId) -> bool) {
-        for attempt in self.attempts.values_mut() {
-            if attempt.probed_ticks().is_none()
-                && attempt.spared_ticks < SPARED_TICKS
-                && has_replied(attempt.node)
-            {
-                attempt.spared_ticks += std::mem::take(&mut attempt.quiet_ticks);
+        for attempt in self.attempts.values_mut().filter(|it| it.quiet_ticks + 1 == it.probe_ticks) {
+            if attempt.spared_ticks < SPARED_TICKS && has_replied(attempt.node) {
+                attempt.quiet_ticks -= 1;
+                attempt.spared_ticks += 1;
             }
         }
     }

@@ -430,7 +430,10 @@ impl<R: Round> Running<'_, R> {
             .dispatch()
             .set_long_timeouts(budget.is_spent() || expects_delays || self.stragglers.awaits_most());
         self.round.dispatch().excuse(|node| self.rounds.network.is_moving_backlog(node));
-        self.round.dispatch().hear_elsewhere(self.rounds.peers.heard_within(TICK));
+        // One probe of a coordinator costs nothing beside the search, all of which is lost with it.
+        if self.work != Work::Coordination {
+            self.round.dispatch().hear_elsewhere(self.rounds.peers.heard_within(TICK));
+        }
         self.round.tick();
         // Work moves off a slow node only if there is capacity to spare, but off an unresponsive or fallen one in any case.
         let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
