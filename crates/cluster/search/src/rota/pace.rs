@@ -34,6 +34,8 @@ const QUICK_ROUNDS: f64 = 2.0;
 const FALL: f32 = 0.6;
 /// Speeds count in full from this time of a scan. For a shorter one, no move would be worth a cold cache.
 const LONG_SCAN_SECONDS: f64 = 0.05;
+/// Short work counts as at most this share of the long. Where it is more, it avoids slow nodes by their waits.
+const MOST_SHORT_WORK: f32 = 0.5;
 /// Shards may be divided for so long after scans have queued for so long.
 const CROWDED_FOR: Duration = Duration::from_secs(10);
 const CROWDED_QUEUE_US: u64 = 20_000;
@@ -65,6 +67,8 @@ pub(crate) struct Paces {
     nodes: BTreeMap<NodeId, Pace>,
     /// For each kind of work, how long the median node of a round has taken.
     round_seconds: [FadingMean; 3],
+    /// The mean CPU time of a round that was short work, and that was long, where one of the other kind counts as none.
+    cpu_seconds: [FadingMean; 2],
     scan_seconds: FadingMean,
     disk_share: FadingMean,
     crowded_until: Instant,
@@ -80,7 +84,14 @@ impl Paces {
     pub fn new(now: Instant) -> Self {
         let [scan_seconds, disk_share] = [SPEED_MEMORY, DISK_MEMORY].map(|it| FadingMean::new(it, now));
         let round_seconds = [FadingMean::new(ROUND_MEMORY, now); 3];
-        Self { nodes: BTreeMap::default(), round_seconds, scan_seconds, disk_share, crowded_until: now }
+        Self {
+            nodes: BTreeMap::default(),
+            round_seconds,
+            cpu_seconds: [scan_seconds; 2],
+            scan_seconds,
+            disk_share,
+            crowded_until: now,
+        }
     }
 
     fn of(&mut self, node: NodeId, now: Instant) -> &mut Pace {
@@ -120,6 +131,11 @@ impl Paces {
             let own =
                 Duration::from_micros(spent.map_or(0, |spent| spent.work_us.saturating_add(spent.idle_us)));
             self.note_wait(*node, work, took.saturating_sub(own), now);
+        }
+        let cpu_seconds =
+            timings.iter().filter_map(|it| it.spent).map(|it| it.cpu_us as f64 / 1e6).sum::<f64>();
+        for (kind, mean) in self.cpu_seconds.iter_mut().enumerate() {
+            mean.add(if kind == work as usize { cpu_seconds } else { 0.0 }, now);
         }
         let ended = timings.iter().filter_map(|it| Some((it, it.spent?))).filter(|_| work == Work::Long);
         let cost = |(timing, spent): (&Timing, Spent)| spent.cpu_us.max(1) as f32 / timing.shards as f32;
@@ -163,8 +179,12 @@ impl Paces {
             pace.cores.map_or(0.0, faded) - pace.cost.value(PRIOR_ROUNDS, now) as f32
         };
         let importance = (self.scan_seconds.value(PRIOR_ROUNDS, now) / LONG_SCAN_SECONDS).min(1.0) as f32;
+        // Every node gets about as much short work, which leaves less of a slow one for scans, and more of a fast one.
+        let [short, long] = self.cpu_seconds.map(|it| it.value(PRIOR_ROUNDS, now) as f32);
+        let short_per_long = (short / long).min(MOST_SHORT_WORK);
         let speed = |(pace, promptness): (Option<&Pace>, f32)| {
             let speed = (importance * pace.map_or(0.0, log_speed)).exp();
+            let speed = (speed + (speed - 1.0) * short_per_long).max(speed / 2.0);
             (speed * promptness.min(MOST_PROMPTNESS).powf(WAIT_EXPONENT)).clamp(1.0 / 64.0, 64.0)
         };
         paces.into_iter().zip(self.promptness(nodes, Work::Long, now)).map(speed).collect()
@@ -213,6 +233,17 @@ mod tests {
             let percents = Vec::from_iter(paces.speeds(&NODES, now).iter().map(|it| (it * 100.0).round()));
             assert_eq!(percents, [100.0 * cores[0] / cores[1], 100.0, 50.0]);
         }
+    }
+
+    #[test]
+    fn short_work_that_all_nodes_get_alike_leaves_a_slow_node_less_for_scans() {
+        let (mut paces, mut now) = (Paces::new(Instant::now()), Instant::now());
+        after(&mut paces, &mut now, [2.0, 4.0, 6.0], [8; 3], 0);
+        let spent = Some(Spent { cpu_us: 2000, ..Spent::default() });
+        let timings = NODES.map(|node| Timing { node, shards: 12, took: Duration::ZERO, spent });
+        (0..85).for_each(|_| paces.note_round(Work::Short, Duration::ZERO, &timings, now));
+        let percents = Vec::from_iter(paces.speeds(&NODES, now).iter().map(|it| (it * 50.0).round() * 2.0));
+        assert_eq!(percents, [38.0, 100.0, 162.0]);
     }
 
     #[test]
