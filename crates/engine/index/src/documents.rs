@@ -102,7 +102,7 @@ impl View {
     }
 
     fn patched(&self, mut document: Document, (place, ordinal): Location) -> Result<Document> {
-        self.patches_of(place, ordinal)?.apply(ordinal, self.snapshot(), &mut document.attributes);
+        self.patches_of(place, ordinal)?.apply(&mut document.attributes)?;
         Ok(document)
     }
 }

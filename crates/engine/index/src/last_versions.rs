@@ -122,7 +122,7 @@ impl View {
     ) -> Result<Vec<Decision>> {
         let segments = self.all_segments();
         let mut attributes = segments[fate.place as usize].read_attributes(fate.ordinal)?.attributes;
-        self.patches_of(fate.place, fate.ordinal)?.apply(fate.ordinal, self.snapshot(), &mut attributes);
+        self.patches_of(fate.place, fate.ordinal)?.apply(&mut attributes)?;
         let mut all = Vec::new();
         for name in protections.attributes() {
             pace.spend(JUDGING_EFFORT * attributes.get(name).map_or(0, Value::bytes)).await;
@@ -148,12 +148,12 @@ impl View {
     /// A version as it was upserted, and what its patches have done.
     fn with_patches(&self, place: u32, ordinal: u32) -> Result<(Document, Patches)> {
         let upserted = self.all_segments()[place as usize].document(ordinal)?;
-        let log = self.patches_of(place, ordinal)?;
+        let patches = self.patches_of(place, ordinal)?;
         let mut patched = Patches::default();
-        let names = log.names_patched(ordinal, self.snapshot());
+        let names = patches.names();
         if !names.is_empty() {
             let mut attributes = upserted.attributes.clone();
-            log.apply(ordinal, self.snapshot(), &mut attributes);
+            patches.apply(&mut attributes)?;
             patched.0.extend(names.into_iter().map(|name| (name.clone(), attributes.remove(&name))));
         }
         Ok((upserted, patched))
@@ -190,8 +190,7 @@ impl View {
             if rows.kind(ordinal) == Kind::Purge {
                 break;
             } else if rows.is_upsert(ordinal) {
-                let log = self.patches_of(place, ordinal)?;
-                patched.extend(log.names_patched(ordinal, self.snapshot()));
+                patched.extend(self.patches_of(place, ordinal)?.names());
                 versions.push((place, ordinal));
             }
         }
@@ -224,7 +223,7 @@ impl View {
         if let Some(removed) = fate.purged.or(fate.deleted) {
             return Ok(removed);
         }
-        let patched = self.patches_of(fate.place, fate.ordinal)?.last_patch(fate.ordinal, self.snapshot());
+        let patched = self.patches_of(fate.place, fate.ordinal)?.last_number();
         Ok(patched.unwrap_or(fate.upserted))
     }
 

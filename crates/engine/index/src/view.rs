@@ -16,7 +16,7 @@ use tideline_vectors::Codes;
 use crate::Settings;
 use crate::missing::Missing;
 use crate::purge::{self, ChangeRef};
-use crate::segment::patched::PatchLog;
+use crate::segment::patched::{DocumentPatches, PatchLog};
 use crate::segment::removals::Visible;
 use crate::segment::{HashedId, Kind, Readers, Segment, Upserts};
 
@@ -217,10 +217,9 @@ impl View {
         }
     }
 
-    /// A log that is right for one version in one of [`Self::all_segments`] at the view's snapshot. For an old
-    /// snapshot, this may read the version's patches from their files.
-    pub(crate) fn patches_of(&self, place: u32, ordinal: u32) -> Result<Arc<PatchLog>> {
-        self.0.segments[place as usize].patches_of(ordinal, self.0.snapshot, &self.0.segments)
+    /// The patches of one version in one of [`Self::all_segments`], up to the view's snapshot.
+    pub(crate) fn patches_of(&self, place: u32, ordinal: u32) -> Result<DocumentPatches<'_>> {
+        DocumentPatches::new(&self.0.segments[place as usize], ordinal, self.0.snapshot, &self.0.segments)
     }
 
     fn segment_view(

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tempfile::TempDir;
 use tideline_corpus::Corpus;
 use tideline_index::{PreparedWrite, RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
-use tideline_model::{Change, Error, ErrorCode, Operation, Schema, Snapshot, Value, Write};
+use tideline_model::{Change, Error, ErrorCode, Operation, Room, Schema, Snapshot, Value, Write};
+use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::RealDisk;
 
 use crate::{HEAP, TURN, bare, patches};
@@ -174,4 +175,43 @@ fn a_write_is_indexed_and_read_back_in_pieces_that_take_little() {
         };
         assert!(read.len() > writes.len() && changes(read) == changes(whole_history(&whole)));
     }
+}
+
+/// One document's list has been amended 200 times by 200 KB, and a later `set` lets the log forget all that.
+fn long_amended_list() -> (TempDir, ShardStore, Snapshot, Value) {
+    let (schema, (folder, shard)) = (Schema::default(), small_shard(&Schema::default()));
+    apply(&shard, prepare(&schema, &bare(1)));
+    let words = |round: usize| Vec::from_iter((0..100).map(|word| format!("{round:01000}-{word}")));
+    let mut operations = Vec::from_iter(
+        (1..=200).map(|round| Operation::Amend { remove: words(round - 1), add: words(round) }),
+    );
+    let old = Snapshot(shard.applied().0 + operations.len() as u64);
+    operations.extend((0..60).map(|round| Operation::Set(Value::Keywords(words(round)))));
+    for (count, operation) in (1..).zip(operations) {
+        apply(&shard, prepare(&schema, &patches(1, operation)));
+        if count % 10 == 0 {
+            shard.checkpoint().unwrap();
+        }
+    }
+    while shard.merge_once().unwrap() {}
+    (folder, shard, old, Value::Keywords(words(200)))
+}
+
+#[test]
+fn an_old_snapshot_holds_no_more_of_a_lists_amendments_than_it_reserves() {
+    let _turn = TURN.lock();
+    let (_folder, shard, old, list) = long_amended_list();
+    let (view, id) = (shard.view(old), bare(1)[0].id().clone());
+    let (name, _) = view.document(&id).unwrap().unwrap().attributes.pop_first().unwrap();
+    check("a fetch", || {
+        assert!(view.document(&id).unwrap().unwrap().attributes[&name] == list);
+        0
+    });
+    check("a filter without room", || {
+        let room = Room::new(|_| Err(Error::new(ErrorCode::Overloaded, "no room")));
+        let (segment, pace) = (&view.segments().unwrap()[0], &mut Pacer::within(&room));
+        let refusal = run_steps(segment.fold_patches(&name, segment.visible(), pace), &|| false);
+        assert_eq!(refusal.map_err(|error| error.code), Err(ErrorCode::Overloaded));
+        0
+    });
 }

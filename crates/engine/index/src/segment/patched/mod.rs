@@ -12,6 +12,7 @@
 mod columns;
 mod decisions;
 mod log;
+mod of_document;
 mod partial;
 mod rows;
 mod settled;
@@ -31,8 +32,8 @@ pub(crate) use columns::PatchedColumns;
 use columns::{Cache, STEP_EFFORT, Source};
 use log::Log;
 pub(crate) use log::logged_bytes;
+pub(crate) use of_document::DocumentPatches;
 use partial::{Moment, Partial, Partials};
-use rows::PatchReader;
 use settled::{Settled, Stored};
 
 use crate::folder::SavedLog;
@@ -344,7 +345,7 @@ impl Patched<'_> {
                 attribute.with_cache(|it| it.columns(&source, seen, self.max_unfolded)).map(Some)
             }
             Way::Partial(partial) => loop {
-                if let Some(columns) = partial.step(self, &attribute, &source)? {
+                if let Some(columns) = partial.step(self, &attribute, &source, &mut |_| Ok(()))? {
                     return Ok(Some(columns));
                 }
             },
@@ -370,7 +371,8 @@ impl Patched<'_> {
                     attribute.with_cache(|it| it.approach(&source, *seen, self.max_unfolded))?
                 }
                 Way::Partial(partial) => {
-                    let is_done = partial.step(self, &attribute, &source)?.is_some();
+                    let reserve = &mut |bytes| held.grow_to(COPIES_OF_VALUES * bytes);
+                    let is_done = partial.step(self, &attribute, &source, reserve)?.is_some();
                     held.grow_to(COPIES_OF_VALUES * partial.heap_bytes())?;
                     is_done
                 }
@@ -408,23 +410,6 @@ impl Patched<'_> {
 }
 
 impl Segment {
-    /// A log that is right for one document at `snapshot`, and must be asked about no other. `shard` has all segments.
-    pub fn patches_of(
-        &self,
-        ordinal: u32,
-        snapshot: Snapshot,
-        shard: &[Arc<Segment>],
-    ) -> Result<Arc<PatchLog>> {
-        let log = self.patch_log();
-        if snapshot < log.floor && log.settled_parts().any(|(_, it)| it.is_ahead_of(snapshot, ordinal)) {
-            let patched =
-                Vec::from_iter(log.settled_parts().filter(|(_, it)| !it.of_document(ordinal).is_empty()));
-            let names = Vec::from_iter(patched.iter().map(|(name, _)| name.as_str()));
-            return PatchReader::new(shard, self, snapshot).log_of(ordinal, &names).map(Arc::new);
-        }
-        Ok(log)
-    }
-
     /// Folds all patches up to `snapshot` into complete columns now, so that no search has to wait
     /// for that.
     pub fn fold_patches(&self, snapshot: Snapshot) -> Result<()> {

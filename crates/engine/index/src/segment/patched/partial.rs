@@ -94,12 +94,14 @@ impl Partial {
         matches!(self.moment, Moment::Past(_))
     }
 
-    /// Does one step, and returns the columns if they are complete. After an error it starts afresh.
+    /// Does one step, and returns the columns if they are complete. After an error it starts afresh. One document can
+    /// have any amount of amendments, so `reserve` is told the size of those that have been read as it grows.
     pub fn step(
         self: &Arc<Self>,
         patched: &Patched,
         attribute: &Attribute,
         source: &Source,
+        reserve: &mut dyn FnMut(usize) -> Result<()>,
     ) -> Result<Option<PatchedColumns>> {
         attribute.partials.keep(self);
         let mut progress = self.progress.lock();
@@ -112,7 +114,7 @@ impl Partial {
             Progress::Begun(begun) => begun,
         };
         let (draft, shared) = &mut *begun;
-        self.advance(draft, shared, patched, source)?;
+        self.advance(draft, shared, patched, source, reserve)?;
         if !draft.is_complete() {
             self.heap_bytes.store(draft.heap_bytes() + shared.heap_bytes, Relaxed);
             *progress = Progress::Begun(begun);
@@ -142,6 +144,7 @@ impl Partial {
         shared: &mut SharedOperations,
         patched: &Patched,
         source: &Source,
+        reserve: &mut dyn FnMut(usize) -> Result<()>,
     ) -> Result<()> {
         let Moment::Past(snapshot) = self.moment else {
             return draft.advance(source, STEP_EFFORT, |_, _| Ok(None));
@@ -149,7 +152,7 @@ impl Partial {
         let settled = source.log.lock().settled.clone();
         let mut reader = PatchReader::new(patched.shard, patched.segment, snapshot);
         draft.advance(source, STEP_EFFORT, |ordinal, operations| {
-            let read = || reader.operations_on(ordinal, source.name, shared, operations);
+            let read = || reader.operations_on((ordinal, source.name), shared, reserve, operations);
             settled.is_ahead_of(snapshot, ordinal).then(read).transpose()
         })
     }

@@ -2,12 +2,13 @@
 //! it takes time by that document's patches alone.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use tideline_model::{Digest, Edit, Operation, Result, Snapshot};
+use tideline_model::{Digest, Edit, Operation, Result, Snapshot, Value};
 
-use super::{NO_ATTRIBUTE, PatchLog};
+use super::NO_ATTRIBUTE;
 use crate::segment::rows::RowReader;
 use crate::segment::{HashedId, Kind, Segment};
 
@@ -31,6 +32,8 @@ pub(super) struct PatchReader<'a> {
     snapshot: Snapshot,
     /// The segments that may hold such patches, with the newest first.
     holders: Vec<Holder<'a>>,
+    /// If so, no edit is needed twice, and none is kept.
+    is_for_one_document: bool,
 }
 
 impl<'a> PatchReader<'a> {
@@ -39,44 +42,61 @@ impl<'a> PatchReader<'a> {
             |it: &&Arc<Segment>| it.rows.count(Kind::Patch) > 0 && it.rows.first_number <= snapshot;
         let mut holders = Vec::from_iter(shard.iter().filter(may_hold).map(|it| Holder::new(it)));
         holders.sort_by_key(|holder| Reverse(holder.segment.rows.last_number));
-        Self { versions: segment.row_reader(), snapshot, holders }
+        Self { versions: segment.row_reader(), snapshot, holders, is_for_one_document: false }
     }
 
-    /// A log that is right for one document, in whose attributes only these `names` have been patched.
-    pub fn log_of(&mut self, ordinal: u32, names: &[&str]) -> Result<PatchLog> {
-        let (patches, _) = self.read(ordinal, names)?;
-        let log = PatchLog::default();
-        log.extend(patches.iter().map(|(number, edit)| (*number, ordinal, &**edit)).collect());
-        Ok(log)
+    /// Finds the patches that decide these attributes of a document, and keeps none of their content.
+    pub fn find(mut self, ordinal: u32, names: &[&str]) -> Result<PatchRows<'a>> {
+        let (mut rows, mut named) = (Vec::new(), vec![false; names.len()]);
+        self.is_for_one_document = true;
+        let (replaced, _) = self.walk(ordinal, names, |row, edit| {
+            names
+                .iter()
+                .zip(&mut named)
+                .for_each(|(name, is_named)| *is_named |= effect_on(edit, name).is_some());
+            rows.push(row);
+            Ok(())
+        })?;
+        rows.retain(|row| replaced.iter().any(|&it| it < row.number));
+        rows.sort_unstable_by_key(|row| row.number);
+        let names = names.iter().zip(named).filter(|&(&name, is_named)| is_named && name != NO_ATTRIBUTE);
+        Ok(PatchRows { rows, names: names.map(|(&name, _)| name.to_owned()).collect() })
     }
 
     /// Adds the operations that decide the document's value of an attribute, oldest first. Returns the effort.
+    /// `reserve` is told the size of `shared` whenever that grows.
     pub fn operations_on(
         &mut self,
-        ordinal: u32,
-        name: &str,
+        (ordinal, name): (u32, &str),
         shared: &mut SharedOperations,
+        reserve: &mut dyn FnMut(usize) -> Result<()>,
         operations: &mut Vec<Arc<Operation>>,
     ) -> Result<usize> {
-        let (patches, effort) = self.read(ordinal, &[name])?;
-        for (_, edit) in &patches {
-            let Some(operation) = operation_in(edit, name) else { continue };
+        let mut found = Vec::new();
+        let (replaced, effort) = self.walk(ordinal, &[name], |row, edit| {
+            let Some(operation) = operation_in(edit, name) else { return Ok(()) };
             let first_copy = || {
                 shared.heap_bytes += size_of::<Digest>() + operation.bytes();
                 operation.clone()
             };
-            operations.push(shared.by_edit.entry(edit.digest()).or_insert_with(first_copy).clone());
-        }
+            found.push((row.number, shared.by_edit.entry(edit.digest()).or_insert_with(first_copy).clone()));
+            reserve(shared.heap_bytes)
+        })?;
+        found.sort_unstable_by_key(|it| it.0);
+        operations.extend(found.into_iter().filter(|it| replaced[0] < it.0).map(|it| it.1));
         Ok(effort)
     }
 
-    /// At least those of the document's patches that decide these attributes, oldest first, and the effort of reading
-    /// them. It keeps few of the others in memory.
-    fn read(&mut self, ordinal: u32, names: &[&str]) -> Result<(Patches, usize)> {
-        // For each name, the last write that doesn't matter.
+    /// Visits at least those of the document's patches that decide these attributes, in no particular order. Returns
+    /// the last write that doesn't matter for each name, and the effort.
+    fn walk(
+        &mut self,
+        ordinal: u32,
+        names: &[&str],
+        mut visit: impl FnMut(PatchRow<'a>, &Edit) -> Result<()>,
+    ) -> Result<(Vec<Snapshot>, usize)> {
         let mut replaced = vec![self.versions.number(ordinal)?; names.len()];
-        let id = HashedId::new(self.versions.id(ordinal)?);
-        let (mut patches, mut effort) = (Vec::new(), 0);
+        let (id, mut effort) = (HashedId::new(self.versions.id(ordinal)?), 0);
         for holder in &mut self.holders {
             if replaced.iter().all(|&it| holder.segment.rows.last_number <= it) {
                 break;
@@ -94,12 +114,55 @@ impl<'a> PatchReader<'a> {
                     matters = true;
                     *replaced = if is_absolute { Snapshot(number.0 - 1) } else { *replaced };
                 }
-                patches.extend(matters.then_some((number, edit)));
+                if matters {
+                    visit(PatchRow { number, segment: holder.segment, row }, &edit)?;
+                }
+            }
+            if self.is_for_one_document {
+                *holder = Holder::new(holder.segment);
             }
         }
-        patches.retain(|patch| replaced.iter().any(|&it| it < patch.0));
-        patches.sort_unstable_by_key(|patch| patch.0);
-        Ok((patches, effort))
+        Ok((replaced, effort))
+    }
+}
+
+/// Where a patch is stored.
+struct PatchRow<'a> {
+    number: Snapshot,
+    segment: &'a Segment,
+    row: u32,
+}
+
+/// The patches that decide one document's attributes, oldest first.
+pub(crate) struct PatchRows<'a> {
+    rows: Vec<PatchRow<'a>>,
+    /// The attributes that they name.
+    pub(super) names: Vec<String>,
+}
+
+impl PatchRows<'_> {
+    pub(super) fn last_number(&self) -> Option<Snapshot> {
+        self.rows.last().map(|row| row.number)
+    }
+
+    /// Applies them in batches. An amendment takes a pass over its list, so a batch is as large as the attributes are.
+    pub(super) fn apply(&self, attributes: &mut BTreeMap<String, Value>) -> Result<()> {
+        let mut rows = self.rows.iter().peekable();
+        while rows.peek().is_some() {
+            let most_bytes = MAX_DECODED_BYTES.max(attributes.values().map(Value::bytes).sum());
+            let (mut edits, mut bytes) = (Vec::new(), 0);
+            while let Some(PatchRow { segment, row, .. }) = rows.next_if(|_| bytes < most_bytes) {
+                let (edit, _) = segment.row_reader().patch(*row)?;
+                bytes += size_of::<Edit>() + edit.bytes();
+                edits.push(edit);
+            }
+            for name in &self.names {
+                let operations = edits.iter().filter_map(|edit| operation_in(edit, name)).map(Arc::as_ref);
+                let value = Operation::apply_all(attributes.remove(name), operations);
+                attributes.extend(value.map(|value| (name.clone(), value)));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -136,8 +199,6 @@ fn effect_on(edit: &Edit, name: &str) -> Option<bool> {
     let is_empty = || name == NO_ATTRIBUTE && edit.operations().next().is_none();
     operation_in(edit, name).map(|it| it.is_absolute()).or_else(|| is_empty().then_some(true))
 }
-
-type Patches = Vec<(Snapshot, Arc<Edit>)>;
 
 fn operation_in<'e>(edit: &'e Edit, name: &str) -> Option<&'e Arc<Operation>> {
     edit.operations().find(|it| it.0 == name).map(|it| it.1)
