@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{
-    Change, Document, ErrorCode, NoAdvice, Ranking, Result, Schema, Search, ShardHits, Write,
+    AttributeKind, Change, Document, ErrorCode, NoAdvice, Ranking, Result, Schema, Search, ShardHits, Value,
+    Write,
 };
 use tideline_runtime::{Disk, SimulatedCache};
 use tideline_scan::{Engine, Settings};
@@ -77,6 +78,24 @@ async fn a_few_vectors_that_are_not_cached_are_swept_after_all() {
     let engine = Engine::with_settings(Settings { most_unswept_rows: 2048, ..Settings::small() });
     assert_eq!(context.clone().scope(search(&engine, &case)).await, Ok(case.unadvised()));
     assert!((1..10).contains(&context.disk_reads()), "copies share a read: {}", context.disk_reads());
+}
+
+/// The hits all tie, and the lowest ids come last in their slice, long after the list has its threshold.
+#[tokio::test(start_paused = true)]
+async fn vectors_that_are_not_swept_lose_no_hit_that_ties_with_the_threshold() {
+    let attributes = [("matter".to_owned(), AttributeKind::Integer)].into();
+    let cluster_by = Some("matter".into());
+    let mut twin = Twin::new(&Schema { dimensions: Some(2), attributes, cluster_by, ..Schema::default() });
+    let upsert = |number: i64| {
+        let (id, attributes) =
+            (format!("{number:03}").into(), [("matter".into(), Value::Integer(-number))].into());
+        Change::Upsert(Document { id, attributes, vector: Some(vec![0.8, 0.6]), ..Document::default() })
+    };
+    twin.write(&Write::new((0..100).map(upsert).collect()));
+    let engine =
+        Engine::with_settings(Settings { slice_rows: 256, most_unswept_rows: 2048, ..Settings::small() });
+    let case = twin.case(&Search::top(60, by_vector()), twin.shard.applied()).unwrap();
+    assert_eq!(search(&engine, &case).await, Ok(case.unadvised()));
 }
 
 #[tokio::test(start_paused = true)]
