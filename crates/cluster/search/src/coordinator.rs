@@ -18,6 +18,7 @@ use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection};
 use tideline_transport::encode;
 
+use crate::dealing::Dealt;
 use crate::rota::Work;
 use crate::trace::Trace;
 use crate::turns::decode_answers;
@@ -61,6 +62,8 @@ pub(crate) struct Coordinator<'a> {
     /// Where the search reserves the memory that it works in.
     pub room: Room,
     pub early_ranking: Mutex<Option<EarlyRanking>>,
+    /// The values of the search's `related` for each shard, if its filter only names them.
+    pub dealt: Dealt,
 }
 
 /// What a receipt remembers of a snapshot that its shards no longer know, because of a purge.
@@ -147,6 +150,7 @@ impl<'a> Coordinator<'a> {
             known_chain: None,
             room: searcher.env.memory.room_for_one_search(),
             early_ranking: Mutex::default(),
+            dealt: Dealt::new(),
         })
     }
 
@@ -161,6 +165,7 @@ impl<'a> Coordinator<'a> {
             known_chain: None,
             room: self.room.clone(),
             early_ranking: Mutex::default(),
+            dealt: Dealt::new(),
             left_out: LeftOut::default(),
             ..*self
         }
@@ -198,6 +203,9 @@ impl<'a> Coordinator<'a> {
                 Ok(memory) => (_related, search.filter) = (memory, Some(filter)),
                 Err(failure) => self.follow_split(failure).await?,
             }
+        }
+        if let Some(outcome) = self.answer_by_dealing(&search).await {
+            return outcome;
         }
         self.answer_with_values(search).await
     }
@@ -496,7 +504,7 @@ impl<'a> Coordinator<'a> {
         let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
         let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
         ShardTarget {
-            request: ShardRequest { shard, needs: placed.needed_for(self.snapshot), ids },
+            request: ShardRequest { shard, needs: placed.needed_for(self.snapshot), ids, values: None },
             replicas,
         }
     }
@@ -509,7 +517,10 @@ impl<'a> Coordinator<'a> {
         tokio::spawn(self.searcher.rounds.clone().check(node, self.plan(&Task::Chain, alone.collect())));
     }
 
-    pub fn plan(&self, task: &Task, targets: Vec<ShardTarget>) -> RoundPlan {
+    pub fn plan(&self, task: &Task, mut targets: Vec<ShardTarget>) -> RoundPlan {
+        if let Task::Scan(_) | Task::ScanWhole(_) | Task::Tally(_) = task {
+            targets.iter_mut().for_each(|it| it.request.values = self.dealt.get(&it.request.shard).cloned());
+        }
         let collection = self.collection.id;
         let snapshot = self.snapshot;
         let round = self.searcher.rounds.new_id();

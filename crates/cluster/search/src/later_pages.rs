@@ -30,6 +30,11 @@ impl Coordinator<'_> {
         let summaries = self.searcher.related_summaries.0.lock().get(self.key_of(filter)?)?;
         let mut named = search.clone();
         named.filter.as_mut()?.name_related(&mut summaries.into_iter());
+        self.answer_unless_lacking(named).await
+    }
+
+    /// The outcome of a search that only names its values, unless a shard lacks those.
+    pub async fn answer_unless_lacking(&mut self, named: Search) -> Option<Result<Answer>> {
         let outcome = Box::pin(self.answer_with_values(named)).await;
         let is_forgotten = outcome.as_ref().is_err_and(|it| it.message == Related::lacks_values().message);
         (!is_forgotten).then_some(outcome)

@@ -11,6 +11,7 @@ mod collapse;
 mod coordinator;
 mod coordinators;
 mod counters;
+mod dealing;
 mod delegation;
 mod excerpts;
 mod fetch;
@@ -117,6 +118,8 @@ pub struct Settings {
     pub loses_cutoffs: bool,
     /// How many values each shard first sends for a facet, and how many all shards send in a page.
     pub tally_sizes: TallySizes,
+    /// If all nodes together would get fewer values of a `related` than this, each gets them all. That saves a round.
+    pub least_dealt_values: usize,
     /// About the most that all shards together send about families in one round of a term report.
     pub report_bytes: usize,
 }
@@ -138,6 +141,7 @@ impl Default for Settings {
             hands_over_own_frames: true,
             loses_cutoffs: false,
             tally_sizes: TallySizes { commonest: 1024, page: 1 << 21 },
+            least_dealt_values: 8192,
             report_bytes: 128 << 20,
         }
     }
@@ -165,6 +169,7 @@ impl Settings {
             rows_worth_a_request: 0,
             hands_over_own_frames: false,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
+            least_dealt_values: 8,
             report_bytes: 2 << 10,
             ..Self::default()
         }
@@ -227,6 +232,7 @@ pub struct Searcher {
     guessed_hits_a_node: usize,
     rows_worth_a_request: u64,
     tally_sizes: TallySizes,
+    least_dealt_values: usize,
     report_bytes: usize,
 }
 
@@ -271,6 +277,7 @@ impl Searcher {
                 guessed_hits_a_node: settings.guessed_hits_a_node,
                 rows_worth_a_request: settings.rows_worth_a_request,
                 tally_sizes: settings.tally_sizes,
+                least_dealt_values: settings.least_dealt_values,
                 report_bytes: settings.report_bytes,
             }
         })

@@ -39,7 +39,7 @@ use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::shelves::Shelves;
 use crate::ticks::{Origin, Replies};
 use crate::turns::in_turns;
-use crate::{Searcher, Settings, guessing, tally};
+use crate::{Searcher, Settings, dealing, guessing, tally};
 
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
@@ -288,7 +288,10 @@ impl LeafTask {
     }
 
     async fn run(&self, task: Result<(Task, Held)>) {
-        let (task, _held) = match task {
+        let take_dealt = |(mut task, mut held)| {
+            dealing::take_dealt(&mut task, &self.ask.shard_requests, &mut held).map(|()| (task, held))
+        };
+        let (task, _held) = match task.and_then(take_dealt) {
             Ok(task) => task,
             Err(error) => {
                 return self

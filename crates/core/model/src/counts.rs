@@ -10,11 +10,13 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::Digest;
 use crate::rank::sorting;
+use crate::{Digest, Pacer};
 
 /// [`Counts::finder`] compares this many heads at a time, without a branch between them.
 const HEADS_AT_ONCE: usize = 8;
+/// The effort of putting a short key into a table, in the units of [`Pacer::spend`].
+const HASHING_EFFORT: usize = 20;
 
 /// Distinct [encoded values](crate::Value::key), called keys, in ascending order and each with a
 /// count.
@@ -46,6 +48,27 @@ pub struct CountsSummary {
     /// See [`Counts::fingerprint`].
     pub fingerprint: u64,
     pub values: usize,
+    /// See [`Self::dealt_by`].
+    pub is_dealt: bool,
+}
+
+impl CountsSummary {
+    /// The summary of values that each shard gets only by their [short hashes](Counts::short_hash). `sum` is that of the
+    /// hashes in all documents within the filter's [reach](crate::Filter::reach), which then counts in the fingerprint.
+    pub fn dealt_by(self, sum: u64) -> Self {
+        let digest = Digest::of_fields([&self.digest.0[..], &sum.to_le_bytes()]);
+        Self { digest, fingerprint: self.fingerprint.wrapping_add(sum), is_dealt: true, ..self }
+    }
+}
+
+/// The places of some [`Counts`]' keys, by their [short hashes](Counts::short_hash).
+pub struct ByShortHash(RandomState, HashTable<(u32, u32)>);
+
+impl ByShortHash {
+    #[inline]
+    pub fn places(&self, hash: u32) -> impl Iterator<Item = usize> {
+        self.1.iter_hash(self.0.hash_one(hash)).filter(move |it| it.0 == hash).map(|it| it.1 as usize)
+    }
 }
 
 /// A short form of each key that is quick to compare. A key's head is the eight bytes after the
@@ -85,6 +108,23 @@ impl Counts {
         XxHash3_64::oneshot(key).wrapping_mul(count)
     }
 
+    /// Nodes compare these, so it must not change.
+    #[inline]
+    pub fn short_hash(key: &[u8]) -> u32 {
+        XxHash3_64::oneshot(key) as u32
+    }
+
+    pub async fn by_short_hash(&self, pace: &mut Pacer) -> ByShortHash {
+        let (hasher, mut table) = (RandomState::default(), HashTable::with_capacity(self.len()));
+        for (place, (key, _)) in (0..).zip(self.iter()) {
+            let hash = Self::short_hash(key);
+            table
+                .insert_unique(hasher.hash_one(hash), (hash, place), |it: &(u32, u32)| hasher.hash_one(it.0));
+            pace.spend(HASHING_EFFORT + key.len() / 8).await;
+        }
+        ByShortHash(hasher, table)
+    }
+
     pub fn fingerprint(&self) -> u64 {
         self.iter().map(Self::fingerprint_of).fold(0, u64::wrapping_add)
     }
@@ -95,7 +135,12 @@ impl Counts {
             let ends =
                 Digest::of_each(self.entries.iter(), |entry, bytes| bytes.extend(entry.0.to_le_bytes()));
             let digest = Digest::of([ends.0, Digest::of(&self.keys).0].as_flattened());
-            Box::new(CountsSummary { digest, fingerprint: self.fingerprint(), values: self.len() })
+            Box::new(CountsSummary {
+                digest,
+                fingerprint: self.fingerprint(),
+                values: self.len(),
+                is_dealt: false,
+            })
         })
     }
 

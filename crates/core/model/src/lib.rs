@@ -59,7 +59,7 @@ mod wildcards;
 
 pub use analyzer::TokenRule;
 pub use author::Author;
-pub use counts::{Counts, CountsSummary, partition_point};
+pub use counts::{ByShortHash, Counts, CountsSummary, partition_point};
 pub use date::Date;
 pub use digest::Digest;
 pub use document::{Change, Document, HistoryPage, PatchGroup, Presence, Write};

@@ -6,18 +6,18 @@
 //! of a segment's documents are counted, their values are looked up by ordinal instead.
 
 mod counter;
+mod related;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Digest, Expandable, Filter, Held, Matching, Result, Tally, TallyColumn, TallyQuery,
-    TallySelection, TallySource, Value,
+    Counts, Expandable, Filter, Held, Matching, Result, Tally, TallyColumn, TallyQuery, TallySelection,
+    TallySource, Value,
 };
 use tideline_postings::{DocSet, Pacer};
 
 use self::counter::Counter;
-use crate::segment::recent::Found;
 use crate::{SegmentView, View};
 
 /// A page ends with the first key that takes its size past this.
@@ -59,29 +59,6 @@ impl View {
         Ok(tallies)
     }
 
-    /// This shard's share of [`Filter::related_fingerprint`], computed from its own documents. The
-    /// proof compares the sum of all shares with the values that the coordinator collected.
-    pub async fn related_share(&self, filter: &Filter, pace: &mut Pacer) -> Result<u64> {
-        let (mut share, filter) = (0u64, filter.for_collection(self.qualifier()));
-        for related in filter.all_related() {
-            let filter = related.to.local_digest();
-            let question = Digest::of_fields([&filter.0[..], related.by.as_bytes()]);
-            for segment in self.segments()? {
-                let own = match segment.recall(question) {
-                    Some(Found::Share(known)) => known,
-                    _ => {
-                        let documents = segment.passing_once(Some(&related.to), Some(filter), pace).await?;
-                        let own = segment.fingerprint(&related.by, &documents, pace).await?;
-                        segment.remember(question, Found::Share(own));
-                        own
-                    }
-                };
-                share = share.wrapping_add(own);
-            }
-        }
-        Ok(share)
-    }
-
     async fn counted(
         &self,
         filter: Option<&Filter>,
@@ -100,21 +77,6 @@ impl View {
 }
 
 impl SegmentView {
-    /// The [fingerprint](Counts::fingerprint) of the values that the documents have.
-    async fn fingerprint(&self, attribute: &str, documents: &DocSet, pace: &mut Pacer) -> Result<u64> {
-        if documents.is_empty() {
-            return Ok(0);
-        }
-        let (mut sum, mut held) = (0u64, pace.room.held());
-        for counter in self.counters(attribute, documents, &mut held, pace).await? {
-            for entry in counter.counts_from(0) {
-                pace.spend(VALUE_EFFORT + entry.0.len() / 8).await;
-                sum = sum.wrapping_add(Counts::fingerprint_of(entry));
-            }
-        }
-        Ok(sum)
-    }
-
     /// One for each layer. `held` grows by their memory.
     async fn counters(
         &self,

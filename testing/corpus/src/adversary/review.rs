@@ -34,6 +34,18 @@ impl Adversary {
         search
     }
 
+    /// A first page with excerpts, whose filter has a `related` and at times names a value of `cluster_by`.
+    pub fn review_page(&mut self) -> Search {
+        let mut search = Search { after: None, after_sort: None, ..self.review_search() };
+        let to = if self.rng.percent(50) { Filter::Exists("custodian".to_owned()) } else { self.filter() };
+        let related = if self.rng.percent(70) { Filter::related("family", to) } else { self.related(1) };
+        let own = self.scope().map(|it| Filter::In { attribute: it.attribute, values: [it.value].into() });
+        let filter = Filter::And(own.into_iter().chain([related]).collect());
+        search.filter = Some(self.schema.validate_filter(filter).expect("it fits the schema"));
+        search.form.excerpt = true;
+        search
+    }
+
     fn add_sort(&mut self, search: &mut Search) {
         let id = self.id();
         let (sort, after_sort) = if self.rng.percent(25) {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{
-    AccessFilter, Counts, ErrorCode, Facet, Filter, Grant, Include, RankKey, Ranking, Related, Score, Search,
-    Tally, TallySelection, TextQuery,
+    AccessFilter, Change, Counts, Document, ErrorCode, Facet, Filter, Grant, Include, RankKey, Ranking,
+    Related, Score, Search, Tally, TallySelection, TextQuery, Value, Write,
 };
 use tideline_protocol::{Frame, Order, Reply, Task};
 use tideline_search::{Options, Salvage};
@@ -77,6 +77,79 @@ async fn related_is_not_served_with_a_value_missing_or_added() {
             assert_eq!(outcome.unwrap_err().code, ErrorCode::Incomplete);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_many_nodes_each_shard_gets_only_the_values_that_it_may_hold() {
+    let mut cluster = Cluster::of(5, 1, 1).await;
+    let dealt = Arc::new(Mutex::new(Vec::new()));
+    let seen = dealt.clone();
+    cluster.tamper(move |packet| {
+        if let Frame::Order(_, Order::Ask(ask)) = packet.content()
+            && let Some(Task::Scan(query)) = decode(&ask.task)
+            && let Some([related]) = query.filter.as_ref().map(Filter::all_related).as_deref()
+        {
+            for values in ask.shard_requests.iter().filter_map(|part| part.values.as_ref()) {
+                assert!(related.values.is_none());
+                seen.lock()
+                    .push((decode::<Counts>(values).unwrap().len(), related.summary().unwrap().values));
+            }
+        }
+        packet.pass()
+    });
+    cluster.write_families().await;
+    for _ in 0..100 {
+        let search = cluster.adversary.review_page();
+        let first = cluster.check(0, &search).await;
+        cluster.check(0, &search.after_hit(&first, first.hits.len() / 2)).await;
+    }
+    dealt.lock().clear();
+    cluster.check(0, &families_of(Filter::Exists("custodian".to_owned()))).await;
+    let dealt = dealt.lock();
+    assert!(!dealt.is_empty() && dealt.iter().all(|&(own, all)| 0 < own && own < all / 2), "{dealt:?}");
+}
+
+impl Cluster {
+    /// Adds 200 families of two, in each of which one document has a custodian.
+    async fn write_families(&mut self) {
+        let upsert = |number: u32| {
+            let family = ("family".to_owned(), Value::Keyword(format!("pair-{}", number / 2)));
+            let custodian =
+                number.is_multiple_of(2).then(|| ("custodian".to_owned(), Value::Keyword("Ann".into())));
+            let attributes = [family].into_iter().chain(custodian).collect();
+            Change::Upsert(Document {
+                id: format!("member-{number}").into(),
+                attributes,
+                ..Document::default()
+            })
+        };
+        let write = Write::new((0..400).map(upsert).collect());
+        let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
+        self.history.apply(number, &self.adversary.schema().validate_write(write).unwrap());
+        self.snapshots.push(number);
+    }
+}
+
+/// What the shards have remembered of the wrong values must not be taken for the right ones either.
+#[tokio::test(start_paused = true)]
+async fn related_is_not_served_if_a_hash_was_lost_before_its_values_were_dealt() {
+    let mut cluster = Cluster::of(5, 1, 1).await;
+    cluster.write_families().await;
+    let search = families_of(Filter::Exists("custodian".to_owned()));
+    let mut rounds = BTreeSet::new();
+    cluster.tamper(move |packet: Packet| match packet.content() {
+        Frame::Order(attempt, Order::Ask(ask)) if let Some(Task::Hashes { .. }) = decode(&ask.task) => {
+            rounds.insert(attempt.round);
+            packet.pass()
+        }
+        Frame::Reply(attempt, Reply::Answer(shard, _)) if rounds.contains(&attempt.round) => {
+            instead(Frame::Reply(attempt, Reply::Answer(shard, encode(&Some(bytes::Bytes::new())))))
+        }
+        _ => packet.pass(),
+    });
+    assert_eq!(cluster.search(0, &search).await.unwrap_err().code, ErrorCode::Incomplete);
+    cluster.tamper(Packet::pass);
+    cluster.check(0, &search).await;
 }
 
 fn listing_of_related() -> Search {

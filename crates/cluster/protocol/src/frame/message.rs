@@ -157,6 +157,9 @@ pub enum Task {
     /// A whole search, which the node is to coordinate. It is asked of one shard, which stands for none of the
     /// collection's, and answered with the search's outcome. It needs version 7.
     Coordinate(Bytes),
+    /// Answered with the [short hash](tideline_model::Counts::short_hash) of the value of `by` in each document that
+    /// passes `within`, as little-endian bytes, or with `None` if over `most` documents pass. It needs version 7.
+    Hashes { by: String, within: Filter, most: u64 },
 }
 
 impl Task {
@@ -168,6 +171,7 @@ impl Task {
             }
             Task::StatisticsWithin(_, filter)
             | Task::HidesAnyOf(_, filter)
+            | Task::Hashes { within: filter, .. }
             | Task::HiddenSince(_, filter, _) => [Some(filter), None],
             Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
@@ -206,6 +210,10 @@ pub struct ShardRequest {
     pub needs: Snapshot,
     /// The documents that the task is about, if it is a fetch or a look-up.
     pub ids: Vec<DocId>,
+    /// Those values of the `related` that the task names which the shard may hold, as encoded
+    /// [`Counts`](tideline_model::Counts). It needs version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub values: Option<Bytes>,
 }
 
 /// What a scan may withhold.

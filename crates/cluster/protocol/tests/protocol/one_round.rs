@@ -114,7 +114,7 @@ impl Corpus {
 
     fn early_ranker(&self) -> Ranker {
         let target = |shard: ShardId| ShardTarget {
-            request: ShardRequest { shard, needs: BEFORE, ids: Vec::new() },
+            request: ShardRequest { shard, needs: BEFORE, ..ShardRequest::default() },
             replicas: vec![NodeId(shard.0)],
         };
         let goal = RankingGoal { k: self.k, sums: None, side: RankingKind::Text };

@@ -19,7 +19,7 @@ impl LeafTask {
     pub(super) async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let worker = &self.worker;
         let view = match task {
-            Task::Statistics(_) | Task::StatisticsWithin(..) | Task::Salvage(_) => {
+            Task::Statistics(_) | Task::StatisticsWithin(..) | Task::Salvage(_) | Task::Hashes { .. } => {
                 self.view_to_scan(part).await?
             }
             _ => self.view(part).await?,
@@ -44,6 +44,12 @@ impl LeafTask {
                 self.look_up(view, part, task).await?
             }
             Task::Lives(_) => self.look_back(view, part, task).await?,
+            Task::Hashes { by, within, most } => {
+                let (by, within, most, mut pace) =
+                    (by.clone(), within.clone(), *most, Pacer::within(&self.room));
+                let list = async move { view.short_hashes(&by, &within, most, &mut pace).await };
+                encode(&in_turns(&worker.env, list).await?.map(Bytes::from))
+            }
             Task::WriteSize => encode(&worker.env.compute(0, move || view.changes_in_last_write()).await?),
             Task::HidesAnyOf(earlier, filter) => {
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)

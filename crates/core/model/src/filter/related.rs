@@ -25,7 +25,8 @@ pub struct Related {
     /// The values of `by` among all documents that pass `to`. It is `None` until they have been
     /// collected.
     pub values: Option<Arc<Counts>>,
-    /// Stands in for the values. It needs version 7. A shard that needs more fails with [`Related::lacks_values`].
+    /// Stands in for all the values, of which a shard then has none or only its own. It needs version 7. A shard that
+    /// needs more fails with [`Related::lacks_values`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<Box<CountsSummary>>,
     /// In a search of several collections these replace `values`, since no family reaches from one into another. A
@@ -51,7 +52,7 @@ impl Related {
     /// That of its values, if they have been collected or named.
     pub fn summary(&self) -> Option<CountsSummary> {
         let Some(by_collection) = &self.by_collection else {
-            return self.values.as_deref().map(Counts::summary).or(self.named.as_deref().copied());
+            return self.named.as_deref().copied().or_else(|| self.values.as_deref().map(Counts::summary));
         };
         let each =
             Vec::from_iter(by_collection.iter().map(|(qualifier, values)| (qualifier, values.summary())));
@@ -59,6 +60,7 @@ impl Related {
             digest: Digest::of(&postcard::to_stdvec(&each).expect("plain data")),
             fingerprint: each.iter().map(|it| it.1.fingerprint).fold(0, u64::wrapping_add),
             values: each.iter().map(|it| it.1.values).sum(),
+            is_dealt: false,
         })
     }
 
@@ -154,6 +156,12 @@ impl Filter {
             }
             _ => {}
         }
+    }
+
+    /// The conditions on `cluster_by` that every document which passes the filter meets.
+    pub fn reach(&self, cluster_by: Option<&str>) -> Filter {
+        let is_on_clusters = |it: &&Filter| matches!(it, Filter::In { attribute, .. } if Some(attribute.as_str()) == cluster_by);
+        Filter::And(self.conjuncts().filter(is_on_clusters).cloned().collect())
     }
 
     /// The [fingerprint](Counts::fingerprint) of all the values that have been collected for the
