@@ -23,3 +23,66 @@ A shard of 3 million costs 1.74 ms with AVX2, so we expect 0.5 ms for a million 
 | 30 shards, with the target's share of hits | 0.85 ms | 1,000 |
 
 So we expect to miss the target, and want the profile.
+
+## What 30 machines showed
+
+The program was a73de8bc. The machines were AMD Zen 4 with VNNI, and lost 3 to 26% of their core to their hosts. Three coordinators of four cores, which lost up to 60%, took all requests. Each figure is from one run.
+
+| 30 million documents | predicted | 30 shards | 120 shards |
+|---|---|---|---|
+| The default mix, 300 clients: searches a second | 700; 570 | 218 | 218 |
+| Its CPU on each machine, ms | 1.2; 1.5 | 3.3 | 3.4 |
+| Its highest rate in an open loop, with 15 writes a second | | 145, with 1.02% missed | 110, and not 150 |
+| The same with 200 writes a second | | 62 | 80 held |
+| The target's share of hits, 400 clients | 1,000 | 442 and 486 | 361 |
+| Its CPU on each machine, ms | 0.85 | 1.7 and 1.9 | 2.1, and 1.5 at 400 a second |
+| Its highest rate in an open loop | | 330, and not 400 | 400, and not 470 |
+
+The rows for the target's share also leave out rank fusion, whose window of 1,000 gives one core of 30 as many hits as the top 50,000 would give one of 1,600. Of the first cluster's answers 91 were checked, and all were right.
+Its 25,588 acknowledged writes were read back. The second cluster's answers were not checked.
+
+**We missed the prediction by two to three times, and the target by over three.** The cores were 93% busy, so each must be given less to do.
+
+| one kind alone, on 30 shards | CPU on each machine, ms | its reads |
+|---|---|---|
+| Keywords, top 10 | 0.50 | 0.2 |
+| A vector in one matter, top 10 | 1.07 | 2.4 |
+| A vector everywhere, top 10 | 2.4 | 4.0 |
+| A weighted sum, top 10 | 2.8 | 1.8 |
+| Rank fusion, top 10 | 9.6 | 158 |
+| A vector, top 10,000 | 38 | 1,600 |
+
+1. **A machine's million documents were in 16 to 20 segments,** since a merge could take only a tenth of the memory limit. Keywords paid for a look-up in each, and no function but the two below had over 5%.
+2. **Passes were thin.** Transposing a block took 11% of the core, and testing it against all waiting queries 7 to 12%. A pass is paid for whether it serves three searches or thirty, so a slow node gets slower for each search: 6 ms at 100 a second.
+3. **Each hit that a node returns takes five reads of 3 KB,** at about 20 µs each. The heap took 2.5 of the 4 GiB, and left 1.3 to cache 15 GB of files. This is half of the default mix's cost here, and little at 1,600 cores.
+4. **A small write costs the cluster 40 to 60 ms,** in its three rounds, in indexing and in merging. 200 a second are two fifths of 30 cores, and under 1% of the target's.
+
+Four shards a core cost about as much as one, and keep the cores busier, so the large run has four a node.
+
+### Loading
+
+| | half of the machines | 90% | the last | computing | kernel | stolen | idle |
+|---|---|---|---|---|---|---|---|
+| A machine's loader had ended | 1,011 s | 1,393 s | 1,469 s | 56% | 31% | 11% | 2% |
+
+The last replica caught up only after about 1,700 s. At 177 µs for each of 3 million documents, a machine could need 530 s.
+**A replica that fell behind never caught up while the load lasted.** It used all of its core, and applied a third of what its peers did, which kept up to 7 GB of parts for it and refused writes for lack of memory.
+
+### Our own mistakes
+
+- We ran four loaders of 300 MB beside a node whose limit was the whole machine. The kernel killed 27 of the second cluster's 30 nodes, each below its limit, and we loaded it again.
+- The prediction took a shard's cost from a closed loop with one large segment and all files cached. That is the same mistake as [last time](a-quarter-billion.md#where-the-cpu-went).
+
+These runs took 72 core-hours.
+
+## The prediction for 200 machines
+
+We know why the first prediction failed, and three of its four causes are small there: a node of 16 GiB has larger segments, returns a seventh of the hits, and has four cores for its share of the writes.
+201 machines of four cores get 804 shards and 250 million documents. Twelve more coordinate, since a search should cost its coordinator 9 to 10 ms.
+
+| | from processes on one machine | from the 30 machines |
+|---|---|---|
+| CPU of a search on each machine | 1.2 ms | 1.7 ms |
+| Highest rate, with 78% of the cores in use | 2,400 | 1,850 |
+
+So we expect 1,500 a second to hold while single machines fail, and neither 3,000 nor the loss of a zone at 1,500.

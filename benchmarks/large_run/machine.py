@@ -118,8 +118,8 @@ class Machine(Host):
     def load(self):
         """Each write goes to one shard, so that parts are large. A load that failed can be run again."""
         wait_for(lambda: self.api.request(f"{self.nodes[0].url}/v1/collections/{self.collection()}"))
-        # Each loader takes about 300 MB, for which the nodes' limits leave no room.
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        # Each loader keeps two cores busy, and takes about 300 MB, for which the nodes' limits leave no room.
+        with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as pool:
             loaded = list(pool.map(self.load_shard, self.shards, itertools.cycle(self.nodes)))
         self.note("loaded" if all(loaded) else "the load failed")
 
