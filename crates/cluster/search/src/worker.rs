@@ -489,16 +489,10 @@ impl LeafTask {
             began: self.began,
             context: RequestContext::current(),
         });
-        let results =
-            engine.clone().within(self.room.clone()).search_together(views, query.clone(), advisor).await?;
-        let (results, mut guesses) = match query.ranking.text().filter(|_| is_guessed) {
-            Some(text) => {
-                let is_quick = members.iter().all(|member| is_quick(&member.view, text));
-                let views = members.iter().map(|member| member.view.clone()).collect();
-                guessing::with_guesses(&self.worker.env, views, results, query, is_quick).await?
-            }
-            None => (results, Vec::new()),
-        };
+        let engine = engine.clone().within(self.room.clone());
+        let (results, counts) = engine.search_counting(views, query.clone(), advisor, is_guessed).await?;
+        let guess = |counts| Guess { statistics: query.statistics.clone(), counts, visible: Vec::new() };
+        let mut guesses = Vec::from_iter(counts.into_iter().map(guess));
         self.add_visible_terms(members, query, &mut guesses).await?;
         let mut guesses = guesses.into_iter();
         self.report_times();

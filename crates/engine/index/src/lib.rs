@@ -52,7 +52,6 @@ mod shard;
 mod sorted;
 mod sweep;
 mod tally;
-mod term_counts;
 mod text_cost;
 mod values;
 mod view;

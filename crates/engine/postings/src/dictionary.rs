@@ -147,6 +147,13 @@ impl Dictionary {
         })
     }
 
+    /// All its memory, so that the owner can move it. This builds the table.
+    pub fn memory(&mut self) -> [&mut Bytes; 4] {
+        self.table();
+        let table = self.table.get_mut().expect("it has been built");
+        [&mut table.bytes, &mut self.offsets, &mut self.records, &mut self.heads]
+    }
+
     /// The terms that begin with `prefix`, in ascending order.
     pub fn starting_with<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = (&'a [u8], TermEntry)> {
         let rest = self.records_before(prefix).skip_while(move |(term, _)| *term < prefix);

@@ -63,17 +63,11 @@ impl Postings {
 
     /// The cached set of the documents that hold the term, or `None` if the term is not common.
     pub(crate) fn common_holders(&self, entry: &TermEntry) -> Result<Option<&DocSet>> {
-        let Some(kept) = self.common.slot(entry, self.documents()) else { return Ok(None) };
-        if let Some(holders) = kept.get() {
-            return Ok(Some(holders));
-        }
-        let list = self.list_of(entry)?;
-        Ok(Some(kept.get_or_init(|| {
+        self.long_lists.holders(entry, || {
             let mut builder = DocSetBuilder::new(0..self.documents());
-            list.for_each_block(&DocSet::range(0..self.documents()), |ordinals| {
-                builder.set_ascending(ordinals)
-            });
-            builder.into_set()
-        })))
+            let all = DocSet::range(0..self.documents());
+            self.list_of(entry)?.for_each_block(&all, |ordinals| builder.set_ascending(ordinals));
+            Ok(builder.into_set())
+        })
     }
 }

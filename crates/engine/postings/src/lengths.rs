@@ -4,6 +4,8 @@
 //! An attribute that few documents have lists only those. Otherwise each `text` attribute would take
 //! room for every document of the segment.
 
+use bytes::Bytes;
+
 /// Lengths are *sparse* if fewer than one document in this many has a token.
 const DOCUMENTS_PER_SPARSE_LENGTH: usize = 16;
 
@@ -11,8 +13,8 @@ const DOCUMENTS_PER_SPARSE_LENGTH: usize = 16;
 /// scoring reads.
 pub(crate) struct Lengths {
     documents: u32,
-    /// Empty if the lengths are sparse.
-    short: Box<[u16]>,
+    /// Two bytes for each document, or none if the lengths are sparse.
+    pub short: Bytes,
     /// The ordinal and the length of each document whose entry in `short` is `u16::MAX`, in ascending
     /// order. If the lengths are sparse, it has all that are not 0.
     listed: Box<[(u32, u32)]>,
@@ -28,9 +30,10 @@ pub(crate) fn sparse(stored: &[[u8; 4]]) -> Option<Box<[(u32, u32)]>> {
 impl Lengths {
     pub fn new(stored: &[[u8; 4]]) -> Self {
         let lengths = stored.iter().map(|&length| u32::from_le_bytes(length));
+        let narrow = |length| u16::try_from(length).unwrap_or(u16::MAX).to_ne_bytes();
         Self {
             documents: stored.len() as u32,
-            short: lengths.clone().map(|length| u16::try_from(length).unwrap_or(u16::MAX)).collect(),
+            short: Vec::from_iter(lengths.clone().map(narrow)).into_flattened().into(),
             listed: (0..).zip(lengths).filter(|&(_, length)| length >= u16::MAX.into()).collect(),
         }
     }
@@ -39,7 +42,7 @@ impl Lengths {
     pub fn of_attribute(stored: &[[u8; 4]]) -> Self {
         let documents = stored.len() as u32;
         sparse(stored)
-            .map_or_else(|| Self::new(stored), |listed| Self { documents, short: [].into(), listed })
+            .map_or_else(|| Self::new(stored), |listed| Self { documents, short: Bytes::new(), listed })
     }
 
     /// Reads pairs of an ordinal and a length. Returns `None` if they are out of order or of range.
@@ -49,7 +52,7 @@ impl Lengths {
             pairs.iter().map(|pair| pair.map(u32::from_le_bytes).into()).collect();
         let ordinals = listed.iter().map(|pair| pair.0).chain([documents]);
         let is_well_formed = rest.is_empty() && ordinals.is_sorted_by(|a, b| a < b);
-        is_well_formed.then(|| Self { documents, short: [].into(), listed })
+        is_well_formed.then(|| Self { documents, short: Bytes::new(), listed })
     }
 
     pub fn documents(&self) -> u32 {
@@ -62,15 +65,16 @@ impl Lengths {
 
     /// Every length, in no particular order. Those that are 0 may be left out.
     pub fn values(&self) -> impl Iterator<Item = u32> + Clone {
-        let short = self.short.iter().filter(|&&length| length != u16::MAX).map(|&length| length.into());
+        let short = self.short.as_chunks().0.iter().map(|&length| u16::from_ne_bytes(length));
+        let short = short.filter(|&length| length != u16::MAX).map(u32::from);
         short.chain(self.listed.iter().map(|pair| pair.1))
     }
 
     #[inline]
     pub fn get(&self, ordinal: u32) -> u32 {
-        match self.short.get(ordinal as usize) {
-            None | Some(&u16::MAX) => self.look_up(ordinal),
-            Some(&short) => short.into(),
+        match self.short.as_chunks().0.get(ordinal as usize).map(|&length| u16::from_ne_bytes(length)) {
+            None | Some(u16::MAX) => self.look_up(ordinal),
+            Some(short) => short.into(),
         }
     }
 

@@ -364,6 +364,22 @@ impl<'a> DecodedBlock<'a> {
         self.ordinals.partition_point(|&held| held < ordinal)
     }
 
+    /// Visits each of some ascending ordinals that the list holds, with its place among them and its frequency.
+    pub fn frequencies_of(&mut self, ordinals: impl Iterator<Item = u32>, mut visit: impl FnMut(usize, u32)) {
+        let mut index = 0;
+        for (place, ordinal) in ordinals.enumerate() {
+            index = self.list.find_block(ordinal, index);
+            if index == self.list.blocks() {
+                break;
+            }
+            self.load(index);
+            let rank = self.rank(ordinal);
+            if self.ordinals().get(rank) == Some(&ordinal) {
+                visit(place, packing::positive_at(self.list.packed_frequencies(index), self.size, rank));
+            }
+        }
+    }
+
     /// Fills `places` with the indexes of the postings whose documents are in `set`. `is_sparse` says whether the
     /// list [outnumbers](List::outnumbers) the set.
     #[inline(always)]

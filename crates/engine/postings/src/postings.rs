@@ -20,18 +20,18 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
-use foldhash::HashMap;
+use bytes::{Buf, BufMut, Bytes};
 use tideline_container::Section;
 use tideline_model::{Error, Result};
+use tideline_runtime::aligned_bytes;
 
 use crate::DocSet;
 use crate::check::{Sections, Stream};
-use crate::common_terms::CommonTerms;
 use crate::dictionary::{Dictionary, DictionaryWriter, HEAD_BYTES, TermEntry};
 use crate::lengths::{self, Lengths};
 use crate::list::{DecodedBlock, List, UnpackedPostings};
 use crate::list_writer::ListWriter;
+use crate::long_lists::LongLists;
 use crate::packing;
 use crate::pages::{PageBuffer, Pages};
 use crate::zones::LazyZones;
@@ -40,13 +40,6 @@ const MAGIC: &[u8] = b"TLP2";
 const SPARSE_MAGIC: &[u8] = b"TLS2";
 const SECTIONS: usize = 4;
 const HEADER_BYTES: usize = MAGIC.len() + 8 + 8 * SECTIONS;
-/// A list of at least this size is *long*, and searches keep what they work out about it.
-const LONG_LIST_BYTES: usize = 4096;
-/// A long list is copied to the heap if it has a byte for so many of the segment's documents, or else has the
-/// size below. Any other list stays in the file, because copying and verifying it on each use costs little beside
-/// searching a segment of that size. Most of the bytes of all lists are in those.
-const DOCUMENTS_PER_RESIDENT_BYTE: usize = 16;
-const ALWAYS_RESIDENT_BYTES: usize = 24 << 10;
 /// The positions of this many blocks take about 32 KiB, which is one read of the disk.
 const BLOCKS_READ_AHEAD: usize = 128;
 
@@ -209,11 +202,8 @@ pub struct Postings {
     stored_lengths: Range<usize>,
     lists: Range<usize>,
     positions: Range<usize>,
-    /// If the pages are mapped: copies of the long lists, and a map from each list's offset in the
-    /// file to the offset of its copy.
-    resident: Vec<u8>,
-    resident_starts: HashMap<usize, usize>,
-    pub(crate) common: CommonTerms,
+    /// It has none unless the pages are mapped.
+    pub(crate) long_lists: LongLists,
     pub(crate) zones: LazyZones,
     /// The indexes of the `text` attributes, by ascending name. They have no attributes of their own.
     pub(crate) attributes: Vec<(String, Postings)>,
@@ -263,8 +253,8 @@ impl Postings {
     pub fn copied_bytes(&self) -> usize {
         let attributes: usize = self.attributes.iter().map(|(_, attribute)| attribute.copied_bytes()).sum();
         let dictionary = self.lists.start - self.stored_lengths.end;
-        let cached = self.common.bytes() + self.zones.heap_bytes();
-        self.lengths.heap_bytes() + dictionary + self.resident.len() + cached + attributes
+        let cached = self.long_lists.heap_bytes() + self.zones.heap_bytes();
+        self.lengths.heap_bytes() + dictionary + cached + attributes
     }
 
     /// How many of the index's bytes are the lengths of attributes. A merge holds those of only one
@@ -273,20 +263,22 @@ impl Postings {
         self.attributes.iter().map(|(_, attribute)| attribute.stored_lengths.len()).sum()
     }
 
+    /// Copies the longest lists, and builds the dictionary's hash table, for which no search should have to wait.
+    ///
+    /// A search reads a few scattered lines of each of these, and in a virtual machine finding a line's page can take
+    /// longer than reading it. So they all move to one allocation, which is large enough for huge pages.
     fn with_long_lists(mut self) -> Result<Self> {
-        let entries = self.dictionary.all().map(|(_, entry)| entry);
-        let mut long: Vec<TermEntry> = entries.filter(|entry| entry.list.len() >= LONG_LIST_BYTES).collect();
-        self.common = CommonTerms::among(&long, self.documents());
-        long.retain(|entry| self.is_resident(entry));
-        self.resident.reserve_exact(long.iter().map(|entry| entry.list.len()).sum());
-        for TermEntry { list, .. } in long {
-            self.resident_starts.insert(list.start, self.resident.len());
-            self.resident.extend_from_slice(&self.pages.read(part_of(&self.lists, list))?);
-        }
-        // Build the dictionary's hash table now. For a large file that takes a while, and no
-        // search should have to wait for it.
-        self.dictionary.table();
-        Ok(self)
+        let (mut long_lists, copied) =
+            LongLists::among(self.dictionary.all().map(|it| it.1), self.documents());
+        let parts = Vec::from_iter([&mut self.lengths.short].into_iter().chain(self.dictionary.memory()));
+        let sizes = parts.iter().map(|part| part.len()).chain(copied.iter().map(|entry| entry.list.len()));
+        long_lists.copies = aligned_bytes(sizes.sum(), |mut room| {
+            parts.iter().for_each(|part| room.put_slice(part));
+            let read = |entry: &TermEntry| self.pages.read(part_of(&self.lists, entry.list.clone()));
+            copied.iter().try_for_each(|entry| read(entry).map(|list| room.put_slice(&list)))
+        })?;
+        parts.into_iter().for_each(|part| *part = long_lists.copies.split_to(part.len()));
+        Ok(Self { long_lists, ..self })
     }
 
     /// Opens the index of the texts and that of each attribute, and applies `finish` to each.
@@ -338,9 +330,7 @@ impl Postings {
             stored_lengths: lengths,
             lists,
             positions,
-            resident: Vec::new(),
-            resident_starts: HashMap::default(),
-            common: CommonTerms::default(),
+            long_lists: LongLists::default(),
             zones: LazyZones::default(),
             attributes: Vec::new(),
         })
@@ -377,21 +367,15 @@ impl Postings {
         &self.lengths
     }
 
-    /// Whether the term's list is copied to the heap if the index is in a file.
-    #[inline]
-    fn is_resident(&self, entry: &TermEntry) -> bool {
-        let share = self.documents() as usize / DOCUMENTS_PER_RESIDENT_BYTE;
-        entry.list.len() >= share.clamp(LONG_LIST_BYTES, ALWAYS_RESIDENT_BYTES)
-    }
-
     pub(crate) fn prefetch_list(&self, entry: &TermEntry) {
-        if !self.is_resident(entry) {
+        if !self.long_lists.has_copy_of(entry) {
             self.pages.prefetch(part_of(&self.lists, entry.list.clone()));
         }
     }
 
     pub(crate) fn uncached_list(&self, entry: &TermEntry) -> Option<tideline_container::FileRange> {
-        (!self.is_resident(entry)).then(|| self.pages.uncached(part_of(&self.lists, entry.list.clone())))?
+        (!self.long_lists.has_copy_of(entry))
+            .then(|| self.pages.uncached(part_of(&self.lists, entry.list.clone())))?
     }
 
     /// Whether some of its lists are read from a file.
@@ -419,8 +403,8 @@ impl Postings {
 
     #[inline]
     fn resident_list(&self, entry: &TermEntry) -> Option<&[u8]> {
-        let is_resident = self.pages.is_mapped() && self.is_resident(entry);
-        is_resident.then(|| &self.resident[self.resident_starts[&entry.list.start]..])
+        let place = self.long_lists.has_copy_of(entry).then(|| self.long_lists.place_of(entry))?;
+        place.map(|place| self.long_lists.copy(place))
     }
 
     /// Prefetches a block's ordinals and the beginning of its positions.

@@ -8,7 +8,8 @@ use tideline_model::{Result, Statistics, TextQuery};
 use crate::block_bounds::BlockBounds;
 use crate::cursor::{Cursor, RankedTerm};
 use crate::dictionary::TermEntry;
-use crate::list::List;
+use crate::list::{DecodedBlock, List};
+use crate::long_lists::LongPlace;
 use crate::weight::{Norm, TermWeight};
 use crate::{DocSet, Postings, Term};
 
@@ -18,9 +19,12 @@ pub struct QueryLists(Vec<OpenList>);
 
 struct OpenList {
     entry: TermEntry,
-    /// The list's checked bytes and its bounds, unless the index keeps them in memory.
+    /// The term's place in the query.
+    place: usize,
+    long: Option<LongPlace>,
+    /// The list's checked bytes, unless the index has them in memory, and its bounds, unless it is long.
     copy: Option<Vec<u8>>,
-    bounds: Option<BlockBounds>,
+    bounds: BlockBounds,
     term: RankedTerm,
 }
 
@@ -32,13 +36,15 @@ impl QueryLists {
         if terms.iter().all(is_absent) || required.iter().any(|&place| is_absent(&terms[place])) {
             return Ok(Self::default());
         }
-        let norm = Norm::of(bm25);
-        let scale = BlockBounds::scale(own_norm(postings), norm);
+        let (own, norm) = (own_norm(postings), Norm::of(bm25));
+        let scale = BlockBounds::scale(own, norm);
         let mut lists = Vec::with_capacity(terms.len());
         for (place, (term, &weight)) in terms.iter().zip(&bm25.weights).enumerate() {
             let Some(entry) = term.entry() else { continue };
             let is_required = required.binary_search(&place).is_ok();
-            lists.push(OpenList::new(postings, entry, TermWeight { weight, norm }, scale, is_required)?);
+            let weight = TermWeight { weight, norm };
+            let term = RankedTerm { weight, scale, bound: 0, bound_of_one: 0, later: 0, is_required };
+            lists.push(OpenList::new(postings, entry, place, own, term)?);
         }
         let weigh = |a: &OpenList, b: &OpenList| u128::from(a.term.bound) * b.entry.postings as u128;
         lists.sort_unstable_by(|a, b| weigh(b, a).cmp(&weigh(a, b)));
@@ -56,26 +62,31 @@ impl QueryLists {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let own = |it: &OpenList| {
-            it.copy.as_ref().map_or(0, Vec::capacity) + it.bounds.as_ref().map_or(0, BlockBounds::heap_bytes)
-        };
+        let own = |it: &OpenList| it.copy.as_ref().map_or(0, Vec::capacity) + it.bounds.heap_bytes();
         size_of_val(&self.0[..]) + self.0.iter().map(own).sum::<usize>()
+    }
+
+    /// Visits each pair of a term and one of some ascending ordinals that holds it, with their places and the frequency.
+    pub fn frequencies(
+        &self,
+        postings: &Postings,
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize, usize, u32),
+    ) -> Result<()> {
+        self.0.iter().try_for_each(|open| {
+            let visit = |nth, frequency| visit(open.place, nth, frequency);
+            DecodedBlock::new(open.list(postings)?).frequencies_of(ordinals.iter().copied(), visit);
+            Ok(())
+        })
     }
 
     pub(crate) fn cursors<'a>(&'a self, postings: &'a Postings) -> Result<Vec<Cursor<'a>>> {
         let mut cursors = Vec::with_capacity(self.0.len());
-        for OpenList { entry, copy, bounds, term } in &self.0 {
-            let list = match copy {
-                Some(copy) => List::new(entry, Cow::Borrowed(copy)),
-                None => postings.list_of(entry)?,
-            };
-            let bounds = bounds.as_ref().or_else(|| kept_bounds(postings, entry, &list));
-            cursors.push(Cursor::new(
-                list,
-                bounds.expect("the index keeps them"),
-                term,
-                postings.documents(),
-            ));
+        for open in &self.0 {
+            let kept =
+                |place| postings.long_lists.bounds(place, || unreachable!("opening the list made them"));
+            let bounds = open.long.map_or(&open.bounds, kept);
+            cursors.push(Cursor::new(open.list(postings)?, bounds, &open.term, postings.documents()));
         }
         Ok(cursors)
     }
@@ -90,28 +101,30 @@ impl QueryLists {
 }
 
 impl OpenList {
+    /// This works out the term's bounds. `own` is the segment's norm.
     fn new(
         postings: &Postings,
         entry: &TermEntry,
-        weight: TermWeight,
-        scale: f32,
-        is_required: bool,
+        place: usize,
+        own: Norm,
+        term: RankedTerm,
     ) -> Result<Self> {
-        let list = postings.list_of(entry)?;
-        let mut bounds = None;
-        let least_damping = kept_bounds(postings, entry, &list)
-            .unwrap_or_else(|| bounds.insert(BlockBounds::of(&list, own_norm(postings))))
-            .least_damping();
-        let bound = weight.damped(scale * least_damping);
-        let bound_of_one = bound.min(weight.units(1, 0));
-        let term = RankedTerm { weight, scale, bound, bound_of_one, later: 0, is_required };
-        Ok(Self { entry: entry.clone(), copy: list.into_copy(), bounds, term })
+        let (long, list) = (postings.long_lists.place_of(entry), postings.list_of(entry)?);
+        let bounds = if long.is_some() { BlockBounds::default() } else { BlockBounds::of(&list, own) };
+        let kept = |place| postings.long_lists.bounds(place, || BlockBounds::of(&list, own));
+        let bound = term.weight.damped(term.scale * long.map_or(&bounds, kept).least_damping());
+        let term = RankedTerm { bound, bound_of_one: bound.min(term.weight.units(1, 0)), ..term };
+        Ok(Self { entry: entry.clone(), place, long, copy: list.into_copy(), bounds, term })
     }
-}
 
-fn kept_bounds<'a>(postings: &'a Postings, entry: &TermEntry, list: &List) -> Option<&'a BlockBounds> {
-    list.has_frontiers()
-        .then(|| postings.common.bounds(entry, || BlockBounds::of(list, own_norm(postings))))?
+    #[inline]
+    fn list<'a>(&'a self, postings: &'a Postings) -> Result<List<'a>> {
+        match (&self.copy, self.long) {
+            (Some(copy), _) => Ok(List::new(&self.entry, Cow::Borrowed(copy))),
+            (None, Some(place)) => Ok(List::new(&self.entry, postings.long_lists.copy(place).into())),
+            (None, None) => postings.list_of(&self.entry),
+        }
+    }
 }
 
 /// The norm under the segment's own statistics.

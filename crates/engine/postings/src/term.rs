@@ -28,10 +28,9 @@ pub struct Term<'a> {
 pub struct TermLocation(Option<TermEntry>);
 
 impl TermLocation {
-    /// The term again, whose list starts to be fetched. `postings` must be the index that it was found in.
+    /// The term again. `postings` must be the index that it was found in.
     #[inline]
     pub fn term_in<'a>(&self, postings: &'a Postings) -> Term<'a> {
-        self.0.iter().for_each(|entry| postings.prefetch_list(entry));
         Term { postings, entry: self.0.clone() }
     }
 }
@@ -79,6 +78,10 @@ impl<'a> Term<'a> {
     /// The term's document frequency: how many of the segment's documents hold it.
     pub fn holding(&self) -> u32 {
         self.entry.as_ref().map_or(0, |entry| entry.postings as u32)
+    }
+
+    pub fn prefetch_list(&self) {
+        self.entry.iter().for_each(|entry| self.postings.prefetch_list(entry));
     }
 
     /// What opening the term's list would have to wait for.
@@ -131,29 +134,6 @@ impl<'a> Term<'a> {
             }
         });
         Ok(held.count() as u32)
-    }
-
-    /// Visits each of some ascending ordinals that holds the term, with its place among them and the term's
-    /// frequency in it.
-    pub fn frequencies(
-        &self,
-        ordinals: impl Iterator<Item = u32>,
-        mut visit: impl FnMut(usize, u32),
-    ) -> Result<()> {
-        let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(()) };
-        let mut index = 0;
-        for (place, ordinal) in ordinals.enumerate() {
-            index = block.list.find_block(ordinal, index);
-            if index == block.list.blocks() {
-                break;
-            }
-            block.load(index);
-            let rank = block.rank(ordinal);
-            if block.ordinals().get(rank) == Some(&ordinal) {
-                visit(place, block.postings().1[rank]);
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn entry(&self) -> Option<&TermEntry> {

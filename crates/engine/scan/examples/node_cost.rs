@@ -1,20 +1,27 @@
 //! What the benchmark's mix costs the engine of a node that holds several shards, while small writes go on.
 //!
-//!     cargo run --release -p tideline-scan --example node_cost -- FOLDER SHARDS DOCUMENTS SEARCHES [KINDS [IN_ONE_MATTER [K]]]
+//!     cargo run --release -p tideline-scan --example node_cost -- FOLDER SHARDS DOCUMENTS SEARCHES [CASE..]
 //!
-//! The shards are built in `FOLDER/loaded` once, and each run works on a copy. `KINDS` is a list such as `text,sum`.
-//! A search's cost includes its views, its statistics and its share of the writes and merges. Rank fusion counts as its
-//! two rankings. `DIMENSIONS=0` leaves the vectors out.
+//! The shards are built in `FOLDER/loaded` once, and each run works on a copy. A case is `KINDS[:IN_ONE_MATTER[:K]]`, such
+//! as `text,sum:0:10`, and the default is the whole mix. A search's cost includes its views, its statistics and its share
+//! of the writes and merges. Rank fusion counts as its two rankings.
+//!
+//! `NODES=40` makes the node one of so many: it finds only its quota of the hits, and counts the terms of those that it
+//! finds by text. `DIMENSIONS=0` leaves the vectors out, `PASSAGES=7` gives documents several, and `SHAPE` is the corpus's.
+//! `SEGMENT_MIB` limits merges as a node with little memory does. `FIRST` is the number of the first search, and `ISA=avx2` asks for that instruction set.
 
-use std::path::Path;
+use std::ops::RangeFrom;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tideline_corpus::{Corpus, Mix, Settings};
+use tideline_corpus::{Corpus, Mix, Settings, Shape};
 use tideline_index::{ShardStore, View, prepare};
+use tideline_kernels::Isa;
 use tideline_model::{
-    Change, Document, NoAdvice, Query, Ranking, Result, Search, ShardQuery, Snapshot, Statistics, Write,
+    Change, DocId, NoAdvice, Query, Ranking, Result, Search, ShardQuery, Snapshot, Statistics, Write,
 };
 use tideline_runtime::{RealDisk, Recycling};
 use tideline_scan::Engine;
@@ -24,44 +31,62 @@ use tokio::task::JoinSet;
 #[global_allocator]
 static ALLOCATOR: Recycling<mimalloc::MiMalloc> = Recycling::NEW;
 
-const LOADED_AT_ONCE: u64 = 50_000;
+const LOADED_AT_ONCE: usize = 16_000;
 const SEARCHES_AT_ONCE: usize = 64;
 /// As on a node that serves 3,000 searches a second beside 20 writes.
 const SEARCHES_PER_WRITE: u64 = 150;
 const WRITES_PER_CHECKPOINT: u64 = 400;
 const DOCUMENTS_PER_WRITE: u64 = 2;
 /// So many writes come before the first search that is timed.
-const EARLIER_WRITES: u64 = 3 * WRITES_PER_CHECKPOINT + 150;
+const EARLIER_WRITES: usize = 3 * WRITES_PER_CHECKPOINT as usize + 150;
 
 struct Node {
     corpus: Corpus,
+    folder: PathBuf,
     shards: Vec<ShardStore>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let argument = |place| std::env::args().nth(place);
-    let number = |place| argument(place).map(|it| it.parse::<u64>().expect("a number"));
-    let [shards, documents, searches] = [2, 3, 4].map(|place| number(place).expect("see the usage"));
-    let dimensions = std::env::var("DIMENSIONS").map_or(768, |it| it.parse().expect("a number"));
-    let corpus = Corpus::new(Settings { documents, dimensions, ..Settings::default() });
-    let node = Node::from_copy(corpus, Path::new(&argument(1).expect("a folder")), shards)?;
-    let mut mix = Mix::default();
-    mix.kinds.retain(|(kind, _)| argument(5).is_none_or(|kinds| kinds.contains(kind.name())));
-    mix.in_one_matter_percent = number(6).map_or(mix.in_one_matter_percent, |it| it as u32);
-    mix.depths.retain(|&(k, _)| number(7).is_none_or(|only| only == u64::from(k)));
-    for write in 0..EARLIER_WRITES {
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let [shards, documents, searches] = [1, 2, 3].map(|it| arguments[it].parse().expect("see the usage"));
+    let (dimensions, shape) = (setting("DIMENSIONS", 768), setting("SHAPE", Shape::Embedding));
+    let corpus = Corpus::new(Settings { documents, dimensions, shape, ..Settings::default() });
+    let node =
+        Node::from_copy(corpus.with_passages(setting("PASSAGES", 1)), Path::new(&arguments[0]), shards)?;
+    let mut writes = 0..;
+    for write in writes.by_ref().take(EARLIER_WRITES) {
         (0..SEARCHES_PER_WRITE).for_each(|_| drop(node.views()));
         node.revise(write)?;
     }
-    let schema = node.corpus.schema();
-    let search = |number| schema.validate_search(node.corpus.search(&mix, number).1);
-    let all = (0..searches).map(search).collect::<Result<Vec<_>>>()?;
-    let before = cpu_time();
-    let (digest, segments) = node.run(all).await?;
-    let cpu = (cpu_time() - before) / searches as u32;
-    println!("{} µs of CPU a search, {segments:.1} segments a shard, answers {digest:04x}", cpu.as_micros());
+    let (schema, mut numbers) = (node.corpus.schema(), setting("FIRST", 0)..);
+    for case in arguments[4..].iter().map(String::as_str).chain((arguments.len() == 4).then_some("")) {
+        let mix = mix_of(case);
+        let search = |number| schema.validate_search(node.corpus.search(&mix, number).1);
+        let all = numbers.by_ref().take(searches as usize).map(search).collect::<Result<Vec<_>>>()?;
+        let before = cpu_time();
+        let (digest, segments) = node.run(all, &mut writes).await?;
+        let cpu = (cpu_time() - before).as_secs_f64() * 1e6 / searches as f64;
+        println!(
+            "{case:16}{cpu:8.1} µs of CPU a search, {segments:.1} segments a shard, answers {digest:04x}"
+        );
+    }
+    std::fs::remove_dir_all(&node.folder).expect("the copy can be removed");
     Ok(())
+}
+
+fn setting<T: FromStr>(name: &str, default: T) -> T {
+    std::env::var(name).map_or(default, |it| it.parse().ok().expect("see the usage"))
+}
+
+fn mix_of(case: &str) -> Mix {
+    let (mut mix, mut parts) = (Mix::default(), case.split(':'));
+    let kinds = parts.next().unwrap_or_default();
+    mix.kinds.retain(|(kind, _)| kinds.is_empty() || kinds.contains(kind.name()));
+    let mut numbers = parts.map(|it| it.parse().expect("a number"));
+    mix.in_one_matter_percent = numbers.next().unwrap_or(mix.in_one_matter_percent);
+    mix.depths = numbers.next().map_or(mix.depths, |k| vec![(k, 1)]);
+    mix
 }
 
 fn cpu_time() -> Duration {
@@ -71,60 +96,66 @@ fn cpu_time() -> Duration {
 impl Node {
     fn open(corpus: Corpus, folder: &Path, shards: u64) -> Result<Self> {
         let disk = Arc::new(RealDisk::open(folder.into()).expect("a folder"));
-        let open =
-            |it: u64| ShardStore::open(disk.clone(), &it.to_string(), corpus.schema(), Default::default());
-        Ok(Self { shards: (0..shards).map(open).collect::<Result<_>>()?, corpus })
+        let usual = tideline_index::Settings::default();
+        let max_segment_bytes = setting("SEGMENT_MIB", usual.max_segment_bytes >> 20) << 20;
+        let settings = tideline_index::Settings { max_segment_bytes, ..usual };
+        let open = |it: u64| ShardStore::open(disk.clone(), &it.to_string(), corpus.schema(), settings);
+        Ok(Self { shards: (0..shards).map(open).collect::<Result<_>>()?, folder: folder.into(), corpus })
     }
 
     /// No file of a shard changes once it is written, so links to them make a copy.
     fn from_copy(corpus: Corpus, folder: &Path, shards: u64) -> Result<Self> {
-        let [loaded, copy] = ["loaded", "copy"].map(|name| folder.join(name));
+        let [loaded, copy] =
+            ["loaded".into(), format!("copy-{}", std::process::id())].map(|it| folder.join(it));
         if !loaded.exists() {
             Self::open(corpus.clone(), &loaded, shards)?.load()?;
         }
-        _ = std::fs::remove_dir_all(&copy);
         let copied = std::process::Command::new("cp").arg("-al").args([&loaded, &copy]).status();
         assert!(copied.is_ok_and(|it| it.success()), "the shards can be copied");
         Self::open(corpus, &copy, shards)
     }
 
+    /// Each shard is loaded by a thread of its own.
     fn load(&self) -> Result<()> {
-        let all = self.corpus.settings().documents;
-        for first in (0..all).step_by(LOADED_AT_ONCE as usize) {
-            self.write((first..all.min(first + LOADED_AT_ONCE)).map(|it| self.corpus.document(it)))?;
-            self.save()?;
-        }
-        self.shards.iter().try_for_each(|shard| shard.merge_leftovers(|_| Ok(())))
+        let load = |place: usize| {
+            let (shard, all) = (&self.shards[place], 0..self.corpus.settings().documents);
+            let own = Vec::from_iter(all.filter(|&it| self.place_of(&Corpus::id(it)) == place));
+            for (number, some) in (1..).zip(own.chunks(LOADED_AT_ONCE)) {
+                let changes = some.iter().map(|&it| Change::Upsert(self.corpus.document(it)));
+                self.apply(shard, Snapshot(number), changes.collect())?;
+                save(shard)?;
+            }
+            shard.merge_leftovers(|_| Ok(()))
+        };
+        std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..self.shards.len()).map(|place| scope.spawn(move || load(place))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("none panics"))
+        })
+    }
+
+    fn place_of(&self, id: &DocId) -> usize {
+        id.as_str().bytes().fold(0, |hash, byte| (31 * hash + usize::from(byte)) % 65_521) % self.shards.len()
+    }
+
+    fn apply(&self, shard: &ShardStore, number: Snapshot, changes: Vec<Change>) -> Result<()> {
+        let schema = self.corpus.schema();
+        shard.apply(number, prepare(&schema, &schema.validate_write(Write::new(changes))?.changes))
     }
 
     fn revise(&self, write: u64) -> Result<()> {
         let revisions = write * DOCUMENTS_PER_WRITE..(write + 1) * DOCUMENTS_PER_WRITE;
         let mut documents = Vec::from_iter(revisions.map(|it| self.corpus.revision(it)));
         documents.dedup_by(|a, b| a.id == b.id);
-        self.write(documents.into_iter())?;
-        if (write + 1).is_multiple_of(WRITES_PER_CHECKPOINT) { self.save() } else { Ok(()) }
-    }
-
-    fn write(&self, documents: impl Iterator<Item = Document>) -> Result<()> {
-        let mut parts = vec![Vec::new(); self.shards.len()];
-        for document in documents {
-            let hash =
-                document.id.as_str().bytes().fold(0, |hash, byte| (31 * hash + usize::from(byte)) % 65_521);
-            parts[hash % self.shards.len()].push(Change::Upsert(document));
+        let number = Snapshot(self.newest().0 + 1);
+        for (place, shard) in self.shards.iter().enumerate() {
+            let own = documents.extract_if(.., |it| self.place_of(&it.id) == place);
+            if let changes @ [_, ..] = &Vec::from_iter(own.map(Change::Upsert))[..] {
+                self.apply(shard, number, changes.to_vec())?;
+            }
         }
-        let (schema, number) = (self.corpus.schema(), Snapshot(self.newest().0 + 1));
-        for (shard, part) in self.shards.iter().zip(parts).filter(|(_, part)| !part.is_empty()) {
-            shard.apply(number, prepare(&schema, &schema.validate_write(Write::new(part))?.changes))?;
-        }
-        Ok(())
-    }
-
-    fn save(&self) -> Result<()> {
-        for shard in &self.shards {
-            shard.checkpoint()?;
-            while shard.merge_once()? {}
-        }
-        Ok(())
+        let is_due = (write + 1).is_multiple_of(WRITES_PER_CHECKPOINT);
+        self.shards.iter().filter(|_| is_due).try_for_each(save)
     }
 
     fn newest(&self) -> Snapshot {
@@ -137,12 +168,16 @@ impl Node {
     }
 
     /// Returns a digest of all hits' scores, by which two builds can be compared, and the mean number of segments.
-    async fn run(&self, searches: Vec<Search>) -> Result<(u16, f64)> {
-        let (engine, mut running) = (Engine::new(1), JoinSet::new());
+    async fn run(&self, searches: Vec<Search>, writes: &mut RangeFrom<u64>) -> Result<(u16, f64)> {
+        let is_wanted =
+            |isa: &Isa| format!("{isa:?}").to_lowercase().contains(&setting("ISA", "?".to_owned()));
+        let isa = Isa::available().find(is_wanted).unwrap_or(Isa::best());
+        let engine = Engine::with_settings(tideline_scan::Settings { isa, threads: 1, ..Default::default() });
+        let (nodes, mut running) = (setting("NODES", 1), JoinSet::new());
         let (mut sum, mut segments) = (0, Vec::new());
         for (number, search) in (0u64..).zip(searches) {
             if number.is_multiple_of(SEARCHES_PER_WRITE) {
-                self.revise(EARLIER_WRITES + number / SEARCHES_PER_WRITE)?;
+                self.revise(writes.next().expect("they have no end"))?;
                 segments.extend(self.views().iter().map(|view| view.segments().map_or(0, <[_]>::len)));
             }
             for query in rankings(search) {
@@ -151,13 +186,19 @@ impl Node {
                         running.join_next().await.expect("some run").expect("none panics");
                     sum += finished?;
                 }
-                running.spawn(scan(engine.clone(), self.views(), query));
+                running.spawn(scan(engine.clone(), self.views(), query, nodes));
             }
         }
         sum += running.join_all().await.into_iter().sum::<Result<u64>>()?;
         let mean = segments.iter().sum::<usize>() as f64 / segments.len() as f64;
         Ok(((sum % u64::from(u16::MAX)) as u16, mean))
     }
+}
+
+fn save(shard: &ShardStore) -> Result<()> {
+    shard.checkpoint()?;
+    while shard.merge_once()? {}
+    Ok(())
 }
 
 fn rankings(Search { query, k, filter, .. }: Search) -> impl Iterator<Item = ShardQuery> {
@@ -171,12 +212,17 @@ fn rankings(Search { query, k, filter, .. }: Search) -> impl Iterator<Item = Sha
     })
 }
 
-async fn scan(engine: Engine, views: Vec<View>, mut query: ShardQuery) -> Result<u64> {
+async fn scan(engine: Engine, views: Vec<View>, mut query: ShardQuery, nodes: u32) -> Result<u64> {
+    // This is within one hit, or a hundredth, of the protocol's quotas.
+    let share = f64::from(query.limit) / f64::from(nodes);
+    query.limit = query.limit.min((share + 4.4 * share.sqrt() + 2.0).ceil() as u32);
     if let Some(text) = query.ranking.text() {
         for share in View::statistics_of_each(&Vec::from_iter(&views), text) {
             query.statistics.add(&share?);
         }
     }
-    let answers = engine.search_together(views, query, Arc::new(NoAdvice)).await?;
-    Ok(answers.iter().flat_map(|it| &it.hits).map(|hit| u64::from(hit.score.value().to_bits())).sum())
+    let is_guessed = nodes > 1 && matches!(query.ranking, Ranking::Text(_));
+    let (answers, counts) = engine.search_counting(views, query, Arc::new(NoAdvice), is_guessed).await?;
+    let scores = answers.iter().flat_map(|it| &it.hits).map(|hit| hit.score.value().to_bits());
+    Ok(scores.chain(counts.into_iter().flatten()).map(u64::from).sum())
 }

@@ -89,9 +89,21 @@ impl Engine {
     pub async fn search_together(
         &self,
         views: Vec<View>,
-        mut query: ShardQuery,
+        query: ShardQuery,
         advisor: Arc<dyn Advisor>,
     ) -> Result<Vec<ShardHits>> {
+        Ok(self.search_counting(views, query, advisor, false).await?.0)
+    }
+
+    /// Like [`Self::search_together`]. If it `counts_terms` of a ranking by text, it also returns for each shard, and
+    /// each of its hits in turn: the length, and then how often it holds each of the query's terms.
+    pub async fn search_counting(
+        &self,
+        views: Vec<View>,
+        mut query: ShardQuery,
+        advisor: Arc<dyn Advisor>,
+        counts_terms: bool,
+    ) -> Result<(Vec<ShardHits>, Vec<Vec<u32>>)> {
         // The shortcut lists ids, which another collection may use for other documents.
         if let Some(filter) = &mut query.filter
             && filter.clauses().any(|clause| matches!(clause, Filter::Similar(_)))
@@ -99,7 +111,7 @@ impl Engine {
         {
             Box::pin(self.list_similar(&views, filter, &advisor)).await?;
         }
-        self.scan(views, query, advisor).await
+        self.scan(views, query, advisor, counts_terms).await
     }
 
     pub(crate) async fn scan(
@@ -107,14 +119,16 @@ impl Engine {
         views: Vec<View>,
         query: ShardQuery,
         advisor: Arc<dyn Advisor>,
-    ) -> Result<Vec<ShardHits>> {
+        counts_terms: bool,
+    ) -> Result<(Vec<ShardHits>, Vec<Vec<u32>>)> {
         let Ok(place) = self.places.clone().try_acquire_owned() else {
             let message = format!("{} searches are scanning on this node", self.settings.max_searches);
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
         let (reply, answer) = oneshot::channel();
-        let job =
+        let mut job =
             Job::new(Shards::new(views), query, advisor, self.settings, self.room.clone(), place, reply);
+        job.counts_terms = counts_terms && job.query.ranking.text().is_some();
         let _waits = job.parking.give_up_on_drop();
         if self.settings.threads > 0 && job.is_tiny {
             let turns = self.turns.clone();
@@ -128,8 +142,8 @@ impl Engine {
             self.turns.submit(Arc::new(job));
         }
         let abandoned = |_| Error::new(ErrorCode::Incomplete, "the scan was abandoned");
-        let Outcome { answers, vectors_read } = answer.await.map_err(abandoned)??;
+        let Outcome { answers, term_counts, vectors_read } = answer.await.map_err(abandoned)??;
         self.vectors_read.fetch_add(vectors_read, Relaxed);
-        Ok(answers)
+        Ok((answers, term_counts))
     }
 }

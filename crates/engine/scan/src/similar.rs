@@ -70,9 +70,9 @@ impl Engine {
             count: false,
         };
         let bound = Arc::new(Bound { least, limit: limit as usize, reaching: AtomicUsize::new(0), search });
-        let shards = match self.scan(views.to_vec(), query, bound.clone()).await {
+        let shards = match self.scan(views.to_vec(), query, bound.clone(), false).await {
             Err(_) if bound.has_given_up() => return Ok(None),
-            outcome => outcome?,
+            outcome => outcome?.0,
         };
         if shards
             .iter()

@@ -77,7 +77,7 @@ impl Top {
 
     /// Each shard's hits that the last `advice` lets through, and the floor.
     pub fn finish(
-        mut self,
+        &mut self,
         advice: Option<RankKey>,
         shards: &Shards,
         segments: &Segments,
@@ -102,7 +102,12 @@ impl Top {
             }
         }
         let hits = hits.into_iter().map(RankKey::sorted).collect();
-        (hits, higher(self.last_kept, higher(self.highest_advice, advice)))
+        (hits, higher(self.last_kept.take(), higher(self.highest_advice.take(), advice)))
+    }
+
+    /// After [`Self::finish`], its hits in any order.
+    pub fn found(&mut self) -> &mut [Found] {
+        &mut self.found
     }
 
     /// Makes the cutoff as high as what was found allows. Ties are common, and an id costs two cache

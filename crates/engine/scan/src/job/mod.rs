@@ -13,6 +13,7 @@ mod rescore;
 mod scout;
 mod sorted;
 mod sweep;
+mod term_counts;
 mod text;
 mod tiny;
 mod unswept;
@@ -65,6 +66,8 @@ pub enum Next {
 pub struct Outcome {
     /// One for each shard.
     pub answers: Vec<ShardHits>,
+    /// Likewise, if the job [counts terms](Job::counts_terms).
+    pub term_counts: Vec<Vec<u32>>,
     pub vectors_read: u64,
 }
 
@@ -73,6 +76,8 @@ pub struct Job {
     pub query: Arc<ShardQuery>,
     /// Whether it takes too little time to be worth a change of threads.
     pub is_tiny: bool,
+    /// Whether its outcome says what each hit's text score is made of.
+    pub counts_terms: bool,
     pub shards: Arc<Shards>,
     pub settings: Settings,
     pub context: Arc<RequestContext>,
@@ -128,6 +133,7 @@ impl Job {
         };
         Self {
             is_tiny: is_plain && tiny::is_short(&shards, &query, &required),
+            counts_terms: false,
             text_side: TextSide::new(&query, required, &room),
             best_text_search: OnceLock::new(),
             best_texts: OnceLock::new(),
@@ -204,29 +210,34 @@ impl Job {
 
     /// Sends the answer, once every turn has ended.
     pub fn finish(self) {
-        let answer = self.check_wanted().and_then(|()| self.shards.segments()).and_then(|segments| {
-            let is_whole = self.plan.get().is_some_and(|plan| self.scanned.load(Relaxed) == plan.documents);
-            assert!(
-                is_whole && self.rescore_queue.lock().is_settled(),
-                "a job ends only when all its work is done"
-            );
-            let (hits, floor) = match &self.query.ranking {
-                Ranking::Sorted(sort) => {
-                    self.sorted.into_inner().finish(sort, self.query.limit, self.matches.len())
-                }
-                _ => {
-                    let top = self.top.into_inner();
-                    let _keys = self.room.hold(top.bytes_to_finish(segments))?;
-                    top.finish(self.advisor.cutoff(), &self.shards, segments)
-                }
-            };
-            let counts = self.matches.into_iter().map(|it| self.query.count.then_some(it.into_inner()));
-            let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
-            let answers = hits.into_iter().zip(counts).map(answer).collect();
-            Ok(Outcome { answers, vectors_read: self.rescore_queue.into_inner().taken() as u64 })
-        });
+        let outcome = self.outcome();
         drop(self.place);
-        _ = self.reply.send(answer);
+        _ = self.reply.send(outcome);
+    }
+
+    fn outcome(&self) -> Result<Outcome> {
+        self.check_wanted()?;
+        let segments = self.shards.segments()?;
+        let is_whole = self.plan.get().is_some_and(|plan| self.scanned.load(Relaxed) == plan.documents);
+        assert!(
+            is_whole && self.rescore_queue.lock().is_settled(),
+            "a job ends only when all its work is done"
+        );
+        let mut top = self.top.lock();
+        let (hits, floor) = match &self.query.ranking {
+            Ranking::Sorted(sort) => {
+                std::mem::take(&mut *self.sorted.lock()).finish(sort, self.query.limit, self.matches.len())
+            }
+            _ => {
+                let _keys = self.room.hold(top.bytes_to_finish(segments))?;
+                top.finish(self.advisor.cutoff(), &self.shards, segments)
+            }
+        };
+        let term_counts = if self.counts_terms { self.term_counts(top.found())? } else { Vec::new() };
+        let counts = self.matches.iter().map(|it| self.query.count.then_some(it.load(Relaxed)));
+        let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
+        let answers = hits.into_iter().zip(counts).map(answer).collect();
+        Ok(Outcome { answers, term_counts, vectors_read: self.rescore_queue.lock().taken() as u64 })
     }
 
     pub fn check_wanted(&self) -> Result<()> {

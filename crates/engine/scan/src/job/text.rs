@@ -44,6 +44,7 @@ impl Job {
         let segments = self.shards.segments()?;
         let stored = (0..segments.len() as u32).filter(|&it| segments[it as usize].postings().is_stored());
         let terms = segments.terms(stored.take(MOST_FETCHED_LISTS / text.terms.len().max(1)), text);
+        terms.iter().for_each(Term::prefetch_list);
         let reads = with_neighbours(terms.iter().filter_map(Term::uncached_list).collect());
         if reads.is_empty() {
             return Ok(false);
@@ -66,14 +67,15 @@ impl Job {
     }
 
     fn keeps_lists(&self, segment: u32) -> bool {
-        self.segments()[segment as usize].rows() > self.settings.slice_rows && !self.has_many_terms()
+        (self.counts_terms || self.segments()[segment as usize].rows() > self.settings.slice_rows)
+            && !self.has_many_terms()
     }
 
     fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<QueryLists>> {
         let TextSide { bm25, required, kept, .. } = &self.text_side;
         let lists =
             Arc::new(QueryLists::open(self.segments()[segment as usize].postings(), terms, bm25, required)?);
-        if self.keeps_lists(segment) {
+        if self.keeps_lists(segment) && !lists.match_nothing() {
             let (kept, held) = &mut *kept.lock();
             // Without room they are opened again for the next slice.
             if held.add(lists.heap_bytes()).is_ok() {

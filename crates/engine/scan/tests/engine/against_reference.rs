@@ -8,8 +8,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tideline_corpus::{Adversary, Corpus, Limits, Mix, SeededRng, Shape};
 use tideline_model::{
-    Advisor, Change, DocId, Document, Metric, NoAdvice, RankKey, Ranking, Schema, Score, Search, Snapshot,
-    TextQuery, Weights, Write,
+    Advisor, Change, DocId, Document, Metric, NoAdvice, QueryTerm, RankKey, Ranking, Schema, Score, Search,
+    Snapshot, TextQuery, Weights, Write,
 };
 use tideline_scan::{Engine, Settings};
 use tideline_vectors::BLOCK_ROWS;
@@ -54,6 +54,20 @@ pub async fn check(engine: &Engine, case: &Case, adversary: &mut Adversary, labe
     let search = |advisor| engine.search(case.view.clone(), case.query.clone(), advisor);
     let expected = case.unadvised();
     assert_eq!(search(Arc::new(NoAdvice)).await.unwrap(), expected, "{label}: {:?}", case.query);
+
+    if let Ranking::Text(text) = &case.query.ranking {
+        let (views, query) = (vec![case.view.clone()], case.query.clone());
+        let counts = engine.search_counting(views, query, Arc::new(NoAdvice), true).await.unwrap().1;
+        let counts_of = |hit: &RankKey| {
+            let tokens =
+                case.view.schema().token_rule.tokens(&case.view.document(&hit.id).unwrap().unwrap().text);
+            let frequency = |it: &QueryTerm| tokens.iter().filter(|&token| *token == it.term).count();
+            Vec::from_iter(
+                [tokens.len()].into_iter().chain(text.terms.iter().map(frequency)).map(|it| it as u32),
+            )
+        };
+        assert_eq!(counts, [Vec::from_iter(expected.hits.iter().flat_map(counts_of))], "{label}: {text:?}");
+    }
 
     let mut cutoffs = vec![None; *adversary.rng().pick(&[0, 0, 1, 8])];
     for _ in 0..=adversary.rng().below(3) {

@@ -211,3 +211,33 @@ pub(super) fn bisect<E>(count: u32, mut is_before: impl FnMut(u32) -> Result<boo
     }
     Ok(low)
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::{Change, Digest, Document, Schema, Snapshot};
+
+    use crate::segment::{CommittedWrite, HashedId, build_run};
+
+    #[test]
+    fn ids_that_are_sought_in_step_have_the_versions_that_each_has_alone() {
+        for count in [1, 2, 3, 7, 64, 201] {
+            let names = Vec::from_iter((0..count + 5).map(|number| number.to_string()));
+            let upsert =
+                |id: &String| Change::Upsert(Document { id: id.as_str().into(), ..Document::default() });
+            let writes = [(1, 3), (2, 1), (4, 2)].map(|(number, step)| CommittedWrite {
+                number: Snapshot(number),
+                chain: Digest::default(),
+                part: None,
+                author: None,
+                changes: names[..count].iter().step_by(step).map(upsert).collect(),
+            });
+            let upserts = build_run(&Schema::default(), &writes).unwrap().upserts().unwrap();
+            let ids = Vec::from_iter(names.iter().map(|name| HashedId::new(name)));
+            for snapshot in (0..6).map(Snapshot) {
+                let alone = Vec::from_iter(ids.iter().map(|&id| upserts.version_at(id, snapshot)));
+                assert_eq!(upserts.versions_at(&ids, snapshot), alone);
+                assert!(snapshot < Snapshot(2) || alone.iter().flatten().count() == count);
+            }
+        }
+    }
+}
