@@ -172,6 +172,8 @@ impl Settings {
         self.piece_bytes = self.piece_bytes.min(limit_bytes / 128).max(1);
         self.whole_part_bytes = self.whole_part_bytes.min(limit_bytes / 512).max(self.piece_bytes);
         self.index.max_segment_bytes = self.index.max_segment_bytes.min(limit_bytes / 10);
+        // That is the pool for erasures, so a purge can rewrite such a file whole however full the node is.
+        self.index.max_settling_memory_bytes = limit_bytes / 20 * 3;
         self.index.sweep_bytes = self.index.sweep_bytes.min((limit_bytes / 64) as usize);
         self.split_above_bytes = self.split_above_bytes.min(limit_bytes / 2);
         // A start lists every part in the files, needed or not, and the list can be as large as they are.

@@ -65,6 +65,8 @@ impl Searches {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
     pub bytes: u64,
+    /// What rewriting it takes, if it is a file with live documents. Otherwise it is more than anything allows.
+    pub memory_bytes: u64,
     pub documents: u32,
     pub dead: u32,
 }
@@ -94,6 +96,9 @@ pub(crate) fn files_to_merge(segments: &[Size], settings: &Settings) -> Vec<usiz
 /// until they fill one of the largest size, so it can leave dozens, and each costs every search
 /// some look-ups. The largest input is at most twice all the others together, which bounds how often
 /// a byte can be merged again.
+///
+/// Nothing else needs much memory then. So they may become larger than other merges' files, as far as the memory
+/// for rewriting them goes.
 pub(crate) fn leftovers_to_merge(segments: &[Size], settings: &Settings) -> Vec<usize> {
     let max_bytes = settings.max_segment_bytes;
     let is_of_a_load = |size: &Size| size.bytes >= max_bytes / PAIRED_FILE_SHARE && !size.is_history();
@@ -101,7 +106,11 @@ pub(crate) fn leftovers_to_merge(segments: &[Size], settings: &Settings) -> Vec<
     files.sort_by_key(|&place| segments[place].bytes);
     let sizes = Vec::from_iter(files.iter().map(|&place| segments[place].bytes));
     let is_even = |&count: &usize| sizes[count - 1] <= 2 * sizes[..count - 1].iter().sum::<u64>();
-    let count = (2..=fitting(sizes.iter().copied(), max_bytes)).rev().find(is_even);
+    let memory_bytes = files.iter().map(|&place| segments[place].memory_bytes);
+    let most = fitting(memory_bytes, settings.max_settling_memory_bytes)
+        .min(fitting(sizes.iter().copied(), settings.max_settled_bytes))
+        .max(fitting(sizes.iter().copied(), max_bytes));
+    let count = (2..=most).rev().find(is_even);
     files.truncate(count.unwrap_or(0));
     files
 }
@@ -173,7 +182,7 @@ mod tests {
     use super::*;
 
     fn live(bytes: u64) -> Size {
-        Size { bytes, documents: 10_000, dead: 0 }
+        Size { bytes, memory_bytes: bytes / 2, documents: 10_000, dead: 0 }
     }
 
     /// Simulates a load. Returns how often each byte is merged, and how many segments there are on
@@ -276,6 +285,16 @@ mod tests {
         assert_eq!(merged(&[640, 80, 80]), [1, 2]);
         assert_eq!(merged(&[1900, 640, 640]), [1, 2]);
         assert!(merged(&[640, 80, 1, 1]).is_empty());
+    }
+
+    #[test]
+    fn leftovers_outgrow_other_merges_as_far_as_memory_and_the_largest_file_allow() {
+        let merged = |memory_megabytes: u64| {
+            let (max_segment_bytes, max_settling_memory_bytes) = (400 << 20, memory_megabytes << 20);
+            let settings = Settings { max_segment_bytes, max_settling_memory_bytes, ..Settings::default() };
+            leftovers_to_merge(&[live(200 << 20); 16], &settings).len()
+        };
+        assert_eq!([0, 599, 600, 6000].map(merged), [2, 5, 6, 10]);
     }
 
     #[test]

@@ -11,9 +11,13 @@ pub struct Settings {
     pub load_fan_in: usize,
     /// Segments below this size all count as equally small.
     pub smallest_tier_bytes: u64,
-    /// The most input that one merge may have. It is limited because a merge builds its postings
-    /// and codes in memory.
+    /// The most input that one merge may have, whatever that consists of. It is limited because a merge builds its
+    /// postings and codes in memory.
     pub max_segment_bytes: u64,
+    /// After a load, a merge may have up to this much input, if rewriting that takes no more memory than the second
+    /// number. Vectors are most of the bytes, and take none.
+    pub max_settled_bytes: u64,
+    pub max_settling_memory_bytes: u64,
     /// The most input for a merge in memory, which bounds how long
     /// [`ShardStore::apply`](crate::ShardStore::apply) can take.
     pub max_memory_merge_bytes: u64,
@@ -51,6 +55,8 @@ impl Default for Settings {
             load_fan_in: 32,
             smallest_tier_bytes: 64 << 10,
             max_segment_bytes: 2 << 30,
+            max_settled_bytes: 2 << 30,
+            max_settling_memory_bytes: 0,
             max_memory_merge_bytes: 4 << 20,
             min_vector_file_bytes: 16 << 20,
             min_dead_versions: 256,
@@ -74,6 +80,8 @@ impl Settings {
             load_fan_in: 3,
             smallest_tier_bytes: 1 << 10,
             max_segment_bytes: 32 << 10,
+            max_settled_bytes: 64 << 10,
+            max_settling_memory_bytes: 128 << 10,
             max_memory_merge_bytes: 8 << 10,
             min_vector_file_bytes: 512,
             min_dead_versions: 2,

@@ -125,6 +125,8 @@ impl Replication {
                     self.merges.fetch_add(1, Relaxed);
                     return;
                 }
+                // Another replica's merge may be about to give its memory back.
+                Err(error) if error.code == ErrorCode::MemoryFull && self.space.is_in_use() => {}
                 // Nothing depends on this merge, so without room it waits for the next checkpoint.
                 Err(error) if matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull) => break,
                 Err(error) => {

@@ -7,7 +7,7 @@ use tideline_runtime::{Disk, SMALL_FILE_BYTES};
 use tideline_vectors::Codes;
 
 use super::rows::{COLUMN, Kind, REMOVALS, Rows};
-use super::{Clusters, POSTINGS, SavedFile, Segment, codes, format_1};
+use super::{Clusters, LEAST_TOKEN_BYTES, POSTINGS, SavedFile, Segment, codes, format_1};
 use crate::folder::SegmentFile;
 
 /// The size of a segment's structs however little it holds, and of those for each section.
@@ -72,12 +72,24 @@ impl Segment {
             return self.bytes + rows_bytes;
         }
         let columns = self.sections.iter().filter(|it| it.0.starts_with(COLUMN)).map(|it| it.1.len() as u64);
+        let codes = codes::memory_to_rewrite(&self.sections);
+        let postings = self.sections.bytes(POSTINGS) - self.attribute_length_bytes();
+        // A merge of files has written the postings before it begins the codes. Only the new file's copy of both is in
+        // memory at once.
+        let content_bytes = match self.file {
+            Some(_) => (COPIES_OF_POSTINGS * postings).max(codes + postings),
+            None => COPIES_OF_POSTINGS * postings + codes,
+        };
         rows_bytes
             + COPIES_OF_COLUMNS * columns.sum::<u64>()
-            + codes::memory_to_rewrite(&self.sections)
-            + COPIES_OF_POSTINGS * (self.sections.bytes(POSTINGS) - self.attribute_length_bytes())
+            + content_bytes
             + self.patch_log().heap_bytes()
             + self.patch_log().memory_to_repack()
+    }
+
+    /// What stands for the unpacked tokens in a merge's size.
+    pub fn token_bytes(&self) -> u64 {
+        LEAST_TOKEN_BYTES.saturating_mul(self.rows.tokens)
     }
 
     /// About the most memory that [`Self::open`] takes.

@@ -133,15 +133,20 @@ impl ShardStore {
     }
 
     /// Merges files for which no merge is due yet. That pays once no more are expected. `reserve` is
-    /// as for [`Self::merge_once_within`].
+    /// as for [`Self::merge_once_within`]. If it refuses, a merge of the usual size is tried.
     pub fn merge_leftovers<R>(&self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
-        let claim = self.claim(true, |sizes| policy::leftovers_to_merge(sizes, &self.settings));
-        if claim.segments.is_empty() {
-            return Ok(());
+        let merge = |settings: &Settings| {
+            let claim = self.claim(true, |sizes| policy::leftovers_to_merge(sizes, settings));
+            (!claim.is_empty()).then(|| Self::merge_claimed(claim, &reserve))
+        };
+        match merge(&self.settings) {
+            Some(Err(error)) if matches!(error.code, ErrorCode::MemoryFull | ErrorCode::DiskFull) => {
+                merge(&Settings { max_settling_memory_bytes: 0, ..self.settings }).unwrap_or(Err(error))
+            }
+            outcome => outcome.unwrap_or(Ok(())),
         }
-        Self::merge_claimed(claim, reserve)
     }
 
     fn merge_claimed<R>(
@@ -489,15 +494,16 @@ fn size(segment: &Segment, saved: Snapshot, settings: &Settings) -> Size {
     let bare_bytes = u64::from(segment.rows.changes() - documents) * BYTES_PER_ROW + segment.rows.patch_bytes;
     let is_heavy = segment.file.is_some() && dead == documents && bare_bytes >= settings.smallest_tier_bytes;
     let weight = (settings.max_segment_bytes / MAX_BARE_CHANGE_BYTES).max(LEAST_BARE_CHANGE_WEIGHT);
-    // A merge in memory would bring back what has been spilled.
-    if segment.file.is_none() && segment.spilled_bytes() > 0 {
-        return Size { bytes: segment.merge_bytes.max(settings.max_memory_merge_bytes), documents, dead };
-    }
-    Size {
-        bytes: segment.merge_bytes.max(if is_heavy { weight.saturating_mul(bare_bytes) } else { 0 }),
-        documents,
-        dead,
-    }
+    let is_live_file = segment.file.is_some() && segment.is_resident() && dead < documents;
+    let memory_bytes =
+        if is_live_file { segment.memory_to_rewrite().max(segment.token_bytes()) } else { u64::MAX };
+    let least_bytes = match is_heavy {
+        true => weight.saturating_mul(bare_bytes),
+        // A merge in memory would bring back what has been spilled.
+        false if segment.file.is_none() && segment.spilled_bytes() > 0 => settings.max_memory_merge_bytes,
+        false => 0,
+    };
+    Size { bytes: segment.merge_bytes.max(least_bytes), memory_bytes, documents, dead }
 }
 
 fn is_among(segment: &Arc<Segment>, segments: &[Arc<Segment>]) -> bool {

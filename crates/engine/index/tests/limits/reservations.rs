@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tempfile::TempDir;
-use tideline_corpus::Corpus;
+use tideline_corpus::{Corpus, Shape};
 use tideline_index::{PreparedWrite, RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
 use tideline_model::{Change, Error, ErrorCode, Operation, Room, Schema, Snapshot, Value, Write};
 use tideline_postings::{Pacer, run_steps};
@@ -122,6 +122,52 @@ fn indexing_checkpoints_and_erasures_take_what_they_reserve_and_an_erasure_fits_
             assert!((shard.durable(), whole_history(&shard)) == before);
         }
     }
+}
+
+#[test]
+fn a_loads_files_become_as_large_as_the_memory_allows_and_take_what_they_reserve() {
+    const FILE_DOCUMENTS: u64 = 2200;
+    const POOL_BYTES: u64 = 28 * MIB;
+    let _turn = TURN.lock();
+    let (documents, shape) = (8 * FILE_DOCUMENTS, Shape::Embedding);
+    let corpus =
+        Corpus::new(tideline_corpus::Settings { seed: 1, documents, dimensions: 512, words: 60, shape });
+    let (schema, folder) = (corpus.schema(), tempfile::tempdir().unwrap());
+    let settings = Settings {
+        max_segment_bytes: 24 * MIB,
+        max_settling_memory_bytes: POOL_BYTES,
+        min_vectors_for_basis: 2000,
+        min_vector_file_bytes: 1,
+        ..Settings::default()
+    };
+    let disk = Arc::new(RealDisk::open(folder.path().into()).unwrap());
+    let shard = ShardStore::open(disk, "shard", schema.clone(), settings).unwrap();
+    for first in (0..documents).step_by(FILE_DOCUMENTS as usize) {
+        let write = schema.validate_write(corpus.write(first..first + FILE_DOCUMENTS)).unwrap();
+        apply(&shard, prepare(&schema, &write.changes));
+        shard.checkpoint().unwrap();
+        while first == 0 && shard.merge_once().unwrap() {}
+    }
+    let segments_after_merging_within = |free_bytes: u64| {
+        let (reserved, mut has_merged) = (Cell::new(0), true);
+        let reserve = |cost: RewriteCost| {
+            assert!(cost.memory_bytes <= POOL_BYTES, "an erasure could not rewrite that file whole");
+            if cost.memory_bytes > free_bytes {
+                return Err(Error::new(ErrorCode::MemoryFull, format!("{cost:?}")));
+            }
+            reserved.set(reserved.get() + cost.memory_bytes);
+            Ok(())
+        };
+        while has_merged && shard.has_leftovers() {
+            check("merging leftovers", || {
+                has_merged = shard.merge_leftovers(reserve).is_ok();
+                reserved.take()
+            });
+        }
+        shard.view(shard.applied()).segments().unwrap().len()
+    };
+    let segments = [0, POOL_BYTES / 2, POOL_BYTES].map(segments_after_merging_within);
+    assert!(matches!(segments, [8, 2..=4, 1]), "{segments:?}");
 }
 
 fn erase_once(shard: &ShardStore, pool_bytes: u64) -> u64 {
