@@ -3,6 +3,7 @@
 //!
 //! A node may hold tens of thousands of replicas, so an idle one runs no timer.
 
+mod demand;
 mod pinning;
 mod verifying;
 

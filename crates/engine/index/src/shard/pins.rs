@@ -12,10 +12,13 @@ impl ShardStore {
     /// Pins the planes that searches have wanted since the last call, for as long as `reserve` grants their
     /// size. A plane is of use only together with the earlier ones, and rules out more rows than any later one.
     /// So one call gives each segment only its next plane, and a node's replicas share its room evenly.
-    pub fn pin_wanted(&self, mut reserve: impl FnMut(u64) -> bool) -> Result<()> {
+    ///
+    /// It returns about how many bytes of f32 rows those searches needed, which is what the planes can save some of.
+    pub fn pin_wanted(&self, mut reserve: impl FnMut(u64) -> bool) -> Result<u64> {
         let segments = self.state().segments;
         let live = segments.iter().filter(|segment| !segment.removals.is_history());
-        let mut wanted = Vec::from_iter(live.filter_map(|segment| segment.take_wanted_plane()));
+        let (bytes, wanted): (Vec<_>, Vec<_>) = live.map(|segment| segment.take_wanted_plane()).unzip();
+        let mut wanted = Vec::from_iter(wanted.into_iter().flatten());
         wanted.sort_by_key(|(plane, _)| *plane);
         for (_, sections) in wanted {
             if !reserve(sections.iter().map(|section| section.len() as u64).sum()) {
@@ -23,7 +26,7 @@ impl ShardStore {
             }
             sections.iter().try_for_each(|section| section.pin().map(drop))?;
         }
-        Ok(())
+        Ok(bytes.into_iter().sum())
     }
 
     /// The size of what [`Self::pin_wanted`] has pinned.

@@ -259,7 +259,7 @@ fn late_planes_are_pinned_once_they_are_missed_and_only_while_there_is_room() {
         let request = tideline_vectors::Request { coded: &coded, wanted: block.presence(), threshold: -1.0 };
         block.sweep(tideline_kernels::Isa::best(), &[request], |_, _| -1.0);
     };
-    let heap_after_pinning = |has_room| shard.pin_wanted(|_| has_room).map(|()| shard.heap_bytes()).unwrap();
+    let heap_after_pinning = |has_room| shard.pin_wanted(|_| has_room).map(|_| shard.heap_bytes()).unwrap();
     let least = shard.heap_bytes();
     assert_eq!(heap_after_pinning(true), least, "no search has missed a plane");
     search();
@@ -268,6 +268,14 @@ fn late_planes_are_pinned_once_they_are_missed_and_only_while_there_is_room() {
     assert!(heap_after_pinning(true) >= least + 64 * FILE_DOCUMENTS);
     let one_plane = shard.late_plane_bytes();
     assert!((64..128).contains(&(one_plane / FILE_DOCUMENTS)), "a call pins one plane");
+    for _ in 0..view.segments().unwrap()[0].codes().unwrap().basis().unwrap().planes() {
+        search();
+        assert!(
+            shard.pin_wanted(|_| true).unwrap() >= 4096 * FILE_DOCUMENTS,
+            "pinned planes are in demand too"
+        );
+    }
+    assert_eq!(shard.pin_wanted(|_| true).unwrap(), 0);
     shard.unpin();
     assert_eq!((shard.heap_bytes(), shard.late_plane_bytes()), (least, 0));
 }

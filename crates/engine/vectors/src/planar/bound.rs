@@ -125,8 +125,8 @@ impl RotatedQuery {
                     &usual_radii(&basis.grid, &rough, shift),
                     &usual_radii(&basis.grid, &close, 0),
                 );
-                let integers =
-                    PlaneQuery::new(isa, [&rough, &close], shift, &ceilings(&basis.grid, &rough), forecast);
+                let ceilings = isa.rough_limits().span.map_or(Vec::new(), |_| ceilings(&basis.grid, &rough));
+                let integers = PlaneQuery::new(isa, [&rough, &close], shift, &ceilings, forecast);
                 let least_planes = query.least_planes();
                 Self { basis: basis.digest(), integers, scale, least_planes, for_outliers: OnceLock::new() }
             },

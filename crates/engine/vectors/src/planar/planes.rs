@@ -25,7 +25,8 @@ pub trait LatePlanes: Send + Sync {
     /// It may wait for the disk.
     fn read(&self, plane: usize, rows: Range<usize>) -> Result<PlaneBytes>;
 
-    /// Takes note that a sweep kept so many rows which this plane, had it been in memory, might have ruled out.
+    /// Takes note that a sweep kept so many rows which this plane, had it been in memory, might have ruled out. If it
+    /// had all planes, it names the last, so that those are known to be in use.
     fn note_missed(&self, plane: usize, rows: usize);
 }
 

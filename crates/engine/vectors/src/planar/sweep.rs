@@ -86,9 +86,10 @@ impl Rows<'_> {
             shown += 1;
             visit(place, row, bounds)
         });
-        if let Some(file) = self.planes.late.as_ref().filter(|_| shown > 0) {
-            (self.planes.pinned.len() + late.len()..self.basis.planes())
-                .for_each(|it| file.note_missed(it, shown));
+        let has_late = self.planes.pinned.len() < self.basis.planes();
+        if let Some(file) = self.planes.late.as_ref().filter(|_| has_late && shown > 0) {
+            let lacking = (self.planes.pinned.len() + late.len()).min(self.basis.planes() - 1);
+            file.note_missed(lacking, shown);
         }
     }
 

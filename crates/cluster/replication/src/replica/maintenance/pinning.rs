@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
+use super::demand::{Demands, Round};
 use crate::Replication;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +40,7 @@ impl Replication {
             has_waited | reclaimed.take_back() | node.upgrade().is_some_and(release)
         });
         let mut released_at = Instant::now();
-        let mut large = Vec::new();
+        let (mut large, mut demands) = (Vec::new(), Demands::default());
         for round in 0.. {
             sleep(INTERVAL).await;
             if round % self.log.cluster_state().rounds_for_each_sweep() == 0 {
@@ -50,8 +51,12 @@ impl Replication {
             if memory.used_bytes() > memory.limit_bytes() / 20 * UNPINNED_TWENTIETHS {
                 borrowers.take_back();
             } else {
+                let mut rounds = Vec::new();
                 for replica in large.iter().filter_map(|&shard_ref| self.replica(shard_ref)) {
-                    self.pin_wanted(replica, &borrowers).await;
+                    rounds.extend(self.pin_wanted(replica, &borrowers).await);
+                }
+                if let Some(replica) = demands.end_round(&rounds).and_then(|it| self.replica(it)) {
+                    replica.unpin();
                 }
             }
             memory.set_lent(borrowers.bytes());
@@ -111,29 +116,50 @@ impl Replication {
         }
     }
 
-    async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) {
-        let Some(index) = replica.serving_index() else { return };
+    async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) -> Option<Round> {
+        let index = replica.serving_index()?;
         // Searches may have read columns since the last time.
         replica.update_memory();
         let memory = self.env.memory.clone();
         let pin = move || {
-            let mut charge = memory.charge(0);
-            let pinned = index.pin_wanted(|bytes| {
+            let (mut charge, mut refused_bytes) = (memory.charge(0), None);
+            let wanted = index.pin_wanted(|bytes| {
                 let fits = memory.used_bytes() + bytes <= memory.limit_bytes() / 20 * PINNED_TWENTIETHS;
                 charge.resize(charge.bytes() + if fits { bytes } else { 0 });
+                refused_bytes = (!fits).then_some(bytes);
                 fits
             });
-            (pinned, charge)
+            (wanted, charge, refused_bytes, index.late_plane_bytes() > 0)
         };
-        let (pinned, charge) = self.env.blocking(pin).await;
+        let (wanted, charge, refused_bytes, has_planes) = self.env.blocking(pin).await;
         if charge.bytes() > 0 {
             borrowers.add(&replica);
             replica.update_memory();
         }
         drop(charge);
-        if let Err(error) = pinned {
-            self.recover_from(&replica, "scrub", error).await;
+        match wanted {
+            Ok(wanted_bytes) => {
+                let stored_bytes = replica.stored_bytes();
+                Some(Round {
+                    replica: replica.shard_ref,
+                    stored_bytes,
+                    wanted_bytes,
+                    has_planes,
+                    refused_bytes,
+                })
+            }
+            Err(error) => {
+                self.recover_from(&replica, "scrub", error).await;
+                None
+            }
         }
+    }
+}
+
+impl Replica {
+    fn unpin(&self) {
+        self.index().inspect(|index| index.unpin());
+        self.update_memory();
     }
 }
 
@@ -152,10 +178,7 @@ impl Borrowers {
     /// Unpins all planes, and returns whether there may have been any.
     fn take_back(&self) -> bool {
         let all = std::mem::take(&mut *self.0.lock());
-        for replica in all.iter().filter_map(Weak::upgrade) {
-            replica.index().inspect(|index| index.unpin());
-            replica.update_memory();
-        }
+        all.iter().filter_map(Weak::upgrade).for_each(|replica| replica.unpin());
         !all.is_empty()
     }
 }

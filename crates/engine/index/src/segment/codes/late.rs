@@ -42,7 +42,7 @@ impl LatePlanes for PlaneSections {
     }
 
     fn note_missed(&self, plane: usize, rows: usize) {
-        self.0[plane].iter().for_each(|section| section.note_wanted(rows * BYTES_PER_MISSED_ROW));
+        self.0[plane][0].note_wanted(rows * BYTES_PER_MISSED_ROW);
     }
 }
 
@@ -53,12 +53,18 @@ impl Segment {
         })
     }
 
-    /// The number and the sections of the first plane that is not pinned, and that has been missed since the last call.
-    pub fn take_wanted_plane(&self) -> Option<(usize, [Section; 2])> {
-        self.planes()
-            .enumerate()
-            .filter(|(_, [codes, measures])| codes.take_wanted_bytes() > 0 && measures.pinned().is_none())
-            .min_by_key(|&(plane, _)| plane)
+    /// Since the last call: the most bytes for which any plane was wanted, and the number and the sections of the first
+    /// wanted one that is not pinned.
+    pub fn take_wanted_plane(&self) -> (u64, Option<(usize, [Section; 2])>) {
+        let (mut most_bytes, mut first) = (0, None);
+        for (number, sections) in self.planes().enumerate() {
+            let bytes = sections[0].take_wanted_bytes();
+            most_bytes = most_bytes.max(bytes);
+            if first.is_none() && bytes > 0 && sections[1].pinned().is_none() {
+                first = Some((number, sections));
+            }
+        }
+        (most_bytes, first)
     }
 
     /// What [`Self::unpin_planes`] would free.
