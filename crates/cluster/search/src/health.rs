@@ -66,11 +66,15 @@ pub(crate) struct Peers {
 }
 
 impl Peer {
+    /// An overload closes the circuit of a node that was hedged, but doesn't explain its silence.
+    fn is_failing(&self) -> bool {
+        self.is_silent || self.open_circuit.is_some()
+    }
+
     /// Returns whether a check was due, and then takes it to have begun.
     fn begin_check(&mut self, now: Instant) -> bool {
-        let is_due = (self.is_silent || self.open_circuit.is_some())
-            && !self.is_being_checked
-            && self.next_check.is_none_or(|due| due <= now);
+        let is_due =
+            self.is_failing() && !self.is_being_checked && self.next_check.is_none_or(|due| due <= now);
         self.is_being_checked |= is_due;
         is_due
     }
@@ -111,7 +115,7 @@ impl Peers {
         };
         let mut peers = self.known.lock();
         let peer = peers.entry(node).or_default();
-        peer.is_unfit &= peer.open_circuit.is_some();
+        peer.is_unfit &= peer.is_failing();
         peer.open_circuit = peer.open_circuit.max(Some(cause));
         peer.is_silent |= !matches!(fault, AttemptFault::Refused(_));
     }
@@ -137,7 +141,7 @@ impl Peers {
 
     /// Whether its fault has outlasted a check, and so is worth a change of the rota.
     pub fn is_unfit(&self, node: NodeId) -> bool {
-        self.known.lock().get(&node).is_some_and(|peer| peer.is_unfit && peer.open_circuit.is_some())
+        self.known.lock().get(&node).is_some_and(|peer| peer.is_unfit && peer.is_failing())
     }
 
     pub fn has_open_circuit(&self, node: NodeId) -> bool {
@@ -213,6 +217,16 @@ mod tests {
         assert_eq!(status(&peers), (Health::Suspect, true));
         peers.checked(NODE, Some(MS));
         assert_eq!(status(&peers), (Health::Healthy, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stays_silent_loses_its_shards_even_in_an_overload() {
+        let peers = Peers::default();
+        peers.record_fault(NODE, &AttemptFault::Slow);
+        assert_eq!(peers.healths(&[NODE], |_| true, true), (vec![Health::Down], vec![NODE]));
+        assert!(peers.checked(NODE, None) && peers.is_unfit(NODE));
+        peers.heard_from(NODE);
+        assert!(!peers.is_unfit(NODE));
     }
 
     /// A hedge goes to a shard's second replica. While a zone is away, that must be the other live one.

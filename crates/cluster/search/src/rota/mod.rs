@@ -121,6 +121,10 @@ impl Plan {
         for (target, shard) in targets.iter_mut().zip(shards) {
             let chosen =
                 cover.as_ref().map_or_else(|| layout.owner(pieces, shard, random as u8), |it| it[shard]);
+            // If replicas are listed zone by zone, one zone would otherwise get all the work of another that is lost.
+            if shard % 2 == 1 {
+                target.replicas.reverse();
+            }
             target.replicas.sort_by_key(|&node| {
                 let place = layout.places_of(shard).find(|&place| layout.nodes[place] == node);
                 let (health, is_spared) = place.map(|place| ranks[place]).unwrap_or_default();
