@@ -24,6 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("runs", nargs="+")
     parser.add_argument("--nodes", type=int, default=400)
+    parser.add_argument("--replicas", type=int, default=3, help="with one, every search asks every node")
     parser.add_argument("--documents", type=int, default=100, help="in each shard")
     parser.add_argument("--dimensions", type=int, default=768)
     parser.add_argument("--seed", type=int, default=1)
@@ -46,7 +47,7 @@ def measure(arguments: argparse.Namespace, nodes: list[Member]) -> None:
     for node in nodes:
         node.start("--threads", 2)
     wait_until_ready(nodes)
-    bench(arguments, nodes[:1], "--load-only 0/1")
+    bench(arguments, nodes[:1], f"--replicas {arguments.replicas} --load-only 0/1")
     bench(arguments, nodes, f"--skip-load --class-ms 0 --checks 0 {arguments.runs[0]}")
     for stream, run in enumerate(arguments.runs, 1):
         report = bench(arguments, nodes, f"--skip-load --class-ms 0 --checks 4 --stream {stream} {run}")
