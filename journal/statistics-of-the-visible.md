@@ -1,7 +1,7 @@
 # Text statistics of only what a key sees
 
-A key with a filter should be scored by statistics of the documents that pass that filter, under a new rule of scoring. A trial put the cost at 1 to 6% of a search, and the bound was 15%.
-It is not built yet, because the path of a search was being rewritten.
+A key with a filter is scored by statistics of the documents that pass that filter, under a new rule of scoring.
+Each segment keeps the counts of common terms, and corrects them by the documents that have come or gone. A later page keeps its first page's scores by a voucher.
 
 ## The problem
 
@@ -24,21 +24,26 @@ The last row is no evidence. Deleting half of the documents makes the search its
 at an assumed 1 to 2 ns each takes 22 to 45 µs, whatever is hidden.
 
 The searches came one at a time over HTTPS with an audit line, so most of their time was not the scan. The added 26 to 158 µs would be a larger share of a busy node's, and a word's first pass grows with the shard.
-So the built design must be measured again, with large shards, common words, and reviewers who mark meanwhile.
 
 ## The design
 
-1. **The rule.** Under the new `scoring`, a receipt's request names `statistics_of`, the key's own filter. `documents`, `tokens` and `holding` count the snapshot's documents in the scope that pass it, less those that `skip_hidden` leaves out.
-   A search's other conditions still change no score. A key without a filter keeps the old rule, and an old receipt reruns by the rule that it names. It needs cluster version 7.
-2. **A shard.** `Task::StatisticsWithin` already evaluates the key's filter and looks into each word's postings, to learn which words are visible. It would count instead: `Removals::holding` with the filter's set in place of the visible one.
-   It probes the hidden documents if they are few, and otherwise passes over the list.
-3. **The cache.** Sums for words in at least 256 documents are kept by segment, scope and the filter's digest. They are stamped with the last patch of a tested attribute, and corrected by the documents that changed since, as `sum_after` does for removals.
-   Without that correction each mark would cost every word a new pass.
-4. **One round.** Nodes guess from the same counts of their own shards, and the proof sums the shares as it does now.
-5. **Bounds.** Block maxima are of frequencies and lengths, and hold for any statistics.
-6. **Verifiers.** `reference::History::statistics` takes the filter. A package then needs the filter's attributes, or else allows for withheld documents as it does now.
+1. **The rule.** The request's `statistics_of` is a filter, of which a key's own is always part. The statistics count the documents that pass it, and the receipt's `scoring` is 100 above the token rule.
+   It is a field of the request, and not of the receipt, so that an export of a rerun, or anyone else, can repeat a reviewer's ranking. It travels inside the text query, so rounds, guesses, the proof and the reference needed no new message.
+2. **A shard** evaluates the filter once for each snapshot, and counts each term's holders in that set (`index/src/census.rs`).
+3. **The kept counts.** The plan was to stamp them with the last patch of a tested attribute. A census instead compares the set with the last one that it saw, and logs the difference. So it need know nothing of patches, deletes or purges.
+   A view of an older snapshot keeps its difference to itself, or pages would fill the log going back and forth.
+4. **After a purge** nobody knows whether the purged documents had passed the filter, so a receipt's count of documents must only lie within their number of what is left.
 
-This deletes the withheld statistics (`StatedStatistics::within`, the flags of visible terms and `hides_words`), except in reruns of old receipts.
+This deleted the flags of visible terms from guesses, batches of endings and the ranker. The round that withholds statistics is left for a cluster at version 6.
 
-**What it costs users.** Keys with different filters get different scores. With `skip_hidden`, a mark changes the scores of a later page, so such a page needs a `fingerprint`, as one with rank fusion does.
-The alternative is to count what passed the filter at the page's snapshot. That keeps paging, and tells only of documents that passed the filter then, which the key may or may not have read. It should be tried first.
+## Pages
+
+| what a page of an old snapshot counts | verdict |
+|---|---|
+| What passed the filter at that snapshot | It keeps paging. But privilege is marked after the import, so any key could search the snapshot of the import with `skip_hidden`, and learn all that it did before. |
+| What is still visible | Every mark would change every score, and end all colleagues' paging. |
+| The statistics that the client sends back | No verifier could check them. |
+| A plain digest of the first page's statistics | It would confirm guesses at them. |
+| **What was visible at the first page, on showing a voucher** | Chosen. The voucher is a keyed hash of the words, the filter and the two snapshots. It rides in `fingerprint`, which the clients of 0.8.0 already send back. |
+
+The price is that a later page without a voucher is refused once a document has been hidden: one that is written by hand, or follows a batch or a rerun.

@@ -8,7 +8,6 @@ from blake3 import blake3
 from test_archives import Case
 from test_masks import is_guessable, upgraded_case
 from test_replaced_keys import await_marks, set_hash, status_with
-from test_sign_on import UNMARKED
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
@@ -37,13 +36,6 @@ def test_a_receipt_confirms_no_guess_at_a_hidden_write_from_before_the_upgrade()
     with upgraded_case("unmasked") as (case, notes):
         seen = case.cluster.client(key=notes["key"]).collection(case.name)
         assert not is_guessable(case, seen.search().receipt)
-
-
-def test_scores_tell_nothing_of_a_hidden_documents_words(cluster, empty):
-    key = cluster.new_key(empty.name, role="read", filter=UNMARKED)
-    empty.write([{"id": "a", "text": "settle fight"}, {"id": "b", "text": "settle", "privileged": True}])
-    seen = cluster.client(key=key).collection(empty.name)
-    assert seen.search(text="settle").hits[0].score == seen.search(text="fight").hits[0].score
 
 
 def test_an_archive_confirms_no_guess_at_a_purged_document(cluster):

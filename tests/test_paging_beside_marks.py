@@ -69,7 +69,8 @@ def test_a_fingerprint_confirms_no_guess_at_a_hidden_documents_words(cluster, th
         fingerprint = now.headers["tideline-fingerprint"]
         assert "count" not in now.json()
         tries = [search | old | {"fingerprint": it} for it in [fingerprint, "0" * 64]]
-        return fingerprint, [send(cluster, key, route, it).status_code for it in tries]
+        # What follows the dot is made of the request's own words and snapshots.
+        return fingerprint.split(".")[0], [send(cluster, key, route, it).status_code for it in tries]
 
     assert outcomes("secret") == outcomes("absent") and outcomes("secret")[1] == [200, 403]
 

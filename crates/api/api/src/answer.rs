@@ -279,8 +279,8 @@ impl From<SearchResponse> for Answer {
         let details = Details { sorts: sorts.collect(), facets: converted_buckets(facets) };
         let hits = hits.into_iter().map(Hit::from).collect();
         let chain = receipt.chain.parse().unwrap_or_default();
-        let statistics = receipt.statistics.map(Into::into);
-        let token_rule = receipt.scoring.try_into().unwrap_or_default();
+        let statistics = receipt.stated_statistics();
+        let token_rule = receipt.token_rule().try_into().unwrap_or_default();
         Self {
             snapshot,
             chain,

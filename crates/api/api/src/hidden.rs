@@ -17,14 +17,18 @@ pub struct HiddenBody {
     pub history: String,
     /// The caller's filter, as a string of JSON.
     pub filter: String,
+    /// What `filter` hid as of this snapshot is left out too, and counts in no statistic.
+    #[schema(value_type = Option<u64>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scored_as_of: Option<Snapshot>,
 }
 object!(HiddenBody);
 
 impl From<Hiding> for HiddenBody {
-    fn from(Hiding { as_of, history, filter }: Hiding) -> Self {
+    fn from(Hiding { as_of, history, filter, scored_as_of }: Hiding) -> Self {
         let filter = serde_json::to_string(&FilterBody::from(filter.filter()))
             .expect("a filter has only strings for keys");
-        Self { as_of, history: history.to_string(), filter }
+        Self { as_of, history: history.to_string(), filter, scored_as_of }
     }
 }
 
@@ -32,11 +36,13 @@ impl HiddenBody {
     pub fn hiding(&self) -> Result<Hiding> {
         let filter = parse::<FilterBody>(self.filter.as_bytes())?
             .into_filter("receipt.hidden.filter", Syntax::Tideline)?;
-        Ok(Hiding { as_of: self.as_of, history: self.history.parse()?, filter: AccessFilter::new(filter)? })
+        let Self { as_of, scored_as_of, .. } = *self;
+        Ok(Hiding { as_of, history: self.history.parse()?, filter: AccessFilter::new(filter)?, scored_as_of })
     }
 
     /// The field that a receipt's signature covers.
     pub(crate) fn signed_field(&self) -> String {
-        format!("hidden={} {} {}", self.as_of, self.history, self.filter)
+        let scored = self.scored_as_of.map(|it| format!("/{it}")).unwrap_or_default();
+        format!("hidden={}{scored} {} {}", self.as_of, self.history, self.filter)
     }
 }

@@ -31,6 +31,9 @@ const SYNTAX: u32 = 2;
 /// names it only if that makes a difference, so that earlier programs can read all the others.
 const SYNTAX_AS_WRITTEN: u32 = 3;
 
+/// `scoring` is so much above the number of the token rule if the statistics count only some of the documents.
+const OF_A_PART: u32 = 100;
+
 /// A node's signed statement that this request had this answer at this snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
@@ -54,8 +57,8 @@ pub struct Receipt {
     /// Present if documents that had been hidden from the caller by a later snapshot were left out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hidden: Option<HiddenBody>,
-    /// The version of the scores. The formulas have never changed, so it is the number of the
-    /// collection's token rule.
+    /// The version of the scores. It is the number of the collection's token rule, plus 100 if the
+    /// statistics count only what the request's `statistics_of` and `hidden` leave.
     pub scoring: u32,
     /// The version of the syntax in which the request's `match` expressions are read. It is absent
     /// for the first version, and for a search without such expressions.
@@ -105,9 +108,8 @@ object!(ScopeRootBody);
 pub struct StatisticsBody {
     pub documents: u64,
     pub tokens: u64,
-    /// How many documents hold each distinct term of the text, in the byte order of the terms. For
-    /// a key with a filter, an entry is `null` unless a document that the key can see holds the
-    /// term. If all entries are `null`, then `documents` and `tokens` are withheld too, and are 0.
+    /// How many documents hold each distinct term of the text, in the byte order of the terms. Earlier
+    /// releases gave a key with a filter `null` for a term that it could see in no document.
     pub holding: Vec<Option<u64>>,
 }
 object!(StatisticsBody);
@@ -134,7 +136,8 @@ impl Receipt {
                 Some(filter) if filter.has_match() => Some(SYNTAX),
                 _ => None,
             },
-            scoring: answer.token_rule.into(),
+            scoring: u32::from(answer.token_rule)
+                + if request.statistics_of.is_some() { OF_A_PART } else { 0 },
             statistics: answer.statistics.clone().map(Into::into),
             hits: answer.hits.len() as u64,
             count: answer.count,
@@ -181,6 +184,23 @@ impl Receipt {
         }
     }
 
+    /// Adds a second snapshot to a new receipt.
+    pub fn leaving_out(self, hidden: Option<HiddenBody>) -> Self {
+        let is_scored = hidden.as_ref().is_some_and(|it| it.scored_as_of.is_some());
+        let scoring = if is_scored { OF_A_PART + self.token_rule() } else { self.scoring };
+        Self { hidden, scoring, ..self }
+    }
+
+    /// The number of the token rule that it was issued under.
+    pub fn token_rule(&self) -> u32 {
+        self.scoring.checked_sub(OF_A_PART).unwrap_or(self.scoring)
+    }
+
+    pub fn stated_statistics(&self) -> Option<StatedStatistics> {
+        let StatisticsBody { documents, tokens, holding } = self.statistics.clone()?;
+        Some(StatedStatistics { documents, tokens, holding, are_of_a_part: self.scoring > OF_A_PART })
+    }
+
     /// Turns a new receipt into one of version 2. `last_write` is the collection's.
     pub fn masked(self, mask: ChainMask, last_write: Snapshot, root: Option<ScopeRoot>) -> Self {
         let chain = self.chain.parse().expect("a new receipt has a hash chain");
@@ -225,7 +245,7 @@ impl Receipt {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
         let is_known = self.version == MASKED || self.version == VERSION && self.scope_root.is_none();
-        match (is_known, TokenRule::try_from(self.scoring), self.syntax) {
+        match (is_known, TokenRule::try_from(self.token_rule()), self.syntax) {
             (true, Ok(_), None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }
@@ -266,7 +286,7 @@ impl Receipt {
     /// Fails unless the receipt was issued under the rule of this collection. Two collections with
     /// the same writes have the same chain, whatever their rules.
     pub fn check_token_rule(&self, of_collection: TokenRule) -> Result<()> {
-        let [own, other] = [self.scoring, of_collection.into()];
+        let [own, other] = [self.token_rule(), of_collection.into()];
         let why =
             format!("receipt: it was issued under token rule {own}, but the collection has rule {other}");
         if own == other { Ok(()) } else { Err(Error::invalid(why)) }
@@ -341,13 +361,7 @@ fn digest_of<'a>(hits: impl Iterator<Item = &'a RankKey>) -> Digest {
 }
 
 impl From<StatedStatistics> for StatisticsBody {
-    fn from(StatedStatistics { documents, tokens, holding }: StatedStatistics) -> Self {
-        Self { documents, tokens, holding }
-    }
-}
-
-impl From<StatisticsBody> for StatedStatistics {
-    fn from(StatisticsBody { documents, tokens, holding }: StatisticsBody) -> Self {
+    fn from(StatedStatistics { documents, tokens, holding, .. }: StatedStatistics) -> Self {
         Self { documents, tokens, holding }
     }
 }

@@ -37,6 +37,10 @@ pub struct SearchRequest {
     pub fusion: Option<Fusion>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<FilterBody>,
+    /// The statistics behind text scores count only the documents that pass this filter. It may test only attributes, and
+    /// each of its conditions must be one of `filter` too. An API key's filter is always added.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statistics_of: Option<FilterBody>,
     /// A value of the collection's `cluster_by`. The search is answered as if the collection had
     /// only ever held the documents with that value. Unlike a filter, this also applies to the
     /// statistics behind text scores.
@@ -241,6 +245,7 @@ impl SearchRequest {
             sentence: None,
             fusion,
             filter: search.filter.as_ref().map(FilterBody::from),
+            statistics_of: search.query.text().and_then(|text| text.among.as_deref()).map(FilterBody::from),
             scope: search.scope.clone().map(|scope| scope.value.into()),
             sort: search.query.sort().cloned().map(SortBody::from),
             collapse: search.collapse.clone().map(|by| CollapseBody { by }),
@@ -292,6 +297,14 @@ impl SearchRequest {
         Ok(Self { filter: Some(FilterBody::within(self.filter, access_filter)?), ..self })
     }
 
+    /// Like [`Self::within`], and no other document counts in a score either.
+    pub fn scored_within(mut self, access_filter: &AccessFilter) -> Result<Self> {
+        if self.text.is_some() {
+            self.statistics_of = Some(FilterBody::within(self.statistics_of, access_filter)?);
+        }
+        self.within(access_filter)
+    }
+
     /// Converts the request into a search, which is not validated yet, and the options for running
     /// it.
     pub fn into_parts(self) -> Result<(Search, SearchOptions)> {
@@ -319,7 +332,11 @@ impl SearchRequest {
             attributes: self.attributes.map(FromIterator::from_iter),
             packs_vectors: self.vector_encoding == Some(VectorEncoding::Base64),
         };
-        let text = self.text.as_deref().map(TextQuery::new);
+        if self.statistics_of.is_some() && self.text.is_none() {
+            return Err(Error::invalid("statistics_of: it needs a search with `text`"));
+        }
+        let among = self.statistics_of.map(|it| it.into_filter("statistics_of", syntax)).transpose()?;
+        let text = self.text.map(|text| TextQuery { among: among.map(Into::into), ..TextQuery::new(&text) });
         let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
         let (after, after_sort) = self.after.map(|after| after.into_parts(query.sort())).transpose()?.unzip();
         let fingerprint = self.fingerprint.map(|it| it.parse()).transpose();

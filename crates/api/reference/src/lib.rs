@@ -111,8 +111,8 @@ where
     hit_collector.finish()
 }
 
-/// The pass that computes the statistics behind BM25. It counts every document, because a filter
-/// must not change any score.
+/// The pass that computes the statistics behind BM25. It counts every document that the query is
+/// [among](TextQuery::among), whatever the search's filter.
 #[derive(Clone, Debug)]
 pub struct StatisticsCollector<'a> {
     query: Option<&'a TextQuery>,
@@ -127,6 +127,9 @@ impl<'a> StatisticsCollector<'a> {
     }
 
     pub fn add(&mut self, document: &Analyzed) {
+        if !is_counted(self.query, document) {
+            return;
+        }
         self.statistics.documents += 1;
         self.statistics.tokens += document.tokens.len() as u64;
         if let Some(query) = self.query {
@@ -135,6 +138,11 @@ impl<'a> StatisticsCollector<'a> {
             }
         }
     }
+}
+
+/// Whether the document counts in the statistics. It may be [`Analyzed::unread`].
+fn is_counted(query: Option<&TextQuery>, document: &Analyzed) -> bool {
+    query.and_then(|query| query.among.as_ref()).is_none_or(|among| passes(among, document))
 }
 
 /// How often each term of the query occurs in the document, keyed by the term's index in the query.
@@ -165,7 +173,7 @@ pub struct HitCollector<'a> {
 }
 
 impl<'a> HitCollector<'a> {
-    /// `corpus` holds the statistics of the whole snapshot, from a [`StatisticsCollector`].
+    /// `corpus` holds the statistics of the snapshot, from a [`StatisticsCollector`].
     pub fn new(search: &'a Search, corpus: &Statistics) -> Self {
         let window = if let Query::Rrf(rrf) = &search.query { rrf.window } else { 0 };
         let sorted_after = (search.query.sort().zip(search.after.as_ref()))

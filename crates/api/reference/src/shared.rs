@@ -54,7 +54,7 @@ impl<'a> SharedPass<'a> {
         let longest = document.document.vectors().map(length).fold(0.0, f32::max);
         for place in places {
             let member = &mut self.members[place];
-            self.vocabulary.count(place, &mut member.counted);
+            self.vocabulary.count_document(place, document, &mut member.counted);
             if !self.vocabulary.may_pass(place) {
                 continue;
             }

@@ -1,7 +1,9 @@
 //! Reads a text once for the words of many searches.
 
 use rustc_hash::FxHashMap;
-use tideline_model::{Filter, Match, Pattern, Search, Statistics, TokenRule};
+use tideline_model::{Filter, Match, Pattern, Search, Statistics, TextQuery, TokenRule};
+
+use crate::{Analyzed, is_counted};
 
 /// The words of some searches, and which of them the last text had. Searches are named by their places in the list.
 #[derive(Clone)]
@@ -12,6 +14,7 @@ pub struct Vocabulary<'a> {
     found: Vec<usize>,
     /// For each search, whether its filter passes only texts that have one of certain words.
     demands_words: Vec<bool>,
+    queries: Vec<Option<&'a TextQuery>>,
     findings: Vec<Finding>,
     pub(crate) length: u32,
 }
@@ -32,7 +35,9 @@ struct Finding {
 impl<'a> Vocabulary<'a> {
     pub fn of(searches: impl IntoIterator<Item = &'a Search>) -> Self {
         let (mut numbers, mut words, mut demands_words) = (FxHashMap::default(), Vec::new(), Vec::new());
+        let mut queries = Vec::new();
         for (place, search) in searches.into_iter().enumerate() {
+            queries.push(search.query.text());
             let demanded = search.filter.as_ref().and_then(demanded_by_filter);
             demands_words.push(demanded.is_some());
             let terms = search.query.text().into_iter().flat_map(|query| &query.terms).enumerate();
@@ -44,7 +49,7 @@ impl<'a> Vocabulary<'a> {
             }
         }
         let findings = vec![Finding::default(); demands_words.len()];
-        Self { numbers, words, found: Vec::new(), demands_words, findings, length: 0 }
+        Self { numbers, words, found: Vec::new(), demands_words, queries, findings, length: 0 }
     }
 
     pub fn read(&mut self, text: &str, rule: TokenRule) {
@@ -68,6 +73,13 @@ impl<'a> Vocabulary<'a> {
                 self.findings[search].frequencies.extend(index.map(|index| (index, *frequency)));
                 self.findings[search].has_demanded_word |= index.is_none();
             }
+        }
+    }
+
+    /// Like [`Self::count`] for this document's text, unless the search's statistics leave it out.
+    pub fn count_document(&self, search: usize, document: &Analyzed, statistics: &mut Statistics) {
+        if is_counted(self.queries[search], document) {
+            self.count(search, statistics);
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The filter goes into each search, each `related` and each receipt, so the copies can be far larger than the body.
 
-use tideline_api::FilterBody;
+use tideline_api::{FilterBody, SearchRequest};
 use tideline_model::{AccessFilter, Filter, Grant, Held, Result};
 use tideline_runtime::Memory;
 
@@ -42,6 +42,12 @@ impl<'a> FilterCopies<'a> {
         }
         self.statements += usize::from(skips_hidden);
         Ok(self)
+    }
+
+    /// Counts those that confine a search and its statistics.
+    pub fn and_search(self, request: &SearchRequest) -> Result<Self> {
+        let copies = self.and(request.filter.as_ref(), request.skip_hidden)?;
+        if request.text.is_some() { copies.and(request.statistics_of.as_ref(), false) } else { Ok(copies) }
     }
 
     /// Call it before any copy is made.

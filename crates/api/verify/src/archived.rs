@@ -84,9 +84,9 @@ impl CheckedArchive<'_> {
         }
     }
 
-    fn admit_second_snapshot(&self, receipt: &Receipt, schema: &Schema) -> Result<Option<HiddenCollector>> {
-        let Some(hidden) = &receipt.hidden else { return Ok(None) };
-        let (hiding, as_of, through) = (hidden.hiding()?, hidden.as_of, self.seal.through);
+    fn admit_second_snapshot(&self, receipt: &Receipt, schema: &Schema) -> Result<Vec<HiddenCollector>> {
+        let Some(hidden) = &receipt.hidden else { return Ok(Vec::new()) };
+        let (as_of, through) = (hidden.as_of, self.seal.through);
         ensure!(
             as_of <= through,
             "the archive ends at snapshot {through}, before the receipt's second one, {as_of}"
@@ -95,15 +95,15 @@ impl CheckedArchive<'_> {
             self.past().mask.recognises(&hidden.history, self.chains[&as_of]),
             "the archive's hash chain at snapshot {as_of} is not the receipt's"
         );
-        HiddenCollector::new(receipt.snapshot, &hiding, schema).map(Some)
+        HiddenCollector::all_of(receipt, schema)
     }
 
     /// Has each job's search leave out what its second snapshot hides, if it has one.
-    fn leave_out(&self, hidden: Vec<Option<HiddenCollector>>, jobs: &mut [Job]) -> Result<()> {
+    fn leave_out(&self, hidden: Vec<Vec<HiddenCollector>>, jobs: &mut [Job]) -> Result<()> {
         HiddenCollector::read(self.versions, &Vec::from_iter(hidden.iter().flatten()))?;
-        for (job, collector) in jobs.iter_mut().zip(hidden) {
-            if let (Task::Search(search), Some(collector)) = (&mut job.task, collector) {
-                collector.finish().narrow_search(search);
+        for (job, collectors) in jobs.iter_mut().zip(hidden) {
+            if let Task::Search(search) = &mut job.task {
+                collectors.into_iter().for_each(|collector| collector.narrow(search));
             }
         }
         Ok(())

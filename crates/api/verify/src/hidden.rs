@@ -1,10 +1,11 @@
-//! Finds the documents that receipts' second snapshots have left out. [`Hiding`] has the rule.
+//! Finds the documents that receipts' second snapshots have left out. [`tideline_model::Hiding`] has the rule.
 
 use std::collections::HashSet;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tideline_model::{DocId, Document, Filter, Hiding, LeftOut, Schema, Snapshot, TokenRule};
+use tideline_api::Receipt;
+use tideline_model::{DocId, Document, Filter, LeftOut, Schema, Search, Snapshot, TokenRule};
 use tideline_reference::{Analyzed, passes};
 
 use crate::passes::{Source, Version};
@@ -14,11 +15,18 @@ pub(crate) struct HidingRule {
     snapshot: Snapshot,
     as_of: Snapshot,
     filter: Filter,
+    /// Whether the statistics count what this rule leaves out.
+    counts: bool,
 }
 
 impl HidingRule {
-    pub fn new(snapshot: Snapshot, hiding: &Hiding, schema: &Schema) -> Result<Self> {
-        Ok(Self { snapshot, as_of: hiding.as_of, filter: hiding.filter.validated_filter(schema)? })
+    /// The receipt leaves out what any of these does.
+    pub fn all_of(receipt: &Receipt, schema: &Schema) -> Result<Vec<Self>> {
+        let Some(hidden) = &receipt.hidden else { return Ok(Vec::new()) };
+        let filter = hidden.hiding()?.filter.validated_filter(schema)?;
+        let rule = |as_of, counts| Self { snapshot: receipt.snapshot, as_of, filter: filter.clone(), counts };
+        let scored = hidden.scored_as_of.map(|as_of| rule(as_of, false));
+        Ok(scored.into_iter().chain([rule(hidden.as_of, true)]).collect())
     }
 
     pub fn is_between(&self, write: Snapshot) -> bool {
@@ -58,7 +66,7 @@ impl HidingRule {
     }
 }
 
-/// What has been found for one receipt so far. Only ids that have changed between its two snapshots are listed.
+/// What has been found for one rule so far. Only ids that have changed between its two snapshots are listed.
 pub(crate) struct HiddenCollector {
     rule: HidingRule,
     passed_at_first: Mutex<HashSet<DocId>>,
@@ -66,9 +74,9 @@ pub(crate) struct HiddenCollector {
 }
 
 impl HiddenCollector {
-    pub fn new(snapshot: Snapshot, hiding: &Hiding, schema: &Schema) -> Result<Self> {
-        let [passed_at_first, failed_later] = <[_; 2]>::default();
-        Ok(Self { rule: HidingRule::new(snapshot, hiding, schema)?, passed_at_first, failed_later })
+    pub fn all_of(receipt: &Receipt, schema: &Schema) -> Result<Vec<Self>> {
+        let empty = |rule| Self { rule, passed_at_first: Mutex::default(), failed_later: Mutex::default() };
+        Ok(HidingRule::all_of(receipt, schema)?.into_iter().map(empty).collect())
     }
 
     /// Reads the source once for all of them, unless there are none.
@@ -81,8 +89,11 @@ impl HiddenCollector {
         })
     }
 
-    pub fn finish(self) -> LeftOut {
-        LeftOut::new(self.passed_at_first.into_inner().intersection(&self.failed_later.into_inner()).cloned())
+    /// Has a validated search leave out what was found.
+    pub fn narrow(self, search: &mut Search) {
+        let (passed, failed) = (self.passed_at_first.into_inner(), self.failed_later.into_inner());
+        let found = LeftOut::new(passed.intersection(&failed).cloned());
+        if self.rule.counts { found } else { found.uncounted() }.narrow_search(search);
     }
 
     fn add(&self, version: &Version) {

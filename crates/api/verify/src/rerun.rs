@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use tideline_api::{Findings, HitBody, Receipt, ReportRequest};
-use tideline_model::{DocId, Facet, Report, Schema, Scope, Search, StatedStatistics, Statistics, Subject};
+use tideline_model::{DocId, Facet, Report, Schema, Scope, Search, Statistics, Subject};
 use tideline_reference::{
     Analyzed, HitCollector, HitFamilies, RelatedCollector, ReportCounter, SharedPass, StatisticsCollector,
     Vocabulary,
@@ -155,14 +155,10 @@ impl Share<'_> {
 }
 
 impl Job<'_> {
-    fn stated(&self) -> Option<StatedStatistics> {
-        self.receipt.statistics.clone().map(Into::into)
-    }
-
     /// The receipt's statistics, if they are complete, and could be those of some corpus.
     fn usable_statistics(&self, search: &Search) -> Option<Statistics> {
         let Some(text) = search.query.text() else { return Some(Statistics::default()) };
-        let stated = self.stated()?;
+        let stated = self.receipt.stated_statistics()?;
         let is_complete = stated.holding.len() == text.terms.len()
             && stated.holding.iter().all(|holding| holding.is_some_and(|it| it <= stated.documents));
         (is_complete && stated.documents > 0 && stated.tokens > 0).then(|| stated.for_scoring())
@@ -171,7 +167,7 @@ impl Job<'_> {
     /// The statistics to score with, unless the receipt's are false. Missing documents can't be counted, so the
     /// receipt's are then used, provided that they are consistent with the rest.
     fn statistics_given(&self, counted: Statistics, counts: DocumentCounts) -> Option<Statistics> {
-        match self.stated() {
+        match self.receipt.stated_statistics() {
             _ if self.task.search()?.query.text().is_none() => Some(counted),
             Some(stated) if !stated.is_consistent_with(&counted, counts.missing) => None,
             _ if counts.missing == 0 => Some(counted),
@@ -213,7 +209,8 @@ impl<'a> Searches<'a> {
         let (shares, counts) =
             corpus.pass(&(Vocabulary::of(searches()), sums.clone()), |share, document, places| {
                 share.0.read(&document.document.text, document.rule);
-                self.indexes_of(places).for_each(|index| share.0.count(index, &mut share.1[index]));
+                self.indexes_of(places)
+                    .for_each(|index| share.0.count_document(index, document, &mut share.1[index]));
             })?;
         shares
             .iter()

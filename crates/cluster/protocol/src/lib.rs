@@ -57,7 +57,7 @@ pub use frame::multicast::Multicast;
 pub use frame::{Frame, Rota};
 pub use fusion::fuse;
 pub use gather::Gather;
-pub use guess::{TermRepeats, conjuncts, highest_exact_score, score_of};
+pub use guess::{TermRepeats, highest_exact_score, score_of};
 pub use key_set::KeySet;
 pub use node_scan::NodeScan;
 pub use proof::{ProofFailure, ShardResult, prove};

@@ -8,7 +8,7 @@ use tideline_model::{
 };
 
 use crate::cutoff_estimator::CutoffEstimator;
-use crate::guess::{Rescorer, visible_terms};
+use crate::guess::Rescorer;
 use crate::{
     AttemptId, Dispatch, Ending, ProofFailure, Pruning, Reply, Round, RoundPlan, Scoring, ScoringBasis,
     ShardResult, TermRepeats, prove,
@@ -30,9 +30,8 @@ pub struct RankingGoal {
 /// How a scan ends, unless it fails with an error.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Ranked {
-    /// The exact hits. There is a `count` if every shard counted its matches. If the ranker was
-    /// [`within`](Ranker::within) a key's filter, `visible` says whether a document that passes it holds each term.
-    Proven { hits: Vec<RankKey>, count: Option<u64>, sums: Statistics, visible: Option<Vec<bool>> },
+    /// The exact hits. There is a `count` if every shard counted its matches.
+    Proven { hits: Vec<RankKey>, count: Option<u64>, sums: Statistics },
     /// Asking shards again can't help. The search must start over with a new round of statistics.
     WrongStatistics,
 }
@@ -44,7 +43,6 @@ pub struct Ranker {
     goal: RankingGoal,
     /// Present while the results are in guessed scores.
     guessing: Option<TermRepeats>,
-    visible: Option<Vec<bool>>,
     results: BTreeMap<ShardId, ShardResult>,
     cutoff_estimator: CutoffEstimator,
     risen_to: Option<Score>,
@@ -60,7 +58,6 @@ impl Ranker {
         Self {
             cutoff_estimator: CutoffEstimator::new(shards),
             guessing: None,
-            visible: None,
             results: plan.targets.iter().map(|it| (it.request.shard, ShardResult::default())).collect(),
             dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards, is_streamed: false }),
             goal,
@@ -85,17 +82,9 @@ impl Ranker {
         Self { guessing: Some(repeats), ..self }
     }
 
-    /// Has the nodes also find which terms are visible within one of the query's [`conjuncts`](crate::conjuncts).
-    pub fn within(mut self, conjunct: usize) -> Self {
-        assert!(self.guessing.is_some(), "only a guess names the visible terms");
-        self.dispatch.set_scoring(Scoring::GuessedWithin { shards: self.dispatch.shard_count(), conjunct });
-        self
-    }
-
     /// Gives guessed results their exact scores, and has any later request use `sums`. Returns whether there were any.
     fn stop_guessing(&mut self, sums: &Statistics) -> bool {
         let Some(text) = self.guessing.take().map(|repeats| repeats.query()) else { return false };
-        self.visible = visible_terms(self.results.values(), text.terms.len());
         let mut rescorer = Rescorer::new(&text, sums);
         self.results.values_mut().for_each(|result| _ = rescorer.rescore(result));
         self.dispatch.set_scoring(Scoring::Exact(sums.clone().into()));
@@ -182,7 +171,7 @@ impl Ranker {
                 let hits = self.take_hits(&places);
                 self.risen_to = hits.last().filter(|_| hits.len() == k).map(|kth| kth.score);
                 let count = self.endings().map(|ending| ending?.count).sum();
-                Some(Ranked::Proven { hits, count, sums, visible: self.visible.take() })
+                Some(Ranked::Proven { hits, count, sums })
             }
             Err(ProofFailure::Shards { shards, cutoff }) if was_guessed => {
                 self.waited_ticks = 0;

@@ -51,7 +51,7 @@ pub(crate) struct Coordinator<'a> {
     random: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
-    /// The filter that the asker's key forces, which limits the statistics that the answer states.
+    /// The filter that the asker's key forces, which at version 6 limits the statistics that the answer states.
     pub access_filter: Option<&'a AccessFilter>,
     pub left_out: LeftOut,
     pub is_rerun: bool,
@@ -323,11 +323,7 @@ impl<'a> Coordinator<'a> {
         }
         for tries in 0..STATISTICS_TRIES {
             match self.rank(&query, tries == 0).await? {
-                // Without the visible terms, a key with a filter would be told of words that are hidden from it.
-                Ranked::Proven { visible: None, .. }
-                    if query.ranking.text().is_some() && self.hides_words() => {}
-                Ranked::Proven { hits, count, sums, visible } => {
-                    let visible = visible.filter(|_| self.hides_words());
+                (Ranked::Proven { hits, count, sums }, visible) => {
                     let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
                     return Ok(Winners {
                         fused: None,
@@ -336,7 +332,7 @@ impl<'a> Coordinator<'a> {
                         statistics: query.ranking.text().map(|_| stated),
                     });
                 }
-                Ranked::WrongStatistics => self.trace.profile().repairs += self.collection.shard_count(),
+                (Ranked::WrongStatistics, _) => self.trace.profile().repairs += self.collection.shard_count(),
             }
         }
         tracing::error!(collection = %self.collection.name, "replicas disagree on their statistics");
@@ -346,10 +342,11 @@ impl<'a> Coordinator<'a> {
         ))
     }
 
-    /// Only a first try may do without a round of statistics.
-    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<Ranked> {
+    /// Only a first try may do without a round of statistics. If the asker [may not learn of all words](Self::hides_words),
+    /// this also says which it may.
+    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<(Ranked, Option<Vec<bool>>)> {
         if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
-            return early.ranked;
+            return Ok((early.ranked?, None));
         }
         let work = self.work_of(query);
         let mut targets = self.targets(self.every_shard(), work);
@@ -357,17 +354,19 @@ impl<'a> Coordinator<'a> {
             match self.guessing_ranker(query, targets) {
                 Ok(ranker) => {
                     let _encoded = self.room.hold(query.filter.as_ref().map_or(0, Filter::value_bytes))?;
-                    return self.scan(ranker, work, pending()).await;
+                    return Ok((self.scan(ranker, work, pending()).await?, None));
                 }
                 Err(unused) => targets = unused,
             }
         }
         let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         // With `related`, the coordinator must supply the sums, so that the proof checks its values.
-        let may_leave_sums = is_first_try && related == 0 && !self.hides_words();
+        let may_leave_sums = is_first_try && related == 0;
         let (sums, visible_terms) = match query.ranking.text() {
             None => (Some(Statistics::default()), None),
-            Some(_) if may_leave_sums && is_for_one_node(&targets) => (None, None),
+            Some(text) if may_leave_sums && !self.hides_words(text) && is_for_one_node(&targets) => {
+                (None, None)
+            }
             Some(text) => {
                 let (sums, visible_terms) = Box::pin(self.statistics(text)).await?;
                 // The round may have shown some replicas to be down.
@@ -383,11 +382,7 @@ impl<'a> Coordinator<'a> {
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes())?;
         let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
-        let mut ranked = self.scan(ranker, work, pending()).await?;
-        if let Ranked::Proven { visible, .. } = &mut ranked {
-            *visible = visible_terms;
-        }
-        Ok(ranked)
+        Ok((self.scan(ranker, work, pending()).await?, visible_terms))
     }
 
     fn work_of(&self, query: &ShardQuery) -> Work {
@@ -414,30 +409,14 @@ impl<'a> Coordinator<'a> {
         Ok(ranked)
     }
 
-    /// Whether the statistics may count words that the asker can see in no document.
-    fn hides_words(&self) -> bool {
-        self.access_filter.is_some() || !self.left_out.is_empty()
-    }
-
-    /// The statistics and, for a key with a filter, which terms it can see.
+    /// The statistics, and which terms the asker can see if that may not be all that they count.
     async fn statistics(&self, text: &TextQuery) -> Result<(Statistics, Option<Vec<bool>>)> {
-        let mut sums = Statistics::default();
-        let mut filter =
-            self.access_filter.map(|it| it.validated_filter(&self.collection.schema)).transpose()?;
-        self.left_out.narrow(&mut filter);
-        let Some(filter) = filter else {
-            let shares = self.gather(&Task::Statistics(text.clone()), self.every_shard()).await?;
-            shares.values().for_each(|share| sums.add(share));
-            return Ok((sums, None));
-        };
-        let task = Task::StatisticsWithin(text.clone(), filter);
-        let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
-        let mut visible = vec![false; text.terms.len()];
-        for (share, held) in shares.values() {
-            sums.add(share);
-            visible.iter_mut().zip(held).for_each(|(is_visible, is_held)| *is_visible |= is_held);
+        if self.hides_words(text) {
+            return self.statistics_with_hidden(text).await;
         }
-        Ok((sums, Some(visible)))
+        let (task, mut sums) = (Task::Statistics(text.clone()), Statistics::default());
+        self.gather(&task, self.every_shard()).await?.values().for_each(|share| sums.add(share));
+        Ok((sums, None))
     }
 
     /// One answer from each of `shards`, which come with the ids to fetch from them.

@@ -2,20 +2,48 @@
 //! through relays. So this node passes such frames on, at once, and replies by the way that an order came.
 //!
 //! Its own orders always go direct. Until the cluster has version 7 they go one by one, and it delegates no search.
+//! Until then the statistics also count what a key's filter hides, so some of them are withheld from that key.
 
 use bytes::Bytes;
 use tideline_consensus::Log;
-use tideline_model::{Error, NodeId, Version};
-use tideline_protocol::{Frame, Multicast, RoundId};
+use tideline_model::{Error, Filter, NodeId, Result, Statistics, TextQuery, Version};
+use tideline_protocol::{Frame, Multicast, RoundId, Task};
 use tideline_transport::{decode, decode_first, encode};
 
 use crate::Searcher;
+use crate::coordinator::Coordinator;
 use crate::large_frames::Head;
 use crate::ticks::{Origin, Relay, relayed};
 
 /// Whether every node understands bundles and delegated searches.
 pub(crate) fn is_upgraded(log: &Log) -> bool {
     log.cluster_state().version() >= Version::V7
+}
+
+impl Coordinator<'_> {
+    /// Whether the statistics may count words that the asker can see in no document. A rerun states none anew.
+    pub(crate) fn hides_words(&self, text: &TextQuery) -> bool {
+        let leaves_out = || !self.left_out.is_empty() && !is_upgraded(&self.searcher.log);
+        text.among.is_none() && !self.is_rerun && (self.access_filter.is_some() || leaves_out())
+    }
+
+    /// The statistics of all documents, and which terms the asker can see.
+    pub(crate) async fn statistics_with_hidden(
+        &self,
+        text: &TextQuery,
+    ) -> Result<(Statistics, Option<Vec<bool>>)> {
+        let mut filter =
+            self.access_filter.map(|it| it.validated_filter(&self.collection.schema)).transpose()?;
+        self.left_out.narrow(&mut filter);
+        let task = Task::StatisticsWithin(text.clone(), filter.unwrap_or(Filter::And(Vec::new())));
+        let shares = self.gather::<(Statistics, Vec<bool>)>(&task, self.every_shard()).await?;
+        let (mut sums, mut visible) = (Statistics::default(), vec![false; text.terms.len()]);
+        for (share, held) in shares.values() {
+            sums.add(share);
+            visible.iter_mut().zip(held).for_each(|(is_visible, is_held)| *is_visible |= is_held);
+        }
+        Ok((sums, Some(visible)))
+    }
 }
 
 impl Searcher {

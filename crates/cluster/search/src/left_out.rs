@@ -45,7 +45,7 @@ impl Searcher {
             } else {
                 LeftOut::default()
             };
-            Ok(Some((Hiding { as_of: now.snapshot, history, filter }, left_out)))
+            Ok(Some((Hiding { as_of: now.snapshot, history, filter, scored_as_of: None }, left_out)))
         };
         self.supervise(&trace, options, Box::pin(work)).await
     }
@@ -69,6 +69,28 @@ impl Searcher {
                 return Err(Error::new(ErrorCode::Conflict, message));
             }
             then.left_out(old, &hiding.filter).await
+        };
+        let left_out = self.supervise(&trace, options.clone(), Box::pin(work)).await?;
+        self.with_uncounted(old, hiding, left_out, options).await
+    }
+
+    /// Adds what [`Hiding::scored_as_of`] leaves out to what its `as_of` does.
+    pub async fn with_uncounted(
+        &self,
+        old: OldSnapshot<'_>,
+        hiding: &Hiding,
+        left_out: LeftOut,
+        options: Options,
+    ) -> Result<LeftOut> {
+        let Some(as_of) = hiding.scored_as_of.filter(|&it| it > old.snapshot) else { return Ok(left_out) };
+        if as_of == hiding.as_of {
+            return Ok(left_out.uncounted());
+        }
+        let trace = Trace::default();
+        let work = async {
+            let _permit = self.admission.admit(Demand::Read).await?;
+            let mut then = Coordinator::begin(self, &trace, old.collection, Some(as_of)).await?;
+            Ok(left_out.and(then.left_out(old, &hiding.filter).await?.uncounted()))
         };
         self.supervise(&trace, options, Box::pin(work)).await
     }

@@ -185,8 +185,8 @@ pub struct Options {
     /// The client wants to see how the cutoff rose, so nodes report their progress even on short scans.
     pub is_watched: bool,
     /// What the asker's key may see, if it is confined. The request must keep to its filter and scopes
-    /// already. This only refuses a snapshot that shows what they hide now, and keeps the statistics of
-    /// terms that lie wholly beyond the filter out of the answer.
+    /// already. This only refuses a snapshot that shows what they hide now. If the statistics
+    /// count more than the filter shows, it also keeps those of unseen terms out of the answer.
     pub grant: Option<Grant>,
     /// The documents to leave out. If this is given, the snapshot is not refused, so it must hold all that
     /// [`Searcher::hidden_now`] has found for the grant.

@@ -6,10 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{
-    AccessFilter, Error, ErrorCode, Filter, NodeId, Query, Ranking, Result, Search, ShardQuery,
-};
-use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats, conjuncts};
+use tideline_model::{AccessFilter, Error, ErrorCode, NodeId, Query, Ranking, Result, Search, ShardQuery};
+use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats};
 use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection, ShardState};
 use tokio::time::Instant;
@@ -99,12 +97,11 @@ impl<'a> Coordinator<'a> {
             return Err(targets);
         };
         let nodes = nodes_asked(&targets);
-        let conjunct = self.conjunct_of_access_filter(query);
         // Whoever watches a search wants to see its cutoffs, and guessed scores give none.
         let may_guess = !self.trace.is_watched && text.terms.len() <= MOST_GUESSED_TERMS
             && filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
             && self.left_out.is_empty()
-            && conjunct.is_some() == self.access_filter.is_some()
+            && !self.hides_words(text)
             // A node that scans every shard knows the statistics.
             && nodes > 1
             && *limit as usize <= nodes * self.searcher.guessed_hits_a_node;
@@ -113,13 +110,7 @@ impl<'a> Coordinator<'a> {
         }
         let goal = RankingGoal { k: *limit, sums: None, side: query.ranking.side() };
         let ranker = Ranker::new(self.plan(&Task::Scan(query.clone()), targets), goal);
-        Ok(conjunct.into_iter().fold(ranker.guessing(TermRepeats::of(text)), Ranker::within))
-    }
-
-    /// Which of the query's [`conjuncts`] is the filter of the asker's key.
-    fn conjunct_of_access_filter(&self, query: &ShardQuery) -> Option<usize> {
-        let forced = self.access_filter?.validated_filter(&self.collection.schema).ok()?;
-        conjuncts(query.filter.as_ref()).position(|conjunct| *conjunct == forced)
+        Ok(ranker.guessing(TermRepeats::of(text)))
     }
 }
 
@@ -135,16 +126,7 @@ fn may_begin_early(search: &Search) -> bool {
         && search.after.is_none()
         && search.collapse.is_none()
         && search.facets.is_empty()
-        && search.filter.as_ref().is_none_or(|it| is_quick(it) && it.value_bytes() <= QUICK_FILTER_BYTES)
-}
-
-fn is_quick(filter: &Filter) -> bool {
-    match filter {
-        Filter::In { .. } | Filter::Range { .. } | Filter::Between { .. } | Filter::Exists(_) => true,
-        Filter::And(clauses) | Filter::Or(clauses) => clauses.iter().all(is_quick),
-        Filter::Not(clause) => is_quick(clause),
-        _ => false,
-    }
+        && search.filter.as_ref().is_none_or(|it| it.is_simple() && it.value_bytes() <= QUICK_FILTER_BYTES)
 }
 
 /// Whether `now` is the collection `before`, with the same schema and replicas, and at most some later writes.

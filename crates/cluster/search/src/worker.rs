@@ -17,11 +17,11 @@ use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{
     CollectionId, Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, Statistics,
-    TextQuery, run_steps,
+    TextQuery,
 };
 use tideline_protocol::{
     AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
-    ShardRequest, Spent, TICK, Task, TaskTable, conjuncts,
+    ShardRequest, Spent, TICK, Task, TaskTable,
 };
 use tideline_replication::Replication;
 use tideline_runtime::Env;
@@ -44,6 +44,7 @@ use crate::{Searcher, Settings, dealing, guessing, tally};
 /// Statistics of no more rows and terms than this take less time than a change of threads.
 const QUICK_ROWS: u64 = 1 << 18;
 const QUICK_TERMS: usize = 32;
+const QUICK_AMONG_BYTES: usize = 1 << 10;
 /// The statistics of larger shards take a turn, which so many of them share.
 const SHARDS_A_TURN: usize = 16;
 /// A decoded task takes about this many times its encoded size, unless its values are short.
@@ -207,9 +208,14 @@ impl Worker {
         JobHandle { channel, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
 
-    async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
+    async fn statistics(&self, view: &View, text: &TextQuery, room: &Room) -> Result<Statistics> {
         if is_quick(view, text) {
             return charged(|| view.statistics(text));
+        }
+        if let Some(among) = text.among.clone() {
+            let (view, text, mut pace) = (view.clone(), text.clone(), Pacer::within(room));
+            let count = async move { view.statistics_among(&text, &among, &mut pace).await };
+            return in_turns(&self.env, Box::pin(count)).await;
         }
         let view = view.clone();
         let text = text.clone();
@@ -230,20 +236,6 @@ impl Worker {
         }
         shares
     }
-
-    async fn terms_within(
-        &self,
-        view: &View,
-        text: &TextQuery,
-        filter: &Filter,
-        room: &Room,
-    ) -> Result<Vec<bool>> {
-        let is_quick = is_quick(view, text) && matches!(filter, Filter::In { .. });
-        let (view, text, filter, mut pace) =
-            (view.clone(), text.clone(), filter.clone(), Pacer::within(room));
-        let count = async move { view.terms_within(&text, &filter, &mut pace).await };
-        if is_quick { charged(|| run_steps(count, &|| false)) } else { in_turns(&self.env, count).await }
-    }
 }
 
 /// The task and its memory, or `None` if it is malformed.
@@ -257,7 +249,8 @@ fn decode_task(encoded: Bytes, room: &Room) -> Result<Option<(Task, Held)>> {
 
 /// Whether the statistics read no file of history, and take little more than a look-up for each term and segment.
 fn needs_few_look_ups(view: &View, text: &TextQuery) -> bool {
-    text.terms.len() <= QUICK_TERMS && view.is_in_memory()
+    let is_plain = |among: &Filter| among.value_bytes() <= QUICK_AMONG_BYTES && among.is_simple();
+    text.terms.len() <= QUICK_TERMS && view.is_in_memory() && text.among.as_deref().is_none_or(is_plain)
 }
 
 fn is_quick(view: &View, text: &TextQuery) -> bool {
@@ -396,7 +389,7 @@ impl LeafTask {
         let ready = async |part: &ShardRequest| {
             let view = self.view_to_scan(part).await?;
             let mut share = match query.ranking.text() {
-                Some(text) => self.worker.statistics(&view, text).await?,
+                Some(text) => self.worker.statistics(&view, text, &self.room).await?,
                 None => Statistics::default(),
             };
             share.related =
@@ -449,7 +442,7 @@ impl LeafTask {
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
         query.limit = self.channel.scan.lock().limit();
         match &self.ask.scoring {
-            &Some(Scoring::Guessed(shards) | Scoring::GuessedWithin { shards, .. }) => {
+            &Some(Scoring::Guessed(shards) | Scoring::GuessedWithin { shards }) => {
                 query.statistics = Guess::statistics_from(members.iter().map(|it| &it.share), shards);
             }
             Some(Scoring::Exact(sums)) => query.statistics.clone_from(sums),
@@ -491,10 +484,8 @@ impl LeafTask {
         });
         let engine = engine.clone().within(self.room.clone());
         let (results, counts) = engine.search_counting(views, query.clone(), advisor, is_guessed).await?;
-        let guess = |counts| Guess { statistics: query.statistics.clone(), counts, visible: Vec::new() };
-        let mut guesses = Vec::from_iter(counts.into_iter().map(guess));
-        self.add_visible_terms(members, query, &mut guesses).await?;
-        let mut guesses = guesses.into_iter();
+        let guess = |counts| Guess { statistics: query.statistics.clone(), counts };
+        let mut guesses = counts.into_iter().map(guess);
         self.report_times();
         let mut replies = Vec::with_capacity(members.len());
         let mut basis = None::<ScoringBasis>;
@@ -514,24 +505,6 @@ impl LeafTask {
             basis = Some(own);
         }
         self.channel.send_all(replies, settings.page_hits);
-        Ok(())
-    }
-
-    async fn add_visible_terms(
-        &self,
-        members: &[Member],
-        query: &ShardQuery,
-        guesses: &mut [Guess],
-    ) -> Result<()> {
-        if let Some(Scoring::GuessedWithin { conjunct, .. }) = self.ask.scoring
-            && let Some((text, filter)) =
-                query.ranking.text().zip(conjuncts(query.filter.as_ref()).nth(conjunct))
-        {
-            for (member, guess) in members.iter().zip(guesses) {
-                guess.visible =
-                    Box::pin(self.worker.terms_within(&member.view, text, filter, &self.room)).await?;
-            }
-        }
         Ok(())
     }
 

@@ -261,7 +261,7 @@ fn no_scopes() -> Error {
     Error::new(ErrorCode::Forbidden, "this key is confined to scopes, and the collection has none")
 }
 
-fn needs_index(clause: &Filter) -> bool {
+pub(crate) fn needs_index(clause: &Filter) -> bool {
     match clause {
         Filter::In { attribute, .. }
         | Filter::Range { attribute, .. }

@@ -17,6 +17,9 @@ pub struct Hiding {
     /// The collection's hash chain at `as_of`, under its [`crate::scope_chain::ChainMask`].
     pub history: Digest,
     pub filter: AccessFilter,
+    /// What the same rule leaves out as of this snapshot is left out too, and counts in no statistic. It is the `as_of` of
+    /// a ranking's first page, so that all its pages have the same scores.
+    pub scored_as_of: Option<Snapshot>,
 }
 
 impl Hiding {
@@ -24,36 +27,50 @@ impl Hiding {
     pub const MAX_DOCUMENTS: usize = 100_000;
 }
 
-/// The documents that an answer leaves out. They still count in its statistics, as with any filter.
+/// The documents that an answer leaves out.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LeftOut(Arc<[Value]>);
+pub struct LeftOut {
+    ids: Arc<[Value]>,
+    /// Those of them that the statistics don't count either.
+    uncounted: Arc<[Value]>,
+}
 
 impl LeftOut {
     pub fn new(ids: impl IntoIterator<Item = DocId>) -> Self {
-        Self(ids.into_iter().map(|id| Value::Keyword(id.to_string())).collect())
+        Self { ids: ids.into_iter().map(|id| Value::Keyword(id.to_string())).collect(), ..Self::default() }
+    }
+
+    /// Leaves them all out of the statistics too.
+    pub fn uncounted(self) -> Self {
+        Self { uncounted: self.ids.clone(), ..self }
     }
 
     pub fn contains(&self, id: &DocId) -> bool {
-        self.0.contains(&Value::Keyword(id.to_string()))
+        self.ids.contains(&Value::Keyword(id.to_string()))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.ids.is_empty()
     }
 
     pub fn and(self, others: Self) -> Self {
-        Self([self.0, others.0].concat().into())
+        let uncounted = [self.uncounted, others.uncounted].concat().into();
+        Self { ids: [self.ids, others.ids].concat().into(), uncounted }
     }
 
     /// Makes them fail a validated filter, and each `related` in it, so that they bring in no relatives either.
     pub fn narrow(&self, filter: &mut Option<Filter>) {
-        if !self.0.is_empty() {
+        if !self.is_empty() {
             self.narrow_whole(filter.get_or_insert_with(|| Filter::And(Vec::new())));
         }
     }
 
     pub fn narrow_search(&self, validated: &mut Search) {
         self.narrow(&mut validated.filter);
+        if let Some(text) = validated.query.text_mut().filter(|_| !self.uncounted.is_empty()) {
+            let among = text.among.as_deref().cloned().into_iter().chain([none_of(&self.uncounted)]);
+            text.among = Some(Filter::And(among.collect()).into());
+        }
     }
 
     pub fn narrow_report(&self, validated: &mut Report) {
@@ -71,8 +88,7 @@ impl LeftOut {
             Filter::And(parts) => parts,
             other => vec![other],
         };
-        let any = Filter::In { attribute: Filter::ID.into(), values: self.0.clone() };
-        *filter = Filter::And(parts.into_iter().chain([Filter::Not(Box::new(any))]).collect());
+        *filter = Filter::And(parts.into_iter().chain([none_of(&self.ids)]).collect());
     }
 
     fn narrow_related(&self, filter: &mut Filter) {
@@ -83,6 +99,10 @@ impl LeftOut {
             _ => {}
         }
     }
+}
+
+fn none_of(ids: &Arc<[Value]>) -> Filter {
+    Filter::Not(Box::new(Filter::In { attribute: Filter::ID.into(), values: ids.clone() }))
 }
 
 impl Search {

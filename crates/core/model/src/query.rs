@@ -121,6 +121,10 @@ pub struct Weights {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextQuery {
     pub terms: Vec<QueryTerm>,
+    /// The statistics count only the documents that pass this, as every match does. It tests only attributes, and needs
+    /// version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub among: Option<Arc<Filter>>,
     /// The terms by the third token rule, if that may cut the text otherwise than the first. Validation takes them away.
     #[serde(skip)]
     pub by_third_rule: Option<Vec<QueryTerm>>,
@@ -151,7 +155,7 @@ impl TextQuery {
 
     pub(crate) fn of_repeats(repeats: BTreeMap<String, u32>) -> Self {
         let terms = repeats.into_iter().map(|(term, repeats)| QueryTerm { term, repeats }).collect();
-        Self { terms, by_third_rule: None }
+        Self { terms, ..Self::default() }
     }
 }
 
@@ -244,7 +248,7 @@ pub struct Answer {
     pub hits: Vec<Hit>,
     pub count: Option<u64>,
     pub details: Details,
-    /// The statistics of the whole corpus that the text was scored with, if the search had text.
+    /// The statistics that the text was scored with, if the search had text.
     pub statistics: Option<StatedStatistics>,
     /// A confined caller gets it, if the search [needs one](Search::needs_fingerprint).
     pub fingerprint: Option<Digest>,

@@ -34,19 +34,19 @@ impl Statistics {
     }
 }
 
-/// A snapshot's [`Statistics`], without the numbers that the caller must not learn.
+/// The [`Statistics`] that a receipt states.
 ///
-/// A key with a filter is told a term's document frequency only if a document that it can see holds
-/// the term. Otherwise no document that its search could match holds the term, so none of its
-/// scores depends on that number. If every term is withheld, no score depends on any statistic, and
-/// `documents` and `tokens` are withheld too, as 0. Without that, the key could learn the size of
-/// any scope just by naming it.
+/// Before version 7 they counted documents that the caller could not see. A term's frequency was then withheld unless a
+/// visible document held the term, as no score depends on it otherwise. If all were, so were the other two numbers, as 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatedStatistics {
     pub documents: u64,
     pub tokens: u64,
     /// The document frequency of each of the query's terms, or `None` where it is withheld.
     pub holding: Vec<Option<u64>>,
+    /// Whether they count only [some](crate::TextQuery::among) of the snapshot's documents.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_of_a_part: bool,
 }
 
 impl StatedStatistics {
@@ -65,12 +65,15 @@ impl StatedStatistics {
     /// Whether these could be the statistics of a snapshot that had the documents counted in
     /// `remaining`, and `purged` others whose content is unknown.
     pub fn is_consistent_with(&self, remaining: &Statistics, purged: u64) -> bool {
+        let unknown = self.documents.saturating_sub(remaining.documents).min(purged);
         let fits = |(stated, &left): (&Option<u64>, &u64)| {
-            stated.is_none_or(|all| (left..=left + purged).contains(&all))
+            stated.is_none_or(|all| (left..=left + unknown).contains(&all))
         };
-        let sizes_are_withheld = self.states_no_term() && self.documents == 0 && self.tokens == 0;
-        let sizes_fit = self.documents == remaining.documents + purged
-            && (self.tokens == remaining.tokens || purged > 0 && self.tokens > remaining.tokens);
+        let sizes_are_withheld =
+            !self.are_of_a_part && self.states_no_term() && self.documents == 0 && self.tokens == 0;
+        let sizes_fit = self.documents == remaining.documents + unknown
+            && (self.are_of_a_part || unknown == purged)
+            && (self.tokens == remaining.tokens || unknown > 0 && self.tokens > remaining.tokens);
         (sizes_are_withheld || sizes_fit)
             && self.holding.len() == remaining.holding.len()
             && self.holding.iter().zip(&remaining.holding).all(fits)
@@ -87,6 +90,6 @@ impl StatedStatistics {
 
 impl From<Statistics> for StatedStatistics {
     fn from(Statistics { documents, tokens, holding, .. }: Statistics) -> Self {
-        Self { documents, tokens, holding: holding.into_iter().map(Some).collect() }
+        Self { documents, tokens, holding: holding.into_iter().map(Some).collect(), are_of_a_part: false }
     }
 }

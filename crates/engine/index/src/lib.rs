@@ -28,6 +28,7 @@
 //! Damage to a file therefore can't change an answer, whenever it happens. Faults in the memory itself are
 //! left to the hardware.
 
+mod census;
 mod copy;
 mod cost;
 mod deleted;

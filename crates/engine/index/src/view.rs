@@ -9,7 +9,7 @@ use tideline_model::scope_chain::ScopeKeys;
 use tideline_model::{
     Change, DocId, Filter, Pacer, Presence, Qualifier, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
 };
-use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up, look_up_some_for_lists};
+use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up_some_for_lists, run_steps};
 use tideline_runtime::{read_many_here, with_neighbours};
 use tideline_vectors::Codes;
 
@@ -69,7 +69,7 @@ pub struct SegmentView {
     pub(crate) segment: Arc<Segment>,
     pub(crate) upserts: Arc<Upserts>,
     readers: Arc<Readers>,
-    visible: Visible,
+    pub(crate) visible: Visible,
     pub(crate) patch_log: Arc<PatchLog>,
     /// All segments of the shard, if the snapshot needs patches that the log has forgotten.
     pub(crate) shard: Option<Arc<[Arc<Segment>]>>,
@@ -285,6 +285,12 @@ impl View {
     /// Like [`Self::statistics`], for several shards. This is quicker than asking each in turn,
     /// because their cache misses overlap.
     pub fn statistics_of_each(views: &[&View], query: &TextQuery) -> Vec<Result<Statistics>> {
+        if let Some(among) = &query.among {
+            let share = |view: &&View| {
+                run_steps(view.statistics_among(query, among, &mut Pacer::default()), &|| false)
+            };
+            return views.iter().map(share).collect();
+        }
         let segments = Vec::from_iter(views.iter().map(|view| view.segments()));
         let all_segments = segments.iter().flatten().copied().flatten();
         all_segments.clone().for_each(|segment| segment.postings().prefetch());
@@ -353,30 +359,6 @@ impl View {
             }
         }
         Ok(sum)
-    }
-
-    /// For each of the query's terms, whether a document that passes `filter` holds it.
-    pub async fn terms_within(
-        &self,
-        query: &TextQuery,
-        filter: &Filter,
-        pace: &mut Pacer,
-    ) -> Result<Vec<bool>> {
-        let mut held = vec![false; query.terms.len()];
-        for segment in self.segments()? {
-            if !held.contains(&false) {
-                break;
-            }
-            let passing = segment.passing_in_steps(Some(filter), pace).await?;
-            if passing.is_empty() {
-                continue;
-            }
-            let terms = look_up(query.terms.iter().map(|term| (segment.postings(), &*term.term)));
-            for (is_held, term) in held.iter_mut().zip(terms) {
-                *is_held = *is_held || term.is_held_in(&passing)?;
-            }
-        }
-        Ok(held)
     }
 
     /// How many changes have begun or ended a version of `id`, also beyond the view's snapshot.

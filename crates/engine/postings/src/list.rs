@@ -314,12 +314,6 @@ impl<'a> DecodedBlock<'a> {
         (self.index, self.size, self.packed_frequencies) = (Some(index), 0, None);
     }
 
-    /// Loads the next block that may hold a member of `set`. Returns false if there is none.
-    pub fn load_next_of(&mut self, set: &DocSet) -> bool {
-        let hint = self.index.map_or(0, |index| index + 1);
-        self.list.next_block_of(set, hint).map(|index| self.load(index)).is_some()
-    }
-
     fn decode_ordinals(&mut self, index: usize) {
         self.index = Some(index);
         self.size = self.list.block_size(index);

@@ -110,17 +110,6 @@ impl<'a> Term<'a> {
         Ok(postings_before(range.end).saturating_sub(start) as u32)
     }
 
-    /// Whether any member of `set` holds the term.
-    pub fn is_held_in(&self, set: &DocSet) -> Result<bool> {
-        let Some(mut block) = self.list()?.map(DecodedBlock::new) else { return Ok(false) };
-        while block.load_next_of(set) {
-            if block.ordinals().iter().any(|&ordinal| set.contains(ordinal)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// How many of the ordinals hold the term. For a few ordinals in ascending order, this is
     /// quicker than [`Self::holding_in`].
     pub fn holding_among(&self, ordinals: &[u32]) -> Result<u32> {

@@ -7,13 +7,13 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{BatchRequest, BatchResponse, SearchRequest, Sentence, parse};
-use tideline_model::{Answer, Error, ErrorCode, Held, Result, Snapshot};
+use tideline_model::{Answer, Error, ErrorCode, Held, Result, Snapshot, Version};
 use tideline_scheduler::RequestContext;
 use tideline_search::{BatchedSearch, Options};
 
 use super::Shared;
 use super::embed::embed_sentences;
-use super::search::{ReplyForm, SearchParts};
+use super::search::{ReplyForm, SearchParts, confined};
 use super::second_snapshot::SecondSnapshot;
 use crate::App;
 use crate::auth::{Caller, KeyWait};
@@ -75,19 +75,18 @@ pub async fn search_all(
         ..Options::default()
     };
     let count = |copies, (place, it): (usize, &SearchRequest)| {
-        FilterCopies::and(copies, it.filter.as_ref(), it.skip_hidden)
-            .map_err(|error| error.in_batch_at(place))
+        FilterCopies::and_search(copies, it).map_err(|error| error.in_batch_at(place))
     };
     let copies = searches.iter().enumerate().try_fold(FilterCopies::new(caller.grant()), count)?;
     let copies = copies.reserve(&app.node.env.memory)?;
     let request_bytes = request_bytes + copies.json_bytes;
     let (asker, of_batch) = (caller.clone(), options.clone());
-    let memory = app.node.env.memory.clone();
+    let (memory, version) = (app.node.env.memory.clone(), app.node.log.cluster_state().version());
     let convert = move || {
         for (place, search) in searches.iter().enumerate() {
             check_could_rerun(search, request_bytes, &memory).map_err(|error| error.in_batch_at(place))?;
         }
-        converted(searches, &asker, &of_batch)
+        converted(searches, &asker, &of_batch, version)
     };
     let (mut searches, mut forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
     if let Some(snapshot) = snapshot {
@@ -130,7 +129,8 @@ async fn leave_out_hidden(
         if !by_scope.contains_key(&scope) {
             by_scope.insert(scope.clone(), second.now(snapshot, search.scope.as_ref()).await?);
         }
-        (form.hidden, options.left_out) = by_scope[&scope].clone();
+        (form.hidden, options.left_out) =
+            second.with_scores(snapshot, search, by_scope[&scope].clone(), form.first_page.as_ref()).await?;
     }
     Ok(())
 }
@@ -148,10 +148,11 @@ fn converted(
     requests: Vec<SearchRequest>,
     caller: &Caller,
     of_batch: &Options,
+    version: Version,
 ) -> Result<(Vec<BatchedSearch>, Vec<ReplyForm>)> {
     let convert = |request| {
-        let request = caller.forced_filter().into_iter().try_fold(request, SearchRequest::within)?;
-        let SearchParts { form, is_watched, search, asked } = SearchParts::of(request)?;
+        let request = confined(request, caller, version)?;
+        let SearchParts { form, is_watched, search, asked } = SearchParts::of(request, caller, version)?;
         caller.grant().check_scope(search.scope.as_ref())?;
         let (timeout, request_id) = (asked.timeout.unwrap_or(of_batch.timeout), asked.request_id);
         let request_id = request_id.map(|id| caller.scoped(&id));

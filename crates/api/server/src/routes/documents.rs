@@ -166,7 +166,7 @@ pub async fn patch(
         }
         let deadline = KeyWait::default().deadline(None);
         let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
-        let (_, left_out) = second.for_search(&patch.listing, skips_hidden).await?;
+        let (_, left_out) = second.for_search(&patch.listing, skips_hidden, None).await?;
         // A model may not give the same vector twice, so a retry is recognised by the request as it was sent.
         Ok((PatchByFilter { request: as_sent, ..patch }, left_out))
     };
@@ -349,7 +349,7 @@ async fn hidden_since(
     may_skip: bool,
 ) -> Result<LeftOut> {
     let second = SecondSnapshot { app, caller, collection, deadline: KeyWait::default().deadline(None) };
-    if may_skip && let (_, Some(left_out)) = second.now(snapshot, None).await? {
+    if may_skip && let Some((_, left_out)) = second.now(snapshot, None).await? {
         return Ok(left_out);
     }
     app.node.searcher.check_snapshot(collection, snapshot, caller.grant()).await.map(|()| LeftOut::default())

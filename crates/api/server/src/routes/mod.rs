@@ -9,6 +9,7 @@ mod console;
 mod defaults;
 mod documents;
 mod embed;
+mod first_page;
 mod grants;
 mod health;
 mod history;

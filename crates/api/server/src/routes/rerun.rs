@@ -168,7 +168,7 @@ async fn answer_again(
     (options, hides_any): RerunOptions,
 ) -> Result<Answer> {
     let name = &receipt.collection;
-    let salvage = Salvage { statistics: receipt.statistics.clone().map(Into::into) };
+    let salvage = Salvage { statistics: receipt.stated_statistics() };
     let (answer, mismatch) = or_salvaged(
         (Options { is_rerun: true, ..options }, hides_any),
         |options| node.searcher.search(name, search.clone(), options),

@@ -9,7 +9,7 @@ use axum::response::Response;
 use tideline_api::{
     Done, HiddenBody, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse,
 };
-use tideline_model::{Answer, Error, ErrorCode, HitForm, Include, Result, Search};
+use tideline_model::{Answer, Digest, Error, ErrorCode, HitForm, Include, Result, Search, Version};
 use tideline_node::Node;
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
@@ -17,6 +17,7 @@ use tideline_signature::SecretKey;
 
 use super::Shared;
 use super::embed::{Parsed, embed_sentences};
+use super::first_page::FirstPage;
 use super::receipts::{issued_to, marked_if_following};
 use super::second_snapshot::SecondSnapshot;
 use crate::auth::{Caller, KeyWait};
@@ -43,10 +44,24 @@ pub(super) struct ReplyForm {
     has_profile: bool,
     pub skips_hidden: bool,
     pub hidden: Option<HiddenBody>,
+    /// Present if hidden documents count in none of the search's scores.
+    pub first_page: Option<FirstPage>,
+}
+
+/// Adds the caller's filter to a request in a cluster of this version.
+pub(super) fn confined(request: SearchRequest, caller: &Caller, version: Version) -> Result<SearchRequest> {
+    if version < Version::V7 && request.statistics_of.is_some() {
+        return Err(Error::new(ErrorCode::Conflict, "statistics_of: it needs all nodes to be upgraded"));
+    }
+    let within = if version < Version::V7 { SearchRequest::within } else { SearchRequest::scored_within };
+    caller.forced_filter().into_iter().try_fold(request, within)
 }
 
 impl SearchParts {
-    pub fn of(request: SearchRequest) -> Result<Self> {
+    /// The request must be [`confined`].
+    pub fn of(mut request: SearchRequest, caller: &Caller, version: Version) -> Result<Self> {
+        let first_page = FirstPage::take_from(&mut request)
+            .filter(|_| version >= Version::V7 && caller.grant().is_confined());
         let essentials = request.essentials();
         let (is_watched, skips_hidden) = (request.watch, request.skip_hidden);
         let (search, asked) = request.into_parts()?;
@@ -57,6 +72,7 @@ impl SearchParts {
             has_profile: asked.profile,
             skips_hidden,
             hidden: None,
+            first_page,
         };
         Ok(Self { form, is_watched, search, asked })
     }
@@ -70,6 +86,14 @@ impl ReplyForm {
         }
     }
 
+    /// What the next page needs, which may be nothing.
+    fn fingerprint(&self, answer: &Answer, node: &Node, collection: &str) -> String {
+        let as_of = self.hidden.as_ref().and_then(|it| it.scored_as_of).unwrap_or(answer.snapshot);
+        let voucher =
+            self.first_page.as_ref().and_then(|it| it.voucher_for(node, collection, answer.snapshot, as_of));
+        answer.fingerprint.iter().map(Digest::to_string).chain(voucher).collect()
+    }
+
     /// The JSON of the reply, with a signed receipt.
     pub fn write(
         self,
@@ -80,8 +104,7 @@ impl ReplyForm {
         (node, key): (&Node, &SecretKey),
     ) -> Vec<u8> {
         let request = self.request;
-        let receipt =
-            Receipt { hidden: self.hidden, ..Receipt::new(collection, &request, &answer, asked_at) };
+        let receipt = Receipt::new(collection, &request, &answer, asked_at).leaving_out(self.hidden);
         let receipt = issued_to(caller, node, request.scope.map(Into::into), receipt);
         // The bytes that were read and sent depend on hidden documents too.
         let has_profile = self.has_profile && !caller.grant().is_confined();
@@ -105,16 +128,16 @@ pub async fn search(
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
     let body = app.shed_search(body).await?;
-    let memory = app.node.env.memory.clone();
+    let (memory, version) = (app.node.env.memory.clone(), app.node.log.cluster_state().version());
     let read = move |json: &[u8]| {
         let request: SearchRequest = parse(json)?;
         let caller = caller.for_searches([&request.scope])?;
-        let copies = FilterCopies::new(caller.grant()).and(request.filter.as_ref(), request.skip_hidden)?;
+        let copies = FilterCopies::new(caller.grant()).and_search(&request)?;
         let copies = copies.reserve(&memory)?;
-        let mut request = caller.forced_filter().into_iter().try_fold(request, SearchRequest::within)?;
+        let mut request = confined(request, &caller, version)?;
         check_could_rerun(&request, json.len() + copies.json_bytes, &memory)?;
         let read = match request.sentences()?.is_empty() {
-            true => Parsed::Ready(Box::new(SearchParts::of(request)?)),
+            true => Parsed::Ready(Box::new(SearchParts::of(request, &caller, version)?)),
             false => Parsed::WithSentences(Box::new(request)),
         };
         Ok((caller, read, json.len() + copies.json_bytes, copies))
@@ -127,13 +150,13 @@ pub async fn search(
             let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
             let deadline =
                 Box::pin(embed_sentences(&app, &caller, &name, request.sentences()?, deadline)).await?;
-            (deadline, SearchParts::of(*request)?)
+            (deadline, SearchParts::of(*request, &caller, version)?)
         }
     };
     caller.grant().check_scope(search.scope.as_ref())?;
     let second = SecondSnapshot { app: &app, caller: &caller, collection: &name, deadline };
     let left_out;
-    (form.hidden, left_out) = second.for_search(&search, form.skips_hidden).await?;
+    (form.hidden, left_out) = second.for_search(&search, form.skips_hidden, form.first_page.as_ref()).await?;
     let timeout = deadline.time_left();
     let request_id = asked.request_id.map(|id| caller.scoped(&id));
     let window = form.request.fusion_window();
@@ -145,7 +168,8 @@ pub async fn search(
     form.add_times(&mut answer, &RequestContext::current());
     let key = deadline.cover(app.node.signer.key()).await?;
     let collection = name.clone();
-    let (snapshot, count, fingerprint) = (answer.snapshot, answer.count, answer.fingerprint);
+    let (snapshot, count) = (answer.snapshot, answer.count);
+    let fingerprint = form.fingerprint(&answer, &app.node, &name);
     // The answer's own share takes over. On a full node, both would not fit.
     drop(candidates);
     let bytes = answer_bytes(&answer, request_bytes);
@@ -153,8 +177,8 @@ pub async fn search(
     let node = app.node.clone();
     let body = move || form.write(answer, &name, &caller, asked_at, (&node, &key));
     let mut response = with_window(window, count, app.responses.send(bytes, body).await?);
-    if let Some(fingerprint) = fingerprint {
-        let value = fingerprint.to_string().try_into().expect("hex digits");
+    if !fingerprint.is_empty() {
+        let value = fingerprint.try_into().expect("hex digits and dots");
         response.headers_mut().insert(SearchResponse::FINGERPRINT_HEADER, value);
     }
     Ok(with_audited_snapshot(collection, snapshot, response))

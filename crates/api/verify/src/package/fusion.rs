@@ -24,11 +24,9 @@ pub(super) fn windows(
     let mut jobs = Vec::new();
     for &receipt in receipts {
         let mut search = schema.validate_search(receipt.search()?)?;
-        if let Some(hidden) = &receipt.hidden {
-            let collector = HiddenCollector::new(receipt.snapshot, &hidden.hiding()?, schema)?;
-            HiddenCollector::read(corpus.source, &[&collector])?;
-            collector.finish().narrow_search(&mut search);
-        }
+        let collectors = HiddenCollector::all_of(receipt, schema)?;
+        HiddenCollector::read(corpus.source, &Vec::from_iter(&collectors))?;
+        collectors.into_iter().for_each(|collector| collector.narrow(&mut search));
         let (snapshot, scope) = (receipt.snapshot, search.scope.clone());
         corpus.selections.push(Selection { snapshot, scope, unseen_hits: Default::default() });
         jobs.push(Job { receipt, task: Task::Search(search.into()), saved: HashMap::new() });

@@ -73,9 +73,8 @@ impl Packer {
         seal: Option<Receipt>,
         histories: &dyn Histories,
     ) -> Result<Self> {
-        let second = receipts.iter().filter_map(|receipt| Some((receipt.snapshot, receipt.hidden.as_ref()?)));
-        let hidings = second.map(|(first, hidden)| HidingRule::new(first, &hidden.hiding()?, &schema));
-        let hidings = hidings.collect::<Result<_>>()?;
+        let hidings = receipts.iter().map(|receipt| HidingRule::all_of(receipt, &schema));
+        let hidings = hidings.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
         let snapshots = Vec::from_iter(BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.snapshot)));
         let roots = receipts.iter().chain(&seal).flat_map(|receipt| &receipt.scope_root);
         let through = roots.map(|root| root.as_of).max().unwrap_or_default();

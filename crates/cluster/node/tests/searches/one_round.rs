@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{
-    AccessFilter, AttributeKind, Change, ErrorCode, Filter, Grant, NodeId, Query, Ranking, Search, Write,
+    AccessFilter, AttributeKind, Change, ErrorCode, Filter, Grant, NodeId, Query, Ranking, Search, TextQuery,
+    Write,
 };
 use tideline_protocol::{Frame, NodeRequest, Order, Scoring, Task};
 use tideline_reference::History;
@@ -196,34 +197,39 @@ async fn a_search_does_not_begin_early_right_after_one_that_did_so_in_vain() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_key_with_a_filter_is_told_the_same_in_one_round_as_in_two() {
+async fn a_key_with_a_filter_is_scored_by_what_it_sees_in_one_round_as_in_two() {
     let (mut cluster, asks) = start(6).await;
     let (mut in_one_round, mut withheld, mut stated) = (0, 0, 0);
     for n in 0..300 {
         let Ok(access_filter) = AccessFilter::new(cluster.adversary.filter()) else { continue };
         let mut search = text_search(&mut cluster);
         let forced = access_filter.filter().clone();
-        search.filter = Some(search.filter.map_or(forced.clone(), |own| Filter::And(vec![own, forced])));
+        search.filter =
+            Some(search.filter.map_or(forced.clone(), |own| Filter::And(vec![own, forced.clone()])));
         let grant = Some(Grant { access_filter: Some(access_filter), ..Grant::EVERYTHING });
+        let text = TextQuery { among: Some(forced.into()), ..search.query.text().unwrap().clone() };
+        let scored = Search { query: Ranking::Text(text).into(), ..search.clone() };
         // A search that is watched takes the round of statistics.
-        let ask = async |is_watched| {
+        let ask = async |search: &Search, is_watched| {
             let options = Options { grant: grant.clone(), is_watched, ..Options::default() };
-            cluster.nodes[n % 5].searcher.search(CASES, search.clone(), options).await.unwrap()
+            let answer = cluster.nodes[n % 5].searcher.search(CASES, search.clone(), options).await.unwrap();
+            (answer.hits, answer.statistics.unwrap())
         };
         asks.lock().clear();
-        let answer = ask(false).await;
-        if asks.lock().iter().any(|ask| matches!(decode(&ask.task), Some(Task::StatisticsWithin(..)))) {
-            assert!(asks.lock().iter().all(|ask| ask.scoring.is_none()), "it guessed in vain");
-            continue;
-        }
-        let unconfined = cluster.check(n % 5, &search).await;
-        assert_eq!((&answer.hits, &answer.statistics), (&unconfined.hits, &ask(true).await.statistics));
-        in_one_round += 1;
-        for (told, all) in
-            answer.statistics.unwrap().holding.iter().zip(unconfined.statistics.unwrap().holding)
-        {
-            withheld += usize::from(told.is_none() && all > Some(0));
-            stated += usize::from(told.is_some());
+        let (hits, told) = ask(&scored, false).await;
+        in_one_round += usize::from(asks.lock().iter().any(|ask| ask.scoring.is_some()));
+        assert_eq!(hits, cluster.check(n % 5, &scored).await.hits);
+        assert_eq!((hits, told.clone()), ask(&scored, true).await);
+
+        // At version 6 all documents count, and the words that the key can't see are withheld.
+        let (unconfined, (hits, at_version_6)) =
+            (cluster.check(n % 5, &search).await, ask(&search, false).await);
+        assert_eq!(hits, unconfined.hits);
+        for (term, all) in unconfined.statistics.unwrap().holding.into_iter().enumerate() {
+            let is_seen = told.holding[term] > Some(0);
+            assert_eq!(at_version_6.holding[term], all.filter(|_| is_seen));
+            withheld += usize::from(!is_seen && all > Some(0));
+            stated += usize::from(is_seen);
         }
     }
     assert!(in_one_round >= 20 && withheld >= 5 && stated >= 5, "{in_one_round}, {withheld}, {stated}");

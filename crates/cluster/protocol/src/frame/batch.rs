@@ -20,7 +20,7 @@ pub enum ReplyBatch {
         basis: ScoringBasis,
         floor: Option<RankKey>,
         shards: Vec<ShardEnding>,
-        /// The guess of all of them, with the counts and the visible terms of each in turn.
+        /// The guess of all of them, with the counts of each in turn.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         guess: Option<Box<Guess>>,
     },
@@ -79,13 +79,10 @@ impl ReplyBatch {
             }
             ReplyBatch::Endings { basis, floor, shards, guess } => {
                 let mut counts = guess.iter().flat_map(|guess| &guess.counts).copied();
-                let mut visible = guess.iter().flat_map(|guess| &guess.visible).copied();
-                let visible_each = visible.clone().count() / shards.len().max(1);
                 for (shard, hits, count, documents, tokens, related, holding) in shards {
                     let guess = guess.as_ref().map(|all| {
                         let counts = counts.by_ref().take(all.counts_of(hits.len())).collect();
-                        let visible = visible.by_ref().take(visible_each).collect();
-                        Box::new(Guess { statistics: all.statistics.clone(), counts, visible })
+                        Box::new(Guess { statistics: all.statistics.clone(), counts })
                     });
                     let share = Statistics { documents, tokens, holding, related };
                     let ending = Ending {
@@ -120,18 +117,13 @@ impl ReplyBatch {
     fn fits(&self, attempt: AttemptId, reply: &Reply) -> bool {
         match (self, reply) {
             (ReplyBatch::Answers(_), Reply::Answer(..)) => true,
-            (ReplyBatch::Endings { basis, floor, guess, shards }, Reply::Ended(_, hits, ending)) => {
+            (ReplyBatch::Endings { basis, floor, guess, .. }, Reply::Ended(_, hits, ending)) => {
                 ending.attempt == attempt
                     && ending.basis == *basis
                     && ending.floor == *floor
                     && ending.hits as usize == hits.len()
-                    && ending
-                        .guess
-                        .as_ref()
-                        .map(|own| (&own.statistics, own.counts.len(), own.visible.len() * shards.len()))
-                        == guess
-                            .as_ref()
-                            .map(|all| (&all.statistics, all.counts_of(hits.len()), all.visible.len()))
+                    && ending.guess.as_ref().map(|own| (&own.statistics, own.counts.len()))
+                        == guess.as_ref().map(|all| (&all.statistics, all.counts_of(hits.len())))
             }
             _ => false,
         }
@@ -144,7 +136,6 @@ impl ReplyBatch {
                 let Ending { share, count, guess, .. } = ending;
                 if let Some((all, own)) = all.as_mut().zip(guess) {
                     all.counts.extend(own.counts);
-                    all.visible.extend(own.visible);
                 }
                 let Statistics { documents, tokens, holding, related } = share;
                 shards.push((shard, hits, count, documents, tokens, related, holding));
@@ -178,7 +169,7 @@ mod tests {
             guess: (kind >= 18).then(|| {
                 let statistics = Statistics { documents: (kind == 18).into(), ..Statistics::default() };
                 let counts = vec![shard; usize::from(hits) + usize::from(kind == 19)];
-                Box::new(Guess { statistics, counts, visible: vec![hits > 2; usize::from(kind > 22)] })
+                Box::new(Guess { statistics, counts })
             }),
         };
         match kind {

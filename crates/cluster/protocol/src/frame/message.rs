@@ -76,9 +76,8 @@ pub struct NodeRequest {
 pub enum Scoring {
     /// The node guesses them from its own shards, given that the collection has this many. Each ending has a [`Guess`].
     Guessed(u32),
-    /// Like `Guessed`, for a key with a filter. That is the one of the query's [`conjuncts`](crate::conjuncts) with
-    /// this number, and each guess also says which terms are visible within it.
-    GuessedWithin { shards: u32, conjunct: usize },
+    /// Only 0.8.0 sends this. It is taken for `Guessed`, and that release then asks again with a round of statistics.
+    GuessedWithin { shards: u32 },
     /// The true ones, for shards whose guess was too far off.
     Exact(Box<Statistics>),
 }
@@ -115,6 +114,7 @@ pub enum Task {
     /// A scan without cutoffs of the documents that purges have left in a snapshot. It is answered in one frame.
     Salvage(ShardQuery),
     /// Answered with the shard's [`Statistics`], and with whether a document that passes the filter holds each term.
+    /// Only version 6 needs it.
     StatisticsWithin(TextQuery, Filter),
     /// Answered, for each requested id, with the ranges of snapshots in which a version of it was visible.
     Lifetimes,
@@ -167,8 +167,9 @@ impl Task {
     pub fn value_bytes(&self) -> usize {
         let filters = match self {
             Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => {
-                [query.filter.as_ref(), None]
+                [query.filter.as_ref(), query.ranking.text().and_then(|text| text.among.as_deref())]
             }
+            Task::Statistics(text) => [text.among.as_deref(), None],
             Task::StatisticsWithin(_, filter)
             | Task::HidesAnyOf(_, filter)
             | Task::Hashes { within: filter, .. }
@@ -177,8 +178,7 @@ impl Task {
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
             Task::Tally(query) => [query.filter.as_ref(), None],
             Task::Presence(filter) | Task::Standings(_, filter) => [filter.as_ref(), None],
-            Task::Statistics(_)
-            | Task::Fetch(_)
+            Task::Fetch(_)
             | Task::Excerpts(..)
             | Task::Chain
             | Task::Coordinate(_)
@@ -328,10 +328,6 @@ pub struct Guess {
     pub statistics: Statistics,
     /// For each hit up to the floor, best first: its length, and then how often it holds each of the query's terms.
     pub counts: Vec<u32>,
-    /// For [`Scoring::GuessedWithin`]: whether a document of the shard that passes the key's filter holds each term.
-    /// Otherwise it is empty.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub visible: Vec<bool>,
 }
 
 impl Guess {

@@ -8,7 +8,7 @@
 mod bound;
 
 use tideline_model::score::{self, Bm25};
-use tideline_model::{Digest, DocId, Filter, QueryTerm, RankKey, Score, Snapshot, Statistics, TextQuery};
+use tideline_model::{Digest, DocId, QueryTerm, RankKey, Score, Snapshot, Statistics, TextQuery};
 
 use crate::{KeySet, ScoringBasis, ShardResult};
 
@@ -27,27 +27,9 @@ impl TermRepeats {
     pub fn query(&self) -> TextQuery {
         TextQuery {
             terms: self.0.iter().map(|&repeats| QueryTerm { term: String::new(), repeats }).collect(),
-            by_third_rule: None,
+            ..TextQuery::default()
         }
     }
-}
-
-/// Filters that every document which passes `filter` passes too: itself, and then its parts if it is an `and`.
-pub fn conjuncts(filter: Option<&Filter>) -> impl Iterator<Item = &Filter> {
-    let parts = if let Some(Filter::And(parts)) = filter { &parts[..] } else { &[] };
-    filter.into_iter().chain(parts)
-}
-
-/// Whether each of so many `terms` is visible in some shard, or `None` unless every shard's guess says.
-pub(crate) fn visible_terms<'a>(
-    mut results: impl Iterator<Item = &'a ShardResult>,
-    terms: usize,
-) -> Option<Vec<bool>> {
-    results.try_fold(vec![false; terms], |mut anywhere, result| {
-        let visible = &result.ending.as_ref()?.guess.as_ref()?.visible;
-        anywhere.iter_mut().zip(visible).for_each(|(anywhere, here)| *anywhere |= here);
-        (visible.len() == terms).then_some(anywhere)
-    })
 }
 
 /// The score of a document whose length is `counts[0]`, and which holds each term as often as the rest says.
@@ -117,9 +99,7 @@ impl<'a> Rescorer<'a> {
             }
             keys.push(RankKey { score: score_of(&exact.bm25, counts), id: hit.id.clone() });
         }
-        // No candidate holds a term that the key can't see. If such a term widened the floor, the number of second scans
-        // would tell the key that it exists.
-        let may_hold = |term: usize| unsent_holders[term] > 0 && guess.visible.get(term) != Some(&false);
+        let may_hold = |term: usize| unsent_holders[term] > 0;
         // Two documents may tie under the true statistics and not under the guess, so the floor's id says nothing
         // any more. No document has the empty id, so only a strictly higher score ranks before the new floor.
         let floor = ending.floor.as_ref().map(|floor| RankKey {

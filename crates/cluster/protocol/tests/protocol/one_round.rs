@@ -109,7 +109,7 @@ impl Corpus {
         let sums = self.statistics(&SHARDS, SNAPSHOT);
         let mut hits = self.ranking(&SHARDS, SNAPSHOT, &sums);
         hits.truncate(self.k as usize);
-        Ranked::Proven { hits, count: None, sums, visible: None }
+        Ranked::Proven { hits, count: None, sums }
     }
 
     fn early_ranker(&self) -> Ranker {
@@ -152,8 +152,7 @@ impl Corpus {
             (ShardHits { hits, floor, count: None }, ScoringBasis::new(choice.snapshot, &used));
         let mut replies = NodeScan::new(attempt, ask, self.k).end(shard, result, basis, share, choice.page);
         if let Some(Scoring::Guessed(_)) = ask.scoring {
-            Guess { statistics: stated, counts: counts.concat(), visible: Vec::new() }
-                .attach_to(&mut replies);
+            Guess { statistics: stated, counts: counts.concat() }.attach_to(&mut replies);
         }
         replies
     }

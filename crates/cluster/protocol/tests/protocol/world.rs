@@ -75,7 +75,7 @@ impl Corpus {
         let count = Some(hits.len() as u64);
         hits.sort();
         hits.truncate(self.k as usize);
-        Ranked::Proven { hits, count, sums: self.sums(), visible: None }
+        Ranked::Proven { hits, count, sums: self.sums() }
     }
 
     pub fn sums(&self) -> Statistics {

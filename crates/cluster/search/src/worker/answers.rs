@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_index::View;
-use tideline_model::{DocId, Held, Pacer, Result, ShardTerms, TallyQuery};
+use tideline_model::{DocId, Held, Pacer, Result, ShardTerms, TallyQuery, TextQuery};
 use tideline_protocol::{ShardRequest, Task};
 use tideline_transport::encode;
 
@@ -25,10 +25,12 @@ impl LeafTask {
             _ => self.view(part).await?,
         };
         Ok(match task {
-            Task::Statistics(text) => encode(&worker.statistics(&view, text).await?),
+            Task::Statistics(text) => encode(&worker.statistics(&view, text, &self.room).await?),
             Task::StatisticsWithin(text, filter) => {
-                let share = worker.statistics(&view, text).await?;
-                encode(&(share, worker.terms_within(&view, text, filter, &self.room).await?))
+                let among = TextQuery { among: Some(filter.clone().into()), ..text.clone() };
+                let visible = worker.statistics(&view, &among, &self.room).await?.holding;
+                let visible = Vec::from_iter(visible.iter().map(|&holding| holding > 0));
+                encode(&(worker.statistics(&view, text, &self.room).await?, visible))
             }
             Task::Lifetimes => {
                 let (ids, room) = (part.ids.clone(), self.room.clone());

@@ -18,7 +18,7 @@ pub use self::written::Written;
 use crate::nesting::nested;
 use crate::{Digest, Like, Match, Value};
 
-/// Which documents a search may return. A filter never changes a score.
+/// Which documents a search may return. A search's filter never changes a score.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
     /// The attribute, or any keyword in its list, equals one of the values. The API's `eq` is this
@@ -92,6 +92,16 @@ impl Filter {
                 *self = Self::Like { attribute: take(attribute), pattern: take(pattern) }
             }
             _ => {}
+        }
+    }
+
+    /// Whether it only looks values up in columns, which is quick.
+    pub fn is_simple(&self) -> bool {
+        match self {
+            Self::In { .. } | Self::Range { .. } | Self::Between { .. } | Self::Exists(_) => true,
+            Self::And(clauses) | Self::Or(clauses) => clauses.iter().all(Self::is_simple),
+            Self::Not(clause) => clause.is_simple(),
+            _ => false,
         }
     }
 

@@ -59,6 +59,11 @@ impl ChainMask {
         masked(secret.or(self.anchor.filter(|(write, _)| *write <= at)).map(|it| it.1), digest)
     }
 
+    /// A proof that the cluster has stated this digest, which only the secret can make.
+    pub fn vouch_for(&self, digest: Digest) -> Option<Digest> {
+        self.secret.map(|(_, key)| Digest::of_fields([&b"tideline voucher"[..], &key.0, &digest.0]))
+    }
+
     /// All that may stand for a digest: itself, and its masks with each key and with none.
     pub fn forms(&self, digest: Digest) -> impl Iterator<Item = Digest> + use<> {
         let keys = self.secret.into_iter().chain(self.anchor).map(|it| Some(it.1)).chain([None]);

@@ -164,7 +164,24 @@ impl Schema {
             self.check_facet(name, facet).map_err(|error| error.within("facets"))?;
         }
         search.filter = search.filter.map(|filter| self.validate_filter(filter)).transpose()?;
+        if let Some(among) = search.query.text_mut().and_then(|text| text.among.as_mut()) {
+            let validated = self.validate_among(Filter::clone(among), search.filter.as_ref());
+            *among = validated.map_err(|error| error.within("statistics_of"))?.into();
+        }
         Ok(search)
+    }
+
+    /// The bounds on scores assume that the statistics count every match of the validated `filter`.
+    fn validate_among(&self, among: Filter, filter: Option<&Filter>) -> Result<Filter> {
+        let among = self.validate_filter(among)?;
+        if among.clauses().any(crate::grant::needs_index) {
+            return Err(Error::invalid("it may test attributes only"));
+        }
+        let required = Vec::from_iter(filter.into_iter().flat_map(Filter::conjuncts));
+        if !among.conjuncts().all(|condition| required.contains(&condition)) {
+            return Err(Error::invalid("each of its conditions must be one of `filter` too"));
+        }
+        Ok(among)
     }
 
     fn check_collapse(&self, by: &str) -> Result<()> {

@@ -24,7 +24,7 @@ impl TextQuery {
             *repeats.entry(rule.fold(&term.term).into_owned()).or_default() += term.repeats;
         }
         repeats.remove("");
-        *self = Self::of_repeats(repeats);
+        self.terms = Self::of_repeats(repeats).terms;
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod build;
 mod cached;
+pub(crate) mod census;
 mod clusters;
 mod codes;
 mod column;

@@ -5,9 +5,12 @@
 //! It holds a digest and ordinals, and no word or value. A purge clears all entries, and they end with their segment.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tideline_model::{Digest, Recent, Snapshot};
 use tideline_postings::DocSet;
+
+use super::census::Census;
 
 /// A segment's entries may take this much, and this much more for each of its documents.
 const LEAST_BYTES: usize = 8 << 10;
@@ -32,6 +35,8 @@ pub(crate) enum Found {
     Candidates(DocSet),
     /// The segment's share of the fingerprint of a `related`.
     Share(u64),
+    /// It serves all snapshots of a scope, so its key has no snapshot and no count.
+    Census(Arc<Census>),
 }
 
 pub(super) fn none_for(documents: u32) -> RecentMatches {

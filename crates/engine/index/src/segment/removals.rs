@@ -27,7 +27,7 @@ use super::rows::{HashedId, Kind, Rows, Upserts, malformed};
 
 /// Looking one document up in a posting list costs about as much as reading this many postings in
 /// sequence.
-const POSTINGS_PER_PROBE: usize = 16;
+pub(super) const POSTINGS_PER_PROBE: usize = 16;
 /// The size of an entry in a file.
 const STORED_BYTES: usize = 12;
 
@@ -71,7 +71,7 @@ pub(crate) struct Visible {
     pub documents: u32,
     pub tokens: u64,
     /// The ordinals that are in the view's scope, whether or not they are visible.
-    ordinals: Range<u32>,
+    pub ordinals: Range<u32>,
     /// How many entries of the log the snapshot sees. It is `None` if the log alone doesn't explain
     /// the set, as when some documents are newer than the snapshot. The cached sums can't be used
     /// then.

@@ -77,6 +77,7 @@ impl SegmentView {
         let bytes = match &found {
             Found::Passing(set) | Found::Candidates(set) => SET_BYTES + set.own_bytes(),
             Found::Share(_) => 0,
+            Found::Census(_) => unreachable!("it has a key of its own"),
         };
         let key = self.key(question);
         self.segment.recent.lock().insert(key, found, bytes);

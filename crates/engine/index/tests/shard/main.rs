@@ -1,6 +1,7 @@
 //! Compares a shard with a plain list of its writes, through merges, crashes, damage and copies.
 
 mod bases;
+mod census;
 mod copies;
 mod crashes;
 mod damage;

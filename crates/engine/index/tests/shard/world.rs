@@ -9,7 +9,9 @@ use tideline_index::{
     CheckpointExport, CheckpointImport, CommittedWrite, Settings, ShardStore, View, prepare,
 };
 use tideline_kernels::Isa;
-use tideline_model::{Digest, DocId, Filter, Ranking, Result, Search, Snapshot, TextQuery, Write};
+use tideline_model::{
+    AccessFilter, Digest, DocId, Filter, Ranking, Result, Search, Snapshot, TextQuery, Write,
+};
 use tideline_reference::{History, passes};
 use tideline_runtime::{Disk, MemoryDisk};
 
@@ -111,6 +113,12 @@ impl World {
             );
             let filter = self.adversary.filter();
             self.check_filter(view, &filter)?;
+            if AccessFilter::new(filter.clone()).is_ok() {
+                let text = TextQuery { among: Some(filter.into()), ..text };
+                let search = Search { query: Ranking::Text(text.clone()).into(), ..scoped };
+                let counted = view.within(search.scope.as_ref()).statistics(&text)?;
+                assert_eq!(counted, self.history.statistics(&search, at), "{search:?} at {at}");
+            }
             let id = self.adversary.id();
             assert_eq!(view.document(&id)?.as_ref(), self.history.document(&id, at), "at {at}");
         }

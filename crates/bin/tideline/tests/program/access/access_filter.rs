@@ -133,7 +133,7 @@ async fn a_receipt_names_its_asker_and_reruns_only_for_those_who_may_see_its_hit
         let whole = secure.ok(&secure.root, SEARCH, search).await;
         assert_eq!(
             (&own["receipt"]["asked_by"], &own["receipt"]["statistics"]["holding"]),
-            (&json!("m1"), &json!([null, 2]))
+            (&json!("m1"), &json!([0, 1]))
         );
         for key in [&m1, &colleague, &secure.root] {
             assert_eq!(rerun(key, &own).await.body, own);
@@ -182,7 +182,7 @@ async fn a_receipt_survives_the_purge_of_what_it_did_not_return_and_tells_of_no_
     let ask = async |search| secure.ok(&key, "POST /v1/collections/memos/search", search).await;
     let text = "absent bid memo merger";
     let first = ask(json!({"text": text, "k": 2})).await;
-    let stated = json!({"documents": 24, "tokens": 168, "holding": [null, 8, 24, null]});
+    let stated = json!({"documents": 12, "tokens": 82, "holding": [0, 4, 12, 0]});
     assert_eq!(first["receipt"]["statistics"], stated);
     let after = json!({"score_bits": first["hits"][1]["score_bits"], "id": first["hits"][1]["id"]});
     let replies = [

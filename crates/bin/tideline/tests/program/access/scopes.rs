@@ -90,7 +90,7 @@ async fn a_key_with_a_filter_learns_nothing_of_a_scope_in_which_it_sees_nothing(
     let mut answers = Vec::new();
     for scope in ["m3", "unused"] {
         let answer = secure.ok(&key, SEARCH, json!({"text": "memo", "scope": scope})).await;
-        assert_eq!(answer["receipt"]["statistics"], json!({"documents": 0, "tokens": 0, "holding": [null]}));
+        assert_eq!(answer["receipt"]["statistics"], json!({"documents": 0, "tokens": 0, "holding": [0]}));
         answers.push(answer);
     }
     secure.ok(&secure.root, "POST /v1/collections/matters/purge", json!({"ids": ["c"]})).await;

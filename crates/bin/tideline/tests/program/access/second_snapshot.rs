@@ -20,7 +20,8 @@ fn rerun_of(answer: &Value) -> Value {
 async fn a_later_page_leaves_out_what_has_been_hidden_and_keeps_every_score() {
     let secure = SecureCluster::with_mail(3).await;
     let (key, root) = (secure.key("ada", first_level()).await, &secure.root);
-    let whole = secure.ok(&key, SEARCH, json!({"text": "memo", "scope": "m1"})).await;
+    let first = secure.send(&key, SEARCH, json!({"text": "memo", "scope": "m1"})).await;
+    let (whole, fingerprint) = (first.body, first.headers["tideline-fingerprint"].to_str().unwrap());
     let (snapshot, hits) = (&whole["snapshot"], &whole["hits"]);
     for id in ["a2", "a3", "a4"] {
         secure.ok(root, WRITE, mark(id, true)).await;
@@ -28,7 +29,8 @@ async fn a_later_page_leaves_out_what_has_been_hidden_and_keeps_every_score() {
     let redacted = json!({"id": "a3", "attributes": {"matter": "m1"}});
     let newest = secure.ok(root, WRITE, json!({"delete": ["a2", "a5"], "upsert": [redacted]})).await;
     let after = json!({"score_bits": hits[0]["score_bits"], "id": "a0"});
-    let next = json!({"text": "memo", "scope": "m1", "after": after, "count": true, "snapshot": snapshot});
+    let next = json!({"text": "memo", "scope": "m1", "after": after, "count": true, "snapshot": snapshot,
+        "fingerprint": fingerprint});
     assert_eq!(secure.status(&key, SEARCH, next.clone()).await, 403);
     let page = secure.ok(&key, SEARCH, skipping(snapshot, next)).await;
     assert_eq!((&page["hits"], &page["count"]), (&json!([hits[1], hits[5]]), &json!(3)));
@@ -107,7 +109,7 @@ async fn a_document_that_has_left_the_scope_gives_away_no_word_and_the_receipt_n
     secure.ok(&secure.root, WRITE, json!({"upsert": [{"id": "a0", "attributes": {"matter": "m2"}}]})).await;
     let answer =
         secure.ok(&key, SEARCH, skipping(snapshot, json!({"scope": "m1", "text": "worda0 worda1"}))).await;
-    assert_eq!((ids(&answer), &answer["receipt"]["statistics"]["holding"]), (vec!["a1"], &json!([null, 1])));
+    assert_eq!((ids(&answer), &answer["receipt"]["statistics"]["holding"]), (vec!["a1"], &json!([0, 1])));
     assert!(!answer.to_string().contains("third matter"));
     assert_eq!(ids(&secure.ok(&secure.root, RERUN, rerun_of(&answer)).await), ["a1"]);
 }
