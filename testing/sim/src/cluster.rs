@@ -1,10 +1,11 @@
 //! The machines, the network between them, and simulated time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
 use tideline_node::Settings;
+use tideline_runtime::Disk;
 use tideline_scan::Engine;
 
 use crate::machine::Machine;
@@ -107,6 +108,20 @@ impl Cluster {
             let cluster_state = machine.inspect(|node| node.log.cluster_state())?;
             let (key, shard) = cluster_state.shards().find(|(_, shard)| shard.moving.is_some())?;
             Some(format!("{key} is still moving: {:?}", shard.moving))
+        })
+    }
+
+    /// Describes a file that holds one of these notes, which have one length and begin with `prefix`.
+    pub fn find_purged(&self, prefix: &str, notes: &BTreeSet<Vec<u8>>) -> Option<String> {
+        let length = notes.first()?.len();
+        let mut running = self.machines.iter().filter(|(_, machine)| machine.process.is_some());
+        running.find_map(|(id, machine)| {
+            let holds_note = |path: &String| {
+                let bytes = machine.disk.read(path).ok().flatten().unwrap_or_default();
+                bytes.windows(length).any(|it| it.starts_with(prefix.as_bytes()) && notes.contains(it))
+            };
+            let path = machine.disk.files().into_iter().map(|(path, _)| path).find(holds_note)?;
+            Some(format!("{path} on node {id} still holds a purged note"))
         })
     }
 }

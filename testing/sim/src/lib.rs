@@ -15,6 +15,7 @@ mod links;
 mod load;
 mod lost_disks;
 mod machine;
+mod matters;
 mod network;
 mod port;
 mod replica_growth;
@@ -37,6 +38,7 @@ use crate::late_requests::LateRequests;
 pub use crate::links::run_with_broken_links;
 pub use crate::load::{BusyCluster, Outcomes, Pace, Senders};
 use crate::lost_disks::LostDisks;
+use crate::matters::Matters;
 pub use crate::network::NetworkConditions;
 use crate::replica_growth::ReplicaGrowth;
 use crate::retention::RetentionClient;
@@ -72,6 +74,8 @@ pub struct Summary {
     pub split: u64,
     /// How often a collection was closed.
     pub closings: u64,
+    /// How many kinds of race about a matter have come to their end.
+    pub races: usize,
     /// A digest of every packet's delivery and its time. Two runs of one seed must agree on it.
     pub trace: Digest,
 }
@@ -89,6 +93,8 @@ pub enum Scenario {
     RefusedDrops,
     /// A collection follows an archive, is promoted, and is then closed and opened again and again.
     Closings,
+    /// Scopes are purged, and holds, keys and grants are taken from archives, each beside a rival request.
+    Matters,
     /// Requests are held up, with and without a date, while their clients take them back.
     LateRequests,
     /// Machines are replaced or go back whole, disks are mixed up, and two voters lose entries at once.
@@ -191,6 +197,7 @@ fn simulate_random_faults(
     let mut drops =
         (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(SeededRng::new(&[seed, 16])));
     let mut late = (scenario == Scenario::LateRequests).then(|| LateRequests::new(seed));
+    let mut matters = (scenario == Scenario::Matters).then(|| Matters::new(seed));
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
     let mut lost_disks =
         (scenario == Scenario::LostDisks).then(|| LostDisks::new(SeededRng::new(&[seed, 6])));
@@ -211,6 +218,7 @@ fn simulate_random_faults(
         growth.iter_mut().for_each(|growth| growth.step(&cluster));
         drops.iter_mut().for_each(|drops| drops.step(&mut cluster));
         late.iter_mut().for_each(|late| late.step(&cluster));
+        matters.iter_mut().for_each(|matters| matters.step(&cluster));
         splitter.iter_mut().for_each(|splitter| splitter.step(&cluster));
         clients.step(&cluster)?;
         retention
@@ -239,7 +247,8 @@ fn simulate_random_faults(
         let unsettled =
             unsettled.or_else(|| growth.as_ref().and_then(|_| ReplicaGrowth::unsettled(&cluster)));
         let unsettled = unsettled.or_else(|| splitter.as_ref().and_then(|_| Splitter::unsettled(&cluster)));
-        match unsettled.or_else(|| retention.as_ref()?.unsettled(&cluster)) {
+        let unsettled = unsettled.or_else(|| retention.as_ref()?.unsettled(&cluster));
+        match unsettled.or_else(|| matters.as_ref()?.unsettled(&cluster)) {
             None => break,
             Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {
                 return Err(format!("after healing, {why}"));
@@ -249,9 +258,17 @@ fn simulate_random_faults(
     }
     drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     late.iter().try_for_each(LateRequests::check)?;
+    let races = matters.as_ref().map_or(Ok(0), Matters::check)?;
     let record = clients.into_record();
     record.check()?;
     scope_chains::check(&record, &cluster)?;
     let (split, closings) = (Splitter::count_split(&cluster), retention.map_or(0, |it| it.closings));
-    Ok(Summary { faults: faults.injected, trace: cluster.network.trace, split, closings, ..record.summary() })
+    Ok(Summary {
+        faults: faults.injected,
+        trace: cluster.network.trace,
+        split,
+        closings,
+        races,
+        ..record.summary()
+    })
 }

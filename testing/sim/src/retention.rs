@@ -15,7 +15,6 @@ use tideline_model::{
 };
 use tideline_node::Node;
 use tideline_reference::History;
-use tideline_runtime::Disk;
 use tideline_search::{Options, Salvage};
 use tideline_state::{Backup, Collection, CollectionSpec, LifeStep, Origin};
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -165,18 +164,12 @@ impl RetentionClient {
             return Some(format!("a request for {COLLECTION} is still not answered"));
         }
         let notes: BTreeSet<Vec<u8>> = (0..self.purged).map(|number| note(number).into_bytes()).collect();
-        cluster.machines.iter().find_map(|(id, machine)| {
+        let erasing = cluster.machines.values().find_map(|machine| {
             let cluster_state = machine.process.as_ref()?.node.log.cluster_state();
-            if let Some(erasing) = cluster_state.collection(COLLECTION).ok()?.erasing().first() {
-                return Some(format!("node {erasing} is still erasing"));
-            }
-            let holds_note = |path: &String| {
-                let bytes = machine.disk.read(path).ok().flatten().unwrap_or_default();
-                bytes.windows(note(0).len()).any(|it| it.starts_with(NOTE.as_bytes()) && notes.contains(it))
-            };
-            let path = machine.disk.files().into_iter().map(|(path, _)| path).find(holds_note)?;
-            Some(format!("{path} on node {id} still holds a purged note"))
-        })
+            let erasing = cluster_state.collection(COLLECTION).ok()?.erasing();
+            Some(format!("node {} is still erasing", erasing.first()?))
+        });
+        erasing.or_else(|| cluster.find_purged(NOTE, &notes))
     }
 
     pub fn step(&mut self, cluster: &Cluster) -> Result<(), String> {
