@@ -35,6 +35,9 @@ They are off by default, since filters can name clients and the manifest's folde
 Seals had a snapshot, but endings had none, and only the running command remembered that of the keys. So an older copy of the archive released holds and revived grants.
 Now the cluster records how new each is, and refuses an older one. Comparing contents is not enough: a hold that came and went between two looks leaves them equal.
 
+That was first checked only when a copy was begun. Two followers, or one whose request was held up, could then make a key after a newer copy had looked for it to revoke it.
+The simulation's `matters` shows that. Each step of a copy now names its snapshot, and the log refuses it once a later copy has begun.
+
 A hold on a matter in a separate archive had the same cause. Having each backup write to that archive too would fail whenever it is offline, and following the pointer in a restore would read an archive
 that nobody named. So the restoring cluster keeps the newest holds that it was told of, and places them when the matter arrives.
 

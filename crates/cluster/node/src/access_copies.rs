@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
-use tideline_state::{AccessCopy, Command};
+use tideline_model::{ErrorCode, Result, Snapshot, Version};
+use tideline_state::{AccessCopy, AccessStep, Command};
 
 use crate::Node;
 
@@ -16,26 +16,27 @@ impl Node {
         through: Snapshot,
     ) -> Result<Vec<String>> {
         self.log.require_version(Version::V7, "a restore of keys and grants").await?;
-        self.commit(Command::NoteAccessCopy(site.clone(), through)).await?;
+        let take = |step| self.commit(Command::CopyAccess(site.clone(), through, step));
+        take(AccessStep::Begin).await?;
         let cluster_state = self.log.read_index().await?;
-        if cluster_state.access_copied_through(&site) > Some(through) {
-            let message = "this cluster has taken later ones than the archive's, and keeps those";
-            return Err(Error::new(ErrorCode::Conflict, message));
-        }
         for key in revoked.into_iter().filter_map(|hash| cluster_state.api_key(hash)) {
             self.revoke_key(&key.name).await?;
         }
         for (group, grant) in groups {
             if cluster_state.group_grant(&group).map(|it| it.grant) != grant {
-                self.commit(Command::SetGrant { group, grant, seen: cluster_state.position() }).await?;
+                take(AccessStep::SetGrant { group, grant, seen: cluster_state.position() }).await?;
             }
         }
         let mut taken = Vec::new();
         for key in keys.into_iter().filter(|key| cluster_state.api_key(key.hash).is_none()) {
-            match self.create_key(Arc::clone(&key)).await {
+            match take(AccessStep::CreateKey(Arc::clone(&key))).await {
                 Err(error) if error.code == ErrorCode::Conflict => taken.push(key.name.clone()),
-                created => created?,
+                created => _ = created?,
             }
+        }
+        // The conflicts may have been with a later copy, and not with other keys.
+        if !taken.is_empty() {
+            take(AccessStep::Begin).await?;
         }
         Ok(taken)
     }

@@ -11,7 +11,7 @@ use tideline_model::{AttributeKind, Digest, Error, ErrorCode, Grant, GroupGrant,
 
 use crate::credentials::GroupRecord;
 use crate::{
-    AccessCopy, ApiKey, ClusterState, ConfiguredKey, KeysAndGrants, Outcome, Refusal, Succession,
+    AccessCopy, AccessStep, ApiKey, ClusterState, ConfiguredKey, KeysAndGrants, Outcome, Refusal, Succession,
     SuccessionStep,
 };
 
@@ -81,12 +81,28 @@ impl ClusterState {
         self.api_keys.copied_through.get(site).copied()
     }
 
-    pub(crate) fn note_access_copy(&mut self, at: Snapshot, site: &str, through: Snapshot) -> Snapshot {
-        if self.access_copied_through(site) >= Some(through) {
-            return self.position;
+    /// Whoever takes a copy revokes only what the cluster has by then, so no step of an older one may come afterwards.
+    pub(crate) fn copy_access(
+        &mut self,
+        at: Snapshot,
+        site: &str,
+        through: Snapshot,
+        step: &AccessStep,
+    ) -> Outcome {
+        let taken = self.access_copied_through(site);
+        match step {
+            _ if taken > Some(through) => {
+                let message = "this cluster has taken later ones than the archive's, and keeps those";
+                Err(Error::new(ErrorCode::Conflict, message).into())
+            }
+            AccessStep::Begin if taken == Some(through) => Ok(self.position),
+            AccessStep::Begin => {
+                Arc::make_mut(&mut self.api_keys).copied_through.insert(site.to_owned(), through);
+                Ok(at)
+            }
+            AccessStep::CreateKey(key) => self.create_api_key(at, key),
+            AccessStep::SetGrant { group, grant, seen } => self.set_grant(at, group, grant, *seen),
         }
-        Arc::make_mut(&mut self.api_keys).copied_through.insert(site.to_owned(), through);
-        at
     }
 
     pub fn access_copy(&self, site: String) -> AccessCopy {

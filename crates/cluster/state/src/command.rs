@@ -279,8 +279,8 @@ pub enum Command {
     FollowFurther(Vec<(CollectionId, Digest, Snapshot)>),
     /// Gives these holds to the restored collection of this name, even if its restore is yet to come.
     InheritHolds(String, crate::DatedHolds),
-    /// Records that a copy of that site's keys and grants, as of this snapshot, is being taken.
-    NoteAccessCopy(String, Snapshot),
+    /// A step in taking a copy of that site's keys and grants, as of this snapshot. It is refused once a later one is begun.
+    CopyAccess(String, Snapshot, crate::AccessStep),
 }
 
 impl Command {

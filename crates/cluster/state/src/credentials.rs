@@ -52,6 +52,14 @@ pub struct AccessCopy {
     pub groups: Vec<(String, Option<Arc<Grant>>)>,
 }
 
+/// What taking an [`AccessCopy`] commits. Revocations of keys are for good, so they are ordinary commands.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AccessStep {
+    Begin,
+    CreateKey(Arc<ApiKey>),
+    SetGrant { group: String, grant: Option<Arc<Grant>>, seen: Snapshot },
+}
+
 /// The keys and the groups' grants of one cluster state.
 #[derive(Clone, Default)]
 pub struct KeysAndGrants(pub(crate) Arc<ApiKeys>);

@@ -64,7 +64,9 @@ pub use command::{
 pub use commit::{
     AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
 };
-pub use credentials::{AccessCopy, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord};
+pub use credentials::{
+    AccessCopy, AccessStep, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord,
+};
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Stage};

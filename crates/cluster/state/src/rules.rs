@@ -118,7 +118,7 @@ impl ClusterState {
             }
             Command::FollowFurther(news) => Ok(self.follow_further(at, news)),
             Command::InheritHolds(name, dated) => Ok(self.inherit_holds(at, name, dated)),
-            Command::NoteAccessCopy(site, through) => Ok(self.note_access_copy(at, site, *through)),
+            Command::CopyAccess(site, through, step) => self.copy_access(at, site, *through, step),
             Command::Succession(key, step) => self.step_succession(at, *key, step),
             Command::RevokeKey(name) => self.revoke_api_key(at, name),
         }?;

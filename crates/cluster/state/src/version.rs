@@ -35,7 +35,7 @@ impl Command {
             }
             Command::BeginRestore { origin, .. } if !origin.hold_scopes.is_empty() => Version::V5,
             Command::SetGrant { grant: Some(grant), .. } if !grant.receives_from.is_empty() => Version::V7,
-            Command::Succession(..) | Command::InheritHolds(..) | Command::NoteAccessCopy(..) => Version::V7,
+            Command::Succession(..) | Command::InheritHolds(..) | Command::CopyAccess(..) => Version::V7,
             Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
             Command::BeginLineage(..) | Command::Confirm(..) | Command::AddSavedSigner { .. } => Version::V6,
             Command::NoteForgotten(_) => Version::V6,
