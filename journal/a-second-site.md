@@ -43,7 +43,20 @@ that nobody named. So the restoring cluster keeps the newest holds that it was t
 
 A closed matter gets no new seal after a rotation. Its ending is signed anew, and vouches for the seal only if the log has that backup's digest: the chain alone would bless a thief's settings and signers.
 
-A part of a backup can't be promoted, because of the purges. So a follower reads the new files once more, before it takes any. That doesn't help if the archive is lost in the middle.
+## A promotion in the middle of a backup
+
+At first a part of a backup could not be promoted, so a follower read the new files once more before it took any. That did nothing for an archive that is lost in the middle.
+
+| option | outcome |
+|---|---|
+| Keep the new files beside the command until they are in | It needs a disk as large as the backup, puts documents where no purge looks, and fails if the command dies too. |
+| Store every batch on the replicas before the first commit | Parts expire, and only the command knows their order. |
+| Go back to the last whole backup | No replica can take writes back, and a purge that has arrived has erased older ones. |
+| **Cut the backup short** | Chosen. Each batch ends with a whole write of the first site, so what has arrived is a true history. |
+
+Three things came only with the last batch. The purges that explain erased content: the shards list the ids that lack one, and one more write purges those, under a number of the second site.
+The idempotency keys: a backup of several batches now sends them first, which reads its heads once more, and the promotion forgets those of lost writes. The scopes' hash chains: they are given up,
+and the leader mends them from the history with the same secret, as it does after a lack of room. A first backup is not cut short, since that site has never answered.
 
 ## Not built
 

@@ -1,5 +1,6 @@
 """Closed collections and second sites, with archives that are older, separate or damaged."""
 
+import json
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,8 @@ import pytest
 from support import eventually
 from test_archives import Case
 from test_archives_by_nodes import fill
-from test_second_site import ALL, sites  # noqa: F401
+from test_closing import Matter, relay
+from test_second_site import ALL, batch_end, sites  # noqa: F401
 
 TRUST = ["--signers", "signers.json"]
 
@@ -101,6 +103,64 @@ def test_damage_late_in_a_large_backup_leaves_the_one_before_to_promote(sites): 
     sites.second.refuse("collection", "promote", "--all")
     sites.second.run("collection", "promote", "--all", "--without-archive")
     assert "a" in sites.copy(case).found()
+
+
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_a_follower_is_promoted_although_its_archive_is_lost_in_the_middle_of_a_backup(sites, is_purged):  # noqa: F811
+    matter = Matter(sites.first)
+    copy, scoped = sites.copy(matter), {"text": "price", "scope": "m1"}
+    matter.ok("DELETE", "/holds/case-1")
+    with sites.following():
+        sites.back_up(matter)
+    whole, with_e = matter.ok("GET", "")["snapshot"], matter.add("e")
+    arrived = matter.write("arrived", idempotency_key="arrived")
+    fill(matter, 20)
+    lost = matter.write("lost", idempotency_key="lost")
+    if is_purged:
+        matter.purge("e")
+    matter.ok("PUT", "/holds/case-2")
+    sites.first.run("backup", *ALL)
+    ends, is_over = [], threading.Event()
+
+    def lose_all_but_the_first(path, batch):
+        if path.endswith("/restore/blocks") and batch_end("after", batch) != whole:
+            is_over.wait()
+
+    def note(path, batch):
+        if path.endswith("/restore/blocks"):
+            ends.append(batch_end("through", batch))
+
+    with relay(sites.second, note, before=lose_all_but_the_first) as url:
+        try:
+            with sites.following("--url", url):
+                [last] = eventually("the first batch", lambda: ends)
+            shutil.rmtree("archive")
+            sites.second.run("collection", "promote", "--all", "--without-archive")
+        finally:
+            is_over.set()
+    eventually("the late batches", lambda: len(ends) > 1)
+    assert arrived <= last < lost
+    Path("answer.json").write_text(json.dumps(copy.ok("POST", "/search", scoped)))
+    if is_purged:
+        assert copy.found(with_e) == copy.found(last) == "snapshot_purged"
+    else:
+        assert (copy.found(with_e), copy.found()) == (matter.found(with_e), matter.found(last))
+    assert (copy.found(whole), copy.found(lost)) == (matter.found(whole), "snapshot_purged")
+    assert copy.ok("GET", "")["holds"] == ["case-2"]
+    assert copy.write("arrived", idempotency_key="arrived") == arrived
+    assert copy.write("lost", idempotency_key="lost") > lost + 2**32
+    assert {"a", "e", "arrived", "lost"} - set(copy.found()) == ({"e"} if is_purged else set())
+
+    def receipt_with_a_root():
+        receipt = copy.ok("POST", "/search", scoped)["receipt"]
+        return receipt.get("scope_root") and receipt
+
+    Path("receipt.json").write_text(json.dumps(eventually("the scopes' chains", receipt_with_a_root)))
+    sites.second.run("disclose", "receipt.json", "-o", "package", "--accept", "--include-privileged")
+    sites.second.run("backup", *ALL)
+    Path("signers.json").write_text(sites.second.run("signers"))
+    sites.second.run("verify", "package", *TRUST)
+    sites.second.run("verify", "answer.json", *ALL, *TRUST)
 
 
 def test_a_search_at_a_follower_that_takes_purges_fails_only_retryably(sites):  # noqa: F811

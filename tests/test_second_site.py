@@ -77,6 +77,11 @@ def assert_same(matter, sites):
     assert copy.everything() | {"description": None} == matter.everything() | {"description": None}
 
 
+def batch_end(which, batch):
+    """The write that a request with a batch comes `after`, or goes `through`."""
+    return int(re.search(rb'"%b":\[(\d+),' % which.encode(), batch)[1])
+
+
 def test_a_follower_takes_writes_purges_holds_and_drops_and_refuses_changes(sites):
     matter, other = Matter(sites.first), Case(sites.first)
     copy, reader = sites.copy(matter), sites.second.client()
@@ -168,19 +173,16 @@ def test_between_two_batches_a_follower_answers_as_of_its_last_whole_backup(site
     case.purge(ids[0])
     sites.first.run("backup", *ALL)
 
-    def end(which, batch):
-        return int(re.search(rb'"%b":\[(\d+),' % which, batch)[1])
-
     def await_turn(path, batch):
         """The command sends all batches at once."""
         if path.endswith("/restore/blocks"):
-            eventually("the look after the batch before", lambda: end(b"after", batch) in [first, *seen])
+            eventually("the look after the batch before", lambda: batch_end("after", batch) in [first, *seen])
 
     def look(path, batch):
         if path.endswith("/restore/blocks"):
             answer = sites.copy(case).send("POST", "/search", {"k": 1, "count": True}).json()
             shown = (answer["snapshot"], answer["count"]) if "hits" in answer else answer
-            seen.setdefault(end(b"through", batch), shown)
+            seen.setdefault(batch_end("through", batch), shown)
 
     last = case.ok("GET", "")["snapshot"]
     with relay(sites.second, look, before=await_turn) as url, sites.following("--url", url):

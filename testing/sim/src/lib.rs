@@ -93,7 +93,7 @@ pub enum Scenario {
     RefusedDrops,
     /// A collection follows an archive, is promoted, and is then closed and opened again and again.
     Closings,
-    /// Scopes are purged, and holds, keys and grants are taken from archives, each beside a rival request.
+    /// Scopes are purged, followers promoted, and holds, keys and grants are taken from archives, each beside a rival request.
     Matters,
     /// Requests are held up, with and without a date, while their clients take them back.
     LateRequests,

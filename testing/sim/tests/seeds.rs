@@ -44,7 +44,7 @@ fn a_collection_that_follows_closes_and_opens_amid_faults_loses_nothing() {
 #[test]
 fn purges_of_scopes_and_what_is_taken_from_archives_outlast_their_rivals() {
     let runs: Vec<_> = (0..20).into_par_iter().map(|seed| run(seed, Scenario::Matters).unwrap()).collect();
-    assert!(runs.iter().filter(|summary| summary.races == 5).count() > 10);
+    assert!(runs.iter().filter(|summary| summary.races == 6).count() > 10);
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl<'a> SecondSite<'a> {
                 let reached = plan(self.nodes, name, self.archive).await?.intake()?.reached;
                 let checked = reader.writes_after(reached).try_for_each(|_| async { Ok(()) }).await;
                 checked.context("the archive doesn't continue the writes that this site has")?;
-                // A follower that has only a part of a backup can't be promoted.
+                // A damaged backup is better refused whole than cut short by a promotion.
                 reader.require_sound_after(reached.number).await?;
             }
             None => {}

@@ -15,6 +15,7 @@ use tideline_model::ErrorCode;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batch;
+use crate::block::ChainHead;
 use crate::keys::{KeyCheck, KeyCounts};
 use crate::plan::{ATTEMPTS, Progress, describe, plan, repeat, take_step};
 use crate::reader::{BadKeys, Reader};
@@ -221,19 +222,23 @@ impl Pipeline {
             .max(LEAST_BATCH_WEIGHT)
             .min(2 * self.plan.run_bytes);
         let (mut writes, mut batch) = (pin!(self.reader.writes_after(served)), Batch::after(served));
+        let mut keys = KeyCounts::default();
         while let Some(write) = writes.try_next().await? {
             key_check.iter_mut().for_each(|check| check.note(&write));
             if write.at.number <= reached.number {
                 (self.changes.0, batch) = (self.changes.0 + write.changes, Batch::after(write.at));
             } else if let Some(full) = batch.push_within(write, weight) {
+                // A follower can be promoted after any batch, and must then know the keys of the writes that it has.
+                if let Some(check) = key_check.take_if(|_| served != ChainHead::default()) {
+                    keys = self.send_keys_ahead(check, batch.end()).await?;
+                }
                 self.start(full).await?;
             }
         }
         // The last batch opens the collection. By now every erasure is explained, and the keys must be in place too.
-        let keys = match key_check {
-            Some(check) => check.send(&self.nodes, self.reader.seal()).await?,
-            None => KeyCounts::default(),
-        };
+        if let Some(check) = key_check {
+            keys = check.send(&self.nodes, self.reader.seal()).await?;
+        }
         if !batch.writes.is_empty() {
             self.start(batch).await?;
         }
@@ -241,6 +246,14 @@ impl Pipeline {
             self.finish_oldest().await?;
         }
         Ok(keys)
+    }
+
+    async fn send_keys_ahead(&self, mut check: KeyCheck, noted: ChainHead) -> Result<KeyCounts> {
+        let mut writes = pin!(self.reader.writes_after(noted));
+        while let Some(write) = writes.try_next().await? {
+            check.note(&write);
+        }
+        check.send(&self.nodes, self.reader.seal()).await
     }
 
     fn is_read_by_nodes(&self) -> bool {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Dated, Digest, Error, ErrorCode, Result, Snapshot, Version};
+use tideline_model::{Change, Dated, Digest, Error, ErrorCode, Result, Snapshot, Version, Write};
 use tideline_state::{
-    Backup, ClusterState, Collection, CollectionSpec, Command, DatedHolds, LifeStep, Origin, Stage,
+    Backup, ChainLink, ClusterState, Collection, CollectionSpec, Command, DatedHolds, LifeStep, Origin, Stage,
 };
 
 use crate::Node;
@@ -96,6 +96,38 @@ impl Node {
         let follower = self.log.cluster_state().collection(&name)?.clone();
         self.replication.note_restored(follower.id).await?;
         Ok(follower)
+    }
+
+    /// Lets a follower take writes. Of a backup that it is taking, it keeps the writes that have arrived.
+    pub async fn promote(&self, name: impl Into<Dated<&str>>) -> Result<Arc<Collection>> {
+        let (name, cluster_state) = (name.into(), self.log.read_index().await?);
+        let follower = in_time(&cluster_state, name)?;
+        if follower.has_part_of_a_backup() {
+            self.cut_short(name, follower, cluster_state.position()).await?;
+        }
+        self.take_step(name, LifeStep::Promote).await
+    }
+
+    /// The archive has no content of a purged document, even in the writes before its purge. So a purge that has not arrived
+    /// is repeated, as the write `position`, which no other site has. Snapshots would otherwise lack a document in silence.
+    async fn cut_short(&self, name: Dated<&str>, follower: &Collection, position: Snapshot) -> Result<()> {
+        self.replication.note_restored(follower.id).await?;
+        let (reached, erased) = (follower.reached(), self.replication.unexplained_erasures(follower).await?);
+        let step = |end| LifeStep::CutShort { reached: reached.chain, end };
+        if erased.is_empty() {
+            return self.take_step(name, step(reached)).await.map(drop);
+        }
+        let purge = Write::new(erased.into_iter().map(Change::Purge).collect());
+        let end = ChainLink { number: position, chain: reached.chain.then(position, purge.digest()) };
+        self.take_step(name, step(end)).await?;
+        // It fails if a batch, or another promotion, has come in between.
+        let purged = self.replication.restore(name.0, vec![(position, purge)], end.chain).await;
+        purged.map_err(|error| match error.code {
+            ErrorCode::Conflict | ErrorCode::InvalidRequest => {
+                Error { code: ErrorCode::ShardRejoining, ..error }
+            }
+            _ => error,
+        })
     }
 
     /// Lets followers answer at later snapshots, up to which their first site has had no write after these hash chains.

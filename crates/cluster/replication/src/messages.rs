@@ -109,6 +109,8 @@ pub(crate) enum WantedIds {
     Unexplained {
         besides: Arc<BTreeSet<DocId>>,
     },
+    /// All such ids. This needs version 7.
+    AllUnexplained,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

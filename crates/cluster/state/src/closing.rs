@@ -136,6 +136,7 @@ impl ClusterState {
             (LifeStep::BeginClosing | LifeStep::Open, _) => {
                 Ok(collection.require_own().map(|()| self.position)?)
             }
+            (&LifeStep::CutShort { reached, end }, _) => self.cut_short(at, &collection, reached, end),
             (LifeStep::Promote, _) => self.promote(at, &collection),
             (LifeStep::DropFollower, _) => self.drop_follower(at, collection),
         }

@@ -2,12 +2,13 @@
 //!
 //! A *follower* is a restored collection that takes no change of its own, and goes on to each newer backup. While one arrives,
 //! it still answers as of the one before. A purge may be in any batch, and only the last shows that every erasure has its purge.
+//! If the rest can't be had, a promotion cuts the backup short, and repeats the purges that it has lost.
 
 use std::sync::Arc;
 
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
 
-use crate::{Backup, ClusterState, Collection, CollectionSpec, Origin, Outcome};
+use crate::{Backup, ChainLink, ClusterState, Collection, CollectionSpec, Origin, Outcome};
 
 impl Collection {
     /// Fails with `read_only` if the collection is a follower.
@@ -19,6 +20,11 @@ impl Collection {
     /// The newest snapshot that a follower has. Any other collection has all of its cluster's.
     pub fn followed_through(&self) -> Option<Snapshot> {
         self.life.follows.as_ref().and(self.origin.as_ref()).map(|origin| origin.through)
+    }
+
+    /// Whether some writes of a newer backup have arrived, but not all.
+    pub fn has_part_of_a_backup(&self) -> bool {
+        self.life.next.is_some() && self.reached().chain != self.chain
     }
 
     /// Refuses a snapshot that a follower doesn't have yet, or its newest while a later purge is arriving.
@@ -50,6 +56,35 @@ impl Collection {
             && !later.lost.iter().any(|&(first, last)| (first..=last).contains(&own.last_write));
         if is_later { Ok(()) } else { conflict("has a later backup than the archive, or another history") }
     }
+}
+
+impl Backup {
+    /// The backup that has only the writes up to `reached`, and then that at `end` if it is another.
+    fn up_to(&self, reached: ChainLink, end: ChainLink) -> Self {
+        let mut origin = Origin {
+            last_write: end.number,
+            through: end.number,
+            chain: end.chain,
+            ..(*self.origin).clone()
+        };
+        origin.lost.retain(|&(_, last)| last < reached.number);
+        let (first_lost, last_lost) = (Snapshot(reached.number.0 + 1), Snapshot(end.number.0 - 1));
+        origin.lost.extend((first_lost <= last_lost).then_some((first_lost, last_lost)));
+        let mut key_ends = (*self.key_ends).clone();
+        for key_end in key_ends.values_mut() {
+            key_end.in_use_through = key_end.in_use_through.min(reached.number);
+            if key_end.last_write > reached.number {
+                (key_end.last_write, key_end.chain) = (reached.number, reached.chain);
+            }
+        }
+        // The scopes' hash chains are those of the whole backup. The leader builds them anew after the promotion.
+        let scope_chains = self.scope_chains.as_ref().map(|chains| Arc::new(chains.given_up()));
+        Self { gist: end.chain, origin: Arc::new(origin), key_ends: Arc::new(key_ends), scope_chains }
+    }
+}
+
+fn still_arriving(collection: &Collection) -> Error {
+    Error::new(ErrorCode::ShardRejoining, format!("{} is taking a backup", collection.name))
 }
 
 impl ClusterState {
@@ -130,16 +165,36 @@ impl ClusterState {
         at
     }
 
+    pub(crate) fn cut_short(
+        &mut self,
+        at: Snapshot,
+        collection: &Collection,
+        reached: Digest,
+        end: ChainLink,
+    ) -> Outcome {
+        let Some(next) = collection.life.next.as_ref().filter(|_| collection.has_part_of_a_backup()) else {
+            return Ok(self.position);
+        };
+        if collection.reached().chain != reached {
+            return Err(still_arriving(collection).into());
+        }
+        self.collection_mut(collection.id).life.next = Some(Arc::new(next.up_to(collection.reached(), end)));
+        self.end_intake_if_whole(at, collection.id);
+        Ok(at)
+    }
+
+    /// A backup of which no write has arrived is given up, since it may be damaged.
     pub(crate) fn promote(&mut self, at: Snapshot, collection: &Collection) -> Outcome {
         if collection.life.follows.is_none() {
             return Ok(self.position);
         }
-        // A backup of which no write has arrived is given up, since it may be damaged.
-        let is_untouched = collection.life.next.is_some() && collection.reached().chain == collection.chain;
-        if collection.awaited_end().is_some() && (collection.is_restoring || !is_untouched) {
+        if collection.is_restoring {
             let message =
-                format!("{} has only a part of a backup, and needs the rest first", collection.name);
+                format!("{} has only a part of its first backup, and needs the rest", collection.name);
             return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        if collection.has_part_of_a_backup() {
+            return Err(still_arriving(collection).into());
         }
         let life = &mut self.collection_mut(collection.id).life;
         (life.follows, life.followed, life.next, life.reached) = (None, None, None, None);

@@ -12,6 +12,7 @@ use serde_bytes::ByteArray;
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 
 use crate::commit::shorten;
+use crate::lineage::is_among;
 use crate::tickets::TicketTable;
 use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, LifeStep, Outcome, Ticket};
 
@@ -296,10 +297,13 @@ impl IdempotencyTable {
         }
     }
 
-    /// A backup's keys come before its last writes, so one that a promotion has given up may have left some.
+    /// A backup's keys come before its writes, so one that a promotion has given up or cut short may have left some.
     fn forget_unrestored(&mut self, state: &ClusterState, id: CollectionId) {
         let Ok(collection) = state.collection_by_id(id) else { return };
-        let is_restored = |write: &KeyedWrite| write.1 <= collection.last_write;
+        let lost = state.lost_snapshots(collection);
+        let is_restored = |&KeyedWrite(_, number, ..): &KeyedWrite| {
+            number <= collection.last_write && !is_among(number, &lost)
+        };
         for group in self.restored.values_mut() {
             if group.get(&id).is_some_and(|keys| !keys.values().all(is_restored)) {
                 Arc::make_mut(group).entry(id).or_default().retain(|_, write| is_restored(write));

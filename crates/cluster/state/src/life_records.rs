@@ -91,6 +91,12 @@ pub enum LifeStep {
     },
     /// Gives up a closing, or begins to open a closed collection.
     Open,
+    /// Ends the backup that a follower is taking with the writes that have arrived, which lead to this hash chain. If
+    /// they lack content that a later purge of the backup had erased, `end` is that of one more write, which repeats the purge.
+    CutShort {
+        reached: Digest,
+        end: ChainLink,
+    },
     /// Ends the following.
     Promote,
     /// Drops a follower, whatever its holds, because its first site has.

@@ -267,7 +267,7 @@ fn shorten(purges: &mut Vec<PurgedIds>) {
     }
 }
 
-fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
+pub(crate) fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
     ranges.iter().any(|&(first, last)| (first..=last).contains(&number))
 }
 

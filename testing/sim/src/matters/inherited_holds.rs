@@ -2,18 +2,18 @@
 //!
 //! It must get the newest in any order, and no repeat may bring back one that has since been released.
 
-use tideline_model::{Digest, Result, Snapshot};
-use tideline_state::{DatedHolds, Origin};
+use tideline_model::{Result, Snapshot};
+use tideline_state::DatedHolds;
 use tokio::time::sleep;
 
-use super::{AFTERMATH, Finding, Side, require};
+use super::{AFTERMATH, Finding, Side, first_origin, require};
 
-const CREATED: Snapshot = Snapshot(1);
 const OLDER: (&str, Snapshot) = ("older", Snapshot(3));
 const NEWER: (&str, Snapshot) = ("newer", Snapshot(4));
 
 async fn inherit(side: &Side, (label, through): (&str, Snapshot)) -> Result<()> {
-    let holds = DatedHolds { created: CREATED, through, holds: [(label.to_owned(), None)].into() };
+    let holds =
+        DatedHolds { created: first_origin().created, through, holds: [(label.to_owned(), None)].into() };
     side.node.inherit_holds(side.name(), holds).await
 }
 
@@ -27,20 +27,8 @@ pub async fn inherit_newer(side: &Side) -> Result<Snapshot> {
 }
 
 pub async fn restore(side: &Side) -> Result<Finding> {
-    let origin = Origin {
-        created: CREATED,
-        last_write: CREATED,
-        through: Snapshot(2),
-        chain: Digest::default(),
-        signers: Default::default(),
-        holds: Default::default(),
-        hold_scopes: Default::default(),
-        lost: Vec::new(),
-        vague_through: None,
-        is_automatic: false,
-    };
     side.begin_race().await;
-    side.node.begin_restore(side.episode.spec.clone(), origin, Default::default(), None).await?;
+    side.node.begin_restore(side.episode.spec.clone(), first_origin(), Default::default(), None).await?;
     inherit(side, OLDER).await?;
     side.await_rival().await;
     if !is_held(side).await? {

@@ -4,6 +4,7 @@
 
 mod access_copies;
 mod inherited_holds;
+mod promotions;
 mod scope_purges;
 
 use std::collections::BTreeSet;
@@ -12,9 +13,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_corpus::SeededRng;
-use tideline_model::{Result, Snapshot};
+use tideline_model::{Digest, Result, Snapshot};
 use tideline_node::Node;
-use tideline_state::CollectionSpec;
+use tideline_state::{CollectionSpec, Origin};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -30,13 +31,14 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 enum Kind {
     AccessCopies,
     InheritedHolds,
+    Promotion,
     ScopePurge(scope_purges::Rival),
 }
 
-const KINDS: [Kind; 5] = {
+const KINDS: [Kind; 6] = {
     use Kind::*;
     use scope_purges::Rival::*;
-    [AccessCopies, InheritedHolds, ScopePurge(Move), ScopePurge(Hold), ScopePurge(Purge)]
+    [AccessCopies, InheritedHolds, Promotion, ScopePurge(Move), ScopePurge(Hold), ScopePurge(Purge)]
 };
 
 pub struct Matters {
@@ -122,6 +124,7 @@ impl Side {
         let finding = match self.episode.kind {
             Kind::AccessCopies => access_copies::take_newer(&self).await?,
             Kind::InheritedHolds => inherited_holds::restore(&self).await?,
+            Kind::Promotion => promotions::promote(&self).await?,
             Kind::ScopePurge(rival) => scope_purges::purge(&self, rival).await?,
         };
         *self.episode.finding.lock() = Some(finding);
@@ -134,6 +137,7 @@ impl Side {
         let position = match self.episode.kind {
             Kind::AccessCopies => access_copies::take_older(&self).await?,
             Kind::InheritedHolds => inherited_holds::inherit_newer(&self).await?,
+            Kind::Promotion => promotions::send_the_rest(&self).await?,
             Kind::ScopePurge(rival) => scope_purges::interfere(&self, rival).await?,
         };
         self.episode.rival.send_replace(Some(position));
@@ -154,6 +158,22 @@ impl Side {
         let mut rival = self.episode.rival.subscribe();
         let position = *rival.wait_for(Option::is_some).await.expect("the episode has the sender");
         position.expect("that was awaited")
+    }
+}
+
+/// That of an archive without writes.
+fn first_origin() -> Origin {
+    Origin {
+        created: Snapshot(1),
+        last_write: Snapshot(1),
+        through: Snapshot(2),
+        chain: Digest::default(),
+        signers: Default::default(),
+        holds: Default::default(),
+        hold_scopes: Default::default(),
+        lost: Vec::new(),
+        vague_through: None,
+        is_automatic: false,
     }
 }
 

@@ -58,7 +58,7 @@ pub async fn take_step(
             node.open_collection(dated, Some(own_chain(&app, &name, &seal).await?)).await?
         }
         Step::Follow { begin, archive } => follow(&app, dated, *begin, checked(archive)?).await?,
-        Step::Promote => node.take_step(dated, LifeStep::Promote).await?,
+        Step::Promote => node.promote(dated).await?,
         Step::Drop => node.take_step(dated, LifeStep::DropFollower).await?,
     };
     Ok(json(&described(&app, &collection)))

@@ -20,6 +20,13 @@ impl Replication {
         self.ask_about_purges(collection, wanted).await
     }
 
+    /// The ids whose content is erased although no purge explains that, as in a part of a backup.
+    pub async fn unexplained_erasures(&self, collection: &Collection) -> Result<BTreeSet<DocId>> {
+        let wanted =
+            |_, shard: &ShardState| (shard.last_write() > Snapshot(0)).then_some(WantedIds::AllUnexplained);
+        self.ask_about_purges(collection, wanted).await
+    }
+
     /// Asks each shard for the ids that `wanted` names, if any.
     pub(crate) async fn ask_about_purges(
         &self,
@@ -45,6 +52,7 @@ impl Replication {
         let view = self.view(shard, needs, needs, asker).await?;
         let read = move || match wanted {
             WantedIds::PurgedAfter(after) => view.purged_after(after),
+            WantedIds::AllUnexplained => Ok(Vec::from_iter(view.unexplained_erasures()?)),
             WantedIds::Unexplained { besides } => {
                 Ok(Vec::from_iter(view.unexplained_erasures()?.into_iter().find(|id| !besides.contains(id))))
             }

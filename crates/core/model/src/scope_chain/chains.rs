@@ -139,6 +139,12 @@ impl ScopeChains {
         self.covers(scope).then(|| self.table.chain_mut(scope, id))
     }
 
+    /// The same keys, with every scope given up.
+    pub fn given_up(&self) -> Self {
+        let (missed, table) = (Arc::default(), Table::new(Vec::new()));
+        Self { keys: self.keys.clone(), has_bases: true, has_overflowed: true, missed, table, ..*self }
+    }
+
     /// Gives a scope that was given up the chains that its history has as of a snapshot. It returns false, and changes
     /// nothing, if the scope has had a write since.
     pub fn mend(&mut self, scope: ScopeId, as_of: Snapshot, chains: &[(ChainId, Chain)]) -> Result<bool> {
