@@ -41,6 +41,9 @@ The simulation's `matters` shows that. Each step of a copy now names its snapsho
 A hold on a matter in a separate archive had the same cause. Having each backup write to that archive too would fail whenever it is offline, and following the pointer in a restore would read an archive
 that nobody named. So the restoring cluster keeps the newest holds that it was told of, and places them when the matter arrives.
 
+That left the separate archive itself without later holds, and no archive had them if the regular one had never held the matter. Now the log records when a closed matter's holds change, until a command says that
+its archive has them. Only meanwhile does a backup open that archive, so one that is offline fails a backup only when a hold is at stake.
+
 A closed matter gets no new seal after a rotation. Its ending is signed anew, and vouches for the seal only if the log has that backup's digest: the chain alone would bless a thief's settings and signers.
 
 ## A promotion in the middle of a backup

@@ -45,6 +45,25 @@ def test_a_hold_on_a_matter_in_a_separate_archive_outlasts_the_restore_of_both(s
     assert sites.copy(case).ok("GET", "")["holds"] == ["case-1"]
 
 
+@pytest.mark.parametrize("words", [["backup", *ALL], ["collection", "close", "acme", "--archive", "cold"]])
+def test_a_separate_archive_gets_later_holds_and_is_needed_only_then(sites, words):  # noqa: F811
+    first, case = sites.first, sites.first.client().create_collection("acme")
+    case.write([{"id": "a"}])
+    case.place_hold("released")
+    first.run("collection", "close", "acme", "--archive", "cold")
+    Path("cold").rename("offline")
+    first.run("backup", *ALL)
+    case.place_hold("later")
+    case.release_hold("released")
+    assert "holds have changed" in first.refuse("backup", *ALL)
+    Path("offline").rename("cold")
+    first.run(*words)
+    Path("cold").rename("offline")
+    first.run("backup", *ALL)
+    sites.second.run("restore", "--archive", "offline", *TRUST)
+    assert sites.second.client().collection("acme").describe()["holds"] == ["later"]
+
+
 @pytest.mark.parametrize("was_closed", [True, False])
 def test_an_older_copy_of_the_archive_releases_no_hold_of_a_closed_follower(sites, was_closed):  # noqa: F811
     case = Case(sites.first)

@@ -141,6 +141,10 @@ pub struct CollectionBody {
     /// Where its documents are, while it is `closed` or `opening`. Only its admins are shown this, and `follows`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<String>,
+    /// When its holds last changed, if that archive may lack the change. The next backup brings it there.
+    #[schema(value_type = Option<u64>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unarchived_holds_at: Option<Snapshot>,
     /// The archive that it follows, until it is promoted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<String>,

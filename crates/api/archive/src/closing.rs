@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::backup::{BackupOptions, backup};
 use crate::check::Damaged;
-use crate::ending::sign_ending;
+use crate::ending::{archive_holds, sign_ending};
 use crate::folder::Locked;
 use crate::plan::{Progress, describe, site_of, take_step};
 use crate::reader::Reader;
@@ -103,7 +103,9 @@ async fn leave_to_archive(
     }
     ensure!(!archive.has_other_manifest(name, &claim).await?, Overtaken);
     let close = Step::Close { seal: reader.seal().clone().into(), archive: archive.address()?, ending: None };
-    Ok(Closed { collection: take_step(nodes, name, &close).await?, reader })
+    let collection = take_step(nodes, name, &close).await?;
+    archive_holds(nodes, &collection, |_| Ok(archive.afresh())).await?;
+    Ok(Closed { collection, reader })
 }
 
 async fn wait_for_deletion(nodes: &Failover, mut closed: Closed) -> Result<Closed> {

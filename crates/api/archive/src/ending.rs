@@ -6,15 +6,15 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{Ending, Seal};
-use tideline_client::{CollectionBody, Failover};
+use tideline_client::{CollectionBody, Failover, Failure};
 use tideline_model::{Digest, ErrorCode};
 
 use crate::manifest::MANIFEST;
 use crate::names::ENDING;
-use crate::plan::{ask, repeat, site_of};
+use crate::plan::{ask, repeat, site_of, take_step};
 use crate::reader::Reader;
 use crate::store::{Archive, is_of_store};
-use crate::wire::EndingRequest;
+use crate::wire::{EndingRequest, Step};
 
 fn file_name(seal: &Seal) -> String {
     format!("{ENDING}-{:.16}", Digest::of(seal.signature.as_bytes()).to_string())
@@ -111,6 +111,29 @@ pub async fn record_closure(
         closed.last_purge
     );
     Ok(stored)
+}
+
+/// Brings a closed collection's holds to `own`, the archive that it is closed into, if they have changed since. The cluster
+/// keeps track of that, so an archive that lacks nothing can be out of reach.
+pub async fn archive_holds(
+    nodes: &Failover,
+    closed: &CollectionBody,
+    own: impl FnOnce(&str) -> Result<Archive>,
+) -> Result<Option<Ending>> {
+    let Some((changed_at, location)) = closed.unarchived_holds_at.zip(closed.archive.as_ref()) else {
+        return Ok(None);
+    };
+    let stored = async { record_closure(nodes, closed, &own(location)?, &crate::Trust::default()).await };
+    let stored = stored
+        .await
+        .with_context(|| format!("its holds have changed, and can't be recorded in {location}"))?;
+    match take_step(nodes, &closed.name, &Step::NoteHoldsArchived(changed_at)).await {
+        // An admin of one collection can't say so, and looks again each time.
+        Err(error) if error.downcast_ref().and_then(Failure::code) != Some(ErrorCode::Forbidden) => {
+            Err(error)
+        }
+        _ => Ok(stored),
+    }
 }
 
 /// No restore can bring back a collection whose manifest is unsound.

@@ -58,7 +58,7 @@ pub use closing::{Closed, close, open};
 pub use copy::RunWriter;
 pub use dropped::require_purges_of_dropped;
 pub use encryption::{Identities, Recipients};
-pub use ending::{dropped_names, record_closure, record_drop};
+pub use ending::{archive_holds, dropped_names, record_closure, record_drop};
 pub use follow::{Followed, SecondSite, TakenOver, promote};
 pub use keys::KeyCounts;
 pub use manifest::Manifest;

@@ -132,6 +132,8 @@ pub enum Step {
         seal: Box<Seal>,
         ending: Box<Ending>,
     },
+    /// The archive that it is closed into has its holds as of this position.
+    NoteHoldsArchived(Snapshot),
     /// Without a seal, this only gives up a closing.
     Open {
         seal: Option<Box<Seal>>,

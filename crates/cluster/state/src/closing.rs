@@ -131,6 +131,10 @@ impl ClusterState {
                 }
                 Ok(at)
             }
+            (&LifeStep::NoteHoldsArchived(through), _) => {
+                self.collection_mut(id).life.unarchived_holds_at.take_if(|changed| *changed <= through);
+                Ok(at)
+            }
             (LifeStep::Open, Stage::Closing) => Ok(self.set_stage(at, id, Stage::Open)),
             (LifeStep::Open, Stage::Closed) => self.begin_opening(at, collection),
             (LifeStep::BeginClosing | LifeStep::Open, _) => {
@@ -145,6 +149,7 @@ impl ClusterState {
     pub(crate) fn set_stage(&mut self, at: Snapshot, id: CollectionId, stage: Stage) -> Snapshot {
         let life = &mut self.collection_mut(id).life;
         (life.stage, life.changed_at) = (stage, at);
+        life.unarchived_holds_at.take_if(|_| stage == Stage::Open);
         at
     }
 

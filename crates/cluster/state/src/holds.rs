@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value, Version};
 
-use crate::{ClusterState, Collection, DatedHolds, Holds, Origin, Outcome, Refusal};
+use crate::{ClusterState, Collection, DatedHolds, Holds, Origin, Outcome, Refusal, Stage};
 
 const MAX_HOLDS: usize = 1024;
 /// Holds on scopes have a limit of their own, since each of thousands of matters may need one.
@@ -42,6 +42,11 @@ impl Collection {
         self.holds = Arc::new(holds.keys().map(|label| (label.clone(), at)).collect());
         let scopes = holds.iter().filter_map(|(label, scope)| Some((label.clone(), scope.clone()?)));
         self.hold_scopes = Arc::new(scopes.collect());
+    }
+
+    /// An open collection's holds go into its next seal. A closed one gets none, so a backup must bring them to its archive.
+    fn note_change_of_holds(&mut self, at: Snapshot) {
+        self.life.unarchived_holds_at = (self.life.stage != Stage::Open).then_some(at);
     }
 
     fn held_by(&self, label: &str) -> Error {
@@ -104,6 +109,7 @@ impl ClusterState {
         let collection = self.collection_mut(id);
         Arc::make_mut(&mut collection.holds).insert(label.to_owned(), at);
         Arc::make_mut(&mut collection.hold_scopes).extend(scope.map(|it| (label.to_owned(), it.clone())));
+        collection.note_change_of_holds(at);
         self.keep_collection(at, id)
     }
 
@@ -137,6 +143,7 @@ impl ClusterState {
         let collection = self.collection_mut(id);
         Arc::make_mut(&mut collection.holds).remove(label);
         Arc::make_mut(&mut collection.hold_scopes).remove(label);
+        collection.note_change_of_holds(at);
         Ok(at)
     }
 }

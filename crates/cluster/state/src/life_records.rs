@@ -36,6 +36,8 @@ pub struct Life {
     pub followed: Option<Digest>,
     /// The other cluster's snapshot as of which it has its holds, if that cluster has closed it.
     pub holds_through: Snapshot,
+    /// When its holds last changed while it was not open, until its archive is known to have them.
+    pub unarchived_holds_at: Option<Snapshot>,
     /// Stands for the backup that it was last closed into.
     pub closed_backup: Option<Digest>,
     /// The id that it had before it was first opened again.
@@ -89,6 +91,8 @@ pub enum LifeStep {
         /// It is there if another cluster has closed the collection.
         holds: Option<DatedHolds>,
     },
+    /// The archive that it is closed into has its holds as of this position.
+    NoteHoldsArchived(Snapshot),
     /// Gives up a closing, or begins to open a closed collection.
     Open,
     /// Ends the backup that a follower is taking with the writes that have arrived, which lead to this hash chain. If

@@ -177,7 +177,7 @@ pub fn check_name(name: &str) -> Result<()> {
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
     let mut body = described(app, collection);
     if !caller.for_collection(&collection.name).is_ok_and(|it| it.grant().role >= AccessRole::Admin) {
-        (body.archive, body.follows) = (None, None);
+        (body.archive, body.unarchived_holds_at, body.follows) = (None, None, None);
     }
     let sees_all = caller.for_collection(&collection.name).is_ok_and(|it| !it.grant().is_confined());
     if sees_all {
@@ -230,6 +230,7 @@ pub fn described(app: &App, collection: &Collection) -> CollectionBody {
             Stage::Opening => CollectionState::Opening,
         },
         archive: collection.life.closed_into.as_deref().map(str::to_owned),
+        unarchived_holds_at: collection.life.unarchived_holds_at,
         follows: collection.life.follows.as_deref().map(str::to_owned),
         restoring: collection.is_restoring,
         splitting: collection.splitting_into().is_some(),

@@ -53,6 +53,9 @@ pub async fn take_step(
             }
             return Ok(json(&node.inherit_holds(&name, holds_in(&ending, &seal)?).await?));
         }
+        Step::NoteHoldsArchived(through) => {
+            node.take_step(dated, LifeStep::NoteHoldsArchived(through)).await?
+        }
         Step::Open { seal: None } => node.open_collection(dated, None).await?,
         Step::Open { seal: Some(seal) } => {
             node.open_collection(dated, Some(own_chain(&app, &name, &seal).await?)).await?

@@ -175,10 +175,9 @@ impl Pass<'_> {
             let name = name.clone();
             async move {
                 let outcome = match closed {
-                    Some(closed) => tideline_archive::record_closure(nodes, closed, archive, trust).await,
-                    None => tideline_archive::record_drop(nodes, &name, archive).await,
+                    Some(closed) => self.record_closure(closed, trust).await,
+                    None => tideline_archive::record_drop(nodes, &name, archive).await.map(print_any),
                 };
-                let outcome = outcome.map(|ending| ending.into_iter().for_each(print_ending));
                 outcome
                     .inspect_err(|error| eprintln!("{name}: {error:#}"))
                     .err()
@@ -193,6 +192,13 @@ impl Pass<'_> {
         ensure!(dropped.is_empty(), "not recorded as dropped, so a restore may bring back: {dropped}");
         ensure!(closed.is_empty(), "the archive is out of date for these closed collections: {closed}");
         Ok(())
+    }
+
+    /// Neither archive waits for the other, since the collection's own may be out of reach.
+    async fn record_closure(&self, closed: &CollectionBody, trust: &tideline_archive::Trust) -> Result<()> {
+        let here =
+            tideline_archive::record_closure(self.nodes, closed, &self.archive, trust).await.map(print_any);
+        here.and(tideline_archive::archive_holds(self.nodes, closed, Archive::open).await.map(print_any))
     }
 
     async fn require_encryption(&self) -> Result<()> {
@@ -212,7 +218,8 @@ impl Pass<'_> {
     }
 }
 
-fn print_ending(Ending { collection: name, closure, signature, signed_at, signer, .. }: Ending) {
+fn print_any(ending: Option<Ending>) {
+    let Some(Ending { collection: name, closure, signature, signed_at, signer, .. }) = ending else { return };
     match closure.map(|closure| closure.elsewhere) {
         None => println!(
             "{name}: recorded as dropped, and signed by {signer}. Its files stay, and only a restore that names it brings it back"
