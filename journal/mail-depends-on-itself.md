@@ -50,7 +50,18 @@ since the vocabulary of privilege knew no such metadata.
 
 [An earlier try](bugs/import-and-export/bug-b-joint-reads-as-ordinary-mail.md) at doubting every `From ` before headers failed because each message had to be edited by hand. With `--from-lines` that cost is gone.
 Of the tutorial's 5,453 files that begin with an envelope, one has such a line: list mail that quotes raw mail. For its sake a list's footer was taken to show that a lone file is one message. That let a joint through, and the tutorial's mail turned out to import whole without it, so it is gone.
-Among a message's own headers a repeated header raises a doubt, and so does a `From ` with a date, an address or one word in lower case. A bare name can't, or `Subject: News From Ken` would, so that joint stays open.
+Among a message's own headers a repeated header raises a doubt, and so does a `From ` with a date, an address or one word in lower case. A bare name can't, or `Subject: News From Ken` would, so that joint stayed open.
+
+The rule is now about the harm: a `From ` is in doubt wherever the headers before it would become fields, and those after it have a `From:`. These were counted on the tutorial's 6,046 messages:
+
+| a `From ` among the headers is doubted if | messages that are refused wrongly |
+|---|---|
+| the rest could be a message at all | 4 |
+| the rest has a `From:` | 1 |
+| **the same, unless it is in the subject** | 0 |
+
+One in 6,000 would stop most real imports. Their users would learn to give `--from-lines text` always, which also turns off the doubts that find real joints. So one case stays open: the cut is within a subject, and the next
+message has no subject, no date or address in its envelope, and no header that the first had. Asking whether the file's other envelopes have dates fails too, since the second mailbox may have only that message.
 
 Pasted mail with an unescaped envelope stays split. Take any two plain messages in a mailbox, without lengths: the same bytes are one message whose author pasted the second. So whatever refuses or keeps the one does so for every mailbox.
 

@@ -151,6 +151,8 @@ UNMARKED_JOINTS = {
     "subject": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + HEADERS + b"\nPrivileged\n"),
     "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
     "login": (b"Cc: lunch@x.com\nX-Note: ", b"From root\n" + SECOND),
+    "name": (b"Cc: lunch@x.com\nX-Note: News ", b"From Ken\n" + SECOND),
+    "two names in a recipient": (b"To: lunch@x.com, Jef", b"From Ken Lay\n" + SECOND),
     "address": (b"Cc: lunch@x.com\nX-Note: ", b"From Ken@x.com\n" + SECOND),
     "glued": (b"Cc: lunch@x.com\nX-Note: a", b"From ken@x.com\n" + DELIVERED + SECOND),
     "other date": (b"Cc: lunch@x.com\nX-Note: ", b"From Ken 2001-12-07 13:14:00\n" + SECOND),

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from test_import_again import SECOND
 from test_import_changed_mailboxes import ASIDE, mailbox, reviewed  # noqa: F401
 from test_import_keeps_tags import mail, texts  # noqa: F401
 from test_import_loses_nothing import ENVELOPE
@@ -24,7 +23,8 @@ def test_new_mail_brings_no_purged_mail_from_a_mailbox_without_a_trace(cluster, 
 
 
 def test_a_mailbox_that_was_cut_off_mixes_no_messages(cluster, mail):  # noqa: F811
-    """These are also the bytes of one message with a header such as `Subject: News From Ken`."""
-    Path("in.mbox").write_bytes(ENVELOPE + b"Cc: lunch@x.com\nX-Note: News " + b"From Ken\n" + SECOND)
+    """These are also the bytes of one message whose subject is "Lunch News From Ken"."""
+    second = b"From Ken\nFrom: counsel@firm.com\n\nPrivileged\n"
+    Path("in.mbox").write_bytes(ENVELOPE + b"Subject: Lunch News " + second)
     cluster.run("import", mail.name, "in.mbox", "--create", ASIDE)
     assert not [it for it in texts(mail).values() if "lunch" in it.lower() and "Privileged" in it]

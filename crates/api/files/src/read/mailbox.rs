@@ -60,6 +60,36 @@ struct Extent {
     is_certain: bool,
 }
 
+/// Those of a message's headers so far that become its fields.
+#[derive(Default)]
+struct OwnHeaders {
+    names: BTreeSet<String>,
+    is_in_subject: bool,
+}
+
+impl OwnHeaders {
+    fn add(&mut self, line: &[u8]) {
+        let Some(name) = mime::header_name(line) else { return };
+        self.is_in_subject = name == "subject";
+        if SINGLE_HEADERS.contains(&name.as_str())
+            || VISIBLE_HEADERS.contains(&name.as_str())
+            || name == "bcc"
+        {
+            self.names.insert(name);
+        }
+    }
+
+    fn rule_out(&self, name: &str) -> bool {
+        SINGLE_HEADERS.contains(&name) && self.names.contains(name)
+    }
+
+    /// Whether a joint in the last would give the next message some of its fields. Only a subject is prose, in which
+    /// "From " is too common to be doubted.
+    fn would_mix(&self) -> bool {
+        !self.is_in_subject && !self.names.is_empty()
+    }
+}
+
 pub struct Mailbox {
     lines: Box<dyn BufRead + Send>,
     /// The next line, which is empty at the end of the file.
@@ -143,7 +173,7 @@ impl Mailbox {
         let (number, mut own_envelopes) = (self.from_lines, Vec::new());
         let (mut bytes, mut id_length, mut doubtful_line) = (Vec::new(), None, None);
         let (mut joints, mut is_in_body) = (Vec::new(), false);
-        let (mut inner_doubt, mut own_headers, mut body_length) = (None, BTreeSet::new(), 0);
+        let (mut inner_doubt, mut own_headers, mut body_length) = (None, OwnHeaders::default(), 0);
         // Where the headers say that the message goes on, this many lines from the last one on are known to be its own.
         let (mut own_lines, mut spanned_line) = (0_usize, None);
         while !self.next_line.is_empty() {
@@ -152,8 +182,7 @@ impl Mailbox {
             let length_in_body = if is_in_body { line.len() } else { 0 };
             is_in_body |= line.trim_ascii().is_empty();
             if !is_in_body {
-                own_headers
-                    .extend(mime::header_name(&line).filter(|it| SINGLE_HEADERS.contains(&it.as_str())));
+                own_headers.add(&line);
             }
             let mut verdict = FromLine::Text;
             if line.starts_with(ENVELOPE_START) {
@@ -193,7 +222,7 @@ impl Mailbox {
                 (_, (FromLine::Envelope, start)) => {
                     joints.push(bytes.len() + start..end);
                     is_in_body = false;
-                    own_headers.clear();
+                    own_headers = OwnHeaders::default();
                 }
                 (FromLine::Text, (FromLine::Text, _)) => {}
                 (FromLine::Text, (_, start)) => _ = inner_doubt.get_or_insert_with(|| doubt_at(start)),
@@ -314,7 +343,7 @@ impl Mailbox {
         &mut self,
         line: &[u8],
         is_in_body: bool,
-        own_headers: &BTreeSet<String>,
+        own_headers: &OwnHeaders,
     ) -> Result<(FromLine, usize)> {
         const TEXT: (FromLine, usize) = (FromLine::Text, 0);
         let may_be_followed = mime::header_name(&self.next_line).is_some();
@@ -323,14 +352,15 @@ impl Mailbox {
         let Some(start) = start else { return Ok(TEXT) };
         let (before, end) = line.split_at(start);
         let names = self.headers_at(0)?;
-        // Among the headers, only an envelope's form, its date or its login, or a header that comes twice gives another message away. Some
-        // servers leave an escaped envelope there.
-        let is_past_headers = is_in_body || names.iter().any(|name| own_headers.contains(name));
+        // Among the headers, another message is given away by an envelope's form, its date or its login, or by a header that comes
+        // twice. One that would get this one's fields need only have an author. Some servers leave an escaped envelope there.
+        let is_past_headers = is_in_body || names.iter().any(|name| own_headers.rule_out(name));
         let is_sender = is_sender_alone(end) || is_login_alone(end);
         let ends_in_word = end.trim_ascii_end().last().is_some_and(u8::is_ascii_alphanumeric);
         let is_placed = is_past_headers || has_usual_form(end);
+        let may_mix = own_headers.would_mix() && names.iter().any(|name| name == "from");
         let is_among_own = !is_past_headers && before.is_empty()
-            || !(is_placed || ends_in_word && (is_sender || is_dated(end)));
+            || !(is_placed || may_mix || ends_in_word && (is_sender || is_dated(end)));
         // "From : Ken" is itself a header.
         if is_among_own || mime::header_name(end).is_some() {
             return Ok(TEXT);
