@@ -83,3 +83,17 @@ A leader that is resumed from a copy of its memory goes on in the same leader ep
 | A new epoch when the time of day jumps | The clock is resumed with the memory, and is put right only later, if at all. |
 
 Keeping 8 bytes for every command for good, on every node, would cure it. That is a new store with its own recovery, so the issue stays open.
+
+A second attempt looked for a cure with a state of fixed size, and found why there is none. The memory can be copied between any two commands, and the two histories then differ only in what comes after.
+So a node must tell, for each position that a client may hold, the command that it had there from any other. The client's place is fixed when it is given out, and can't carry a proof against a state that didn't exist yet.
+Accumulators don't escape this: their proofs must be renewed as they grow, by someone who keeps the elements. What is left is to shrink the window or to reuse a store that grows anyway:
+
+| idea | why it fails |
+|---|---|
+| Hashes that are kept ever more sparsely, with the client holding one for each spacing | A history that parted after the last kept position below the client's is missed, and the client's own write lies just there. |
+| A random number every 100 ms, for which answers wait | It is still a store that grows for good, by 7 MB a day, and every write pays 50 ms. |
+| The idempotency keys, which voters keep for each write | They end after a day, and holds and revocations have none. |
+| The collections' hash chains, which shards keep for good | A place would name another matter's write, whose shards may be closed or dropped. Holds have none either. |
+| The hypervisor's generation id | It would do, but only some hypervisors give one, and we have no machine on which to test it. |
+
+A receipt has its collection's chain, so a rerun does notice this case.

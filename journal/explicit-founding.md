@@ -41,6 +41,8 @@ A lone node must restart without an operator, and its old copy is the same resta
 - An operator's word at the upgrade of each one-node cluster would also cover copies that 0.8.0 made. It would stop every such upgrade, so those logs keep the five seconds of listening instead, in `voter/from_version_6.rs`.
   A lone node at version 7 starts without that wait. A second look found no other witness: a copy of a whole machine of 0.8.0 holds that program, and with the new one it is byte for byte a one-node cluster
   that is being upgraded. The lone node also takes version 7 at once, so the word can't be put off until it grows.
+  A third look tried the other side. The grown cluster could record in each `cluster-id` that it has peers, but a copy of the machine takes that file back too. It could change its certificates, but clients trust the authority,
+  which signed the old ones. What does reach such a copy is a client's place: the new program refuses one that it lacks. A copy that still runs 0.8.0 is beyond any release.
 
 ## Whose folders they are
 
