@@ -185,27 +185,66 @@ fn retention_for(scenario: Scenario, mut rng: SeededRng, cluster: &Cluster) -> O
     }
 }
 
+/// What a scenario adds to the ordinary faults and clients.
+struct Extras {
+    shortages: Option<Shortages>,
+    lost_disks: Option<LostDisks>,
+    growth: Option<ReplicaGrowth>,
+    drops: Option<RefusedDrops>,
+    late: Option<LateRequests>,
+    matters: Option<Matters>,
+    splitter: Option<Splitter>,
+}
+
+impl Extras {
+    fn new(seed: u64, scenario: Scenario, splitter: Option<Splitter>) -> Self {
+        let rng = |stream| SeededRng::new(&[seed, stream]);
+        Self {
+            shortages: (scenario == Scenario::Shortages).then(|| Shortages::new(rng(4))),
+            lost_disks: (scenario == Scenario::LostDisks).then(|| LostDisks::new(rng(6))),
+            growth: (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(rng(5))),
+            drops: (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(rng(16))),
+            late: (scenario == Scenario::LateRequests).then(|| LateRequests::new(seed)),
+            matters: (scenario == Scenario::Matters).then(|| Matters::new(seed)),
+            splitter,
+        }
+    }
+
+    fn step(&mut self, cluster: &mut Cluster) {
+        self.shortages.iter_mut().for_each(|shortages| shortages.step(cluster));
+        self.lost_disks.iter_mut().for_each(|lost_disks| lost_disks.step(cluster));
+        self.growth.iter_mut().for_each(|growth| growth.step(cluster));
+        self.drops.iter_mut().for_each(|drops| drops.step(cluster));
+        self.late.iter_mut().for_each(|late| late.step(cluster));
+        self.matters.iter_mut().for_each(|matters| matters.step(cluster));
+        self.splitter.iter_mut().for_each(|splitter| splitter.step(cluster));
+    }
+
+    fn unsettled(&self, cluster: &Cluster) -> Option<String> {
+        let unsettled = self.shortages.as_ref().and_then(|_| Shortages::unsettled(cluster));
+        unsettled
+            .or_else(|| self.growth.as_ref().and_then(|_| ReplicaGrowth::unsettled(cluster)))
+            .or_else(|| self.splitter.as_ref().and_then(|_| Splitter::unsettled(cluster)))
+            .or_else(|| self.matters.as_ref()?.unsettled(cluster))
+    }
+}
+
 fn simulate_random_faults(
     seed: u64,
     scenario: Scenario,
-    mut splitter: Option<Splitter>,
+    splitter: Option<Splitter>,
 ) -> Result<Summary, String> {
     let mut cluster = cluster_for(scenario, SeededRng::new(&[seed, 0]));
-    let mut shortages = (scenario == Scenario::Shortages).then(|| Shortages::new(SeededRng::new(&[seed, 4])));
-    let mut growth =
-        (scenario == Scenario::MoreReplicas).then(|| ReplicaGrowth::new(SeededRng::new(&[seed, 5])));
-    let mut drops =
-        (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(SeededRng::new(&[seed, 16])));
-    let mut late = (scenario == Scenario::LateRequests).then(|| LateRequests::new(seed));
-    let mut matters = (scenario == Scenario::Matters).then(|| Matters::new(seed));
+    let mut extras = Extras::new(seed, scenario, splitter);
     let mut faults = Faults::new(SeededRng::new(&[seed, 1]));
-    let mut lost_disks =
-        (scenario == Scenario::LostDisks).then(|| LostDisks::new(SeededRng::new(&[seed, 6])));
-    if lost_disks.is_some() {
+    if extras.lost_disks.is_some() {
         faults.spare_the_disks();
     }
-    let replicas =
-        cluster.usual_replicas().min(if growth.is_some() { ReplicaGrowth::FIRST_REPLICAS } else { u32::MAX });
+    let replicas = cluster.usual_replicas().min(if extras.growth.is_some() {
+        ReplicaGrowth::FIRST_REPLICAS
+    } else {
+        u32::MAX
+    });
     let mut clients = Clients::new(seed, replicas);
     if scenario == Scenario::Passages {
         clients = clients.with_passages_and_batches();
@@ -213,13 +252,7 @@ fn simulate_random_faults(
     let mut retention = retention_for(scenario, SeededRng::new(&[seed, 3]), &cluster);
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);
-        shortages.iter_mut().for_each(|shortages| shortages.step(&mut cluster));
-        lost_disks.iter_mut().for_each(|lost_disks| lost_disks.step(&mut cluster));
-        growth.iter_mut().for_each(|growth| growth.step(&cluster));
-        drops.iter_mut().for_each(|drops| drops.step(&mut cluster));
-        late.iter_mut().for_each(|late| late.step(&cluster));
-        matters.iter_mut().for_each(|matters| matters.step(&cluster));
-        splitter.iter_mut().for_each(|splitter| splitter.step(&cluster));
+        extras.step(&mut cluster);
         clients.step(&cluster)?;
         retention
             .iter_mut()
@@ -228,13 +261,13 @@ fn simulate_random_faults(
         cluster.step();
     }
     faults.heal(&mut cluster);
-    if shortages.is_some() {
+    if extras.shortages.is_some() {
         Shortages::heal(&mut cluster);
     }
     clients.wind_down();
     retention.iter_mut().for_each(RetentionClient::wind_down);
     loop {
-        lost_disks.iter_mut().for_each(|lost_disks| lost_disks.operate(&mut cluster));
+        extras.lost_disks.iter_mut().for_each(|lost_disks| lost_disks.operate(&mut cluster));
         // A drain may have begun on the word of another collection, and would keep the clients from making theirs.
         if !clients.created {
             faults.drains.end_again(&cluster);
@@ -243,12 +276,8 @@ fn simulate_random_faults(
         retention.iter_mut().try_for_each(|retention| retention.step(&cluster))?;
         cluster.step();
         let unsettled = cluster.unsettled().or_else(|| clients.unsettled());
-        let unsettled = unsettled.or_else(|| shortages.as_ref().and_then(|_| Shortages::unsettled(&cluster)));
-        let unsettled =
-            unsettled.or_else(|| growth.as_ref().and_then(|_| ReplicaGrowth::unsettled(&cluster)));
-        let unsettled = unsettled.or_else(|| splitter.as_ref().and_then(|_| Splitter::unsettled(&cluster)));
-        let unsettled = unsettled.or_else(|| retention.as_ref()?.unsettled(&cluster));
-        match unsettled.or_else(|| matters.as_ref()?.unsettled(&cluster)) {
+        let unsettled = unsettled.or_else(|| extras.unsettled(&cluster));
+        match unsettled.or_else(|| retention.as_ref()?.unsettled(&cluster)) {
             None => break,
             Some(why) if cluster.now_ms > FAULTY_MS + RECOVERY_MS => {
                 return Err(format!("after healing, {why}"));
@@ -256,9 +285,9 @@ fn simulate_random_faults(
             Some(_) => {}
         }
     }
-    drops.iter().try_for_each(|drops| drops.check(&cluster))?;
-    late.iter().try_for_each(LateRequests::check)?;
-    let races = matters.as_ref().map_or(Ok(0), Matters::check)?;
+    extras.drops.iter().try_for_each(|drops| drops.check(&cluster))?;
+    extras.late.iter().try_for_each(LateRequests::check)?;
+    let races = extras.matters.as_ref().map_or(Ok(0), Matters::check)?;
     let record = clients.into_record();
     record.check()?;
     scope_chains::check(&record, &cluster)?;
