@@ -84,7 +84,7 @@ def check_seal(manifest):
         for run in manifest["runs"]
     ]
     files = [
-        3,
+        manifest["version"],
         manifest["recipients"],
         runs,
         listed(manifest["idempotency_keys"]),
@@ -108,10 +108,12 @@ def read_body(records, vectors, dimensions):
     """Returns a document's text, and the digest of its content."""
     text = records.bytes()
     attributes = [it for _ in range(records.number()) for it in (records.bytes(), records.value())]
-    has_vector, passages = records.byte(), records.number()
+    has_salt, has_vector = divmod(records.byte(), 2)
+    salt, passages = records.read(16 * has_salt), records.number()
     spans = b"".join(struct.pack("<I", records.number()) for _ in range(2 * passages))
     numbers = vectors.read(4 * dimensions * (has_vector + passages))
-    return text.decode(), H(text, numbers, *attributes, *filter(None, [spans]))
+    plain = H(text, numbers, *attributes, *filter(None, [spans]))
+    return text.decode(), H("salted", salt, plain) if salt else plain
 
 
 def read_block(heads_file, bodies_file, dimensions):

@@ -66,7 +66,8 @@ def test_a_change_to_any_part_of_a_manifest_is_not_verified(verify_after):
         lambda manifest: manifest.update(cover="00"),
         lambda manifest: manifest.update(note="unsigned"),
         lambda manifest: manifest.update(version=2),
-        lambda manifest: manifest.update(version=4),
+        lambda manifest: manifest.update(version=3),
+        lambda manifest: manifest.update(version=5),
         pass_off_as_older,
         pass_seal_off_as_older,
     ]

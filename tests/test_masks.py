@@ -2,11 +2,13 @@
 
 import json
 import shutil
+from base64 import b64decode
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+import tideline
 from archive_reader import H
 from old_clusters import upgraded
 from support import eventually
@@ -15,7 +17,7 @@ from test_archives_that_change import restore_only_the_first_write
 from test_forced_recovery import force_without
 from test_forgeries import guesses
 from test_runbook import load
-from test_sign_on import UNMARKED
+from test_sign_on import UNMARKED, send
 
 SETTINGS = {"attributes": {"privileged": "boolean"}, "shards": 2}
 
@@ -52,7 +54,8 @@ def assert_proven(cluster, receipts, archive="archive"):
 def test_a_receipt_confirms_no_guess_at_a_hidden_write(cluster):
     case = Case(cluster, **SETTINGS)
     receipt = receipt_of_a_hidden_write(case, reviewer(case))
-    change = H("upsert", "a", H("settle at 5", "", "privileged", b"b\1"))
+    [salt] = case.ok("GET", f"/history?after=0&through={receipt['snapshot']}")["writes"][0]["salts"]
+    change = H("upsert", "a", H("salted", b64decode(salt), H("settle at 5", "", "privileged", b"b\1")))
     chain = H(bytes(32), receipt["snapshot"].to_bytes(8, "little"), H(change))
     assert chain.hex() == case.ok("GET", "/seal")["chain"]
     assert receipt["chain"] not in guesses(chain)
@@ -109,9 +112,9 @@ def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(own_cluster):
         new = receipt_of_a_hidden_write(case, seen)
         assert not is_guessable(case, new)
         again = [seen.search(snapshot=it).receipt for it in (old["snapshot"], notes["idle"])]
-        assert_proven(case.cluster, [old, *again], "early")
+        assert_proven(case.cluster, [old], "early")
         case.backup()
-        assert_proven(case.cluster, [old, new])
+        assert_proven(case.cluster, [old, new, *again])
     own_cluster.run("restore", "--archive", "archive")
     assert_proven(own_cluster, [old, new])
 
@@ -133,7 +136,19 @@ def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(cluster):
     moved.ok("DELETE", "")
     cluster.run("restore", "--archive", "early", "--signers", "source.json")
     assert_proven(cluster, [old], "early")
-    assert cluster.client().rerun(again).receipt == again
+    with pytest.raises(tideline.Conflict, match="another history"):
+        cluster.client().rerun(again)
+
+
+def test_a_receipt_confirms_no_guess_at_a_hidden_write_from_before_the_upgrade():
+    with upgraded_case("unmasked") as (case, notes):
+        seen = case.cluster.client(key=notes["key"]).collection(case.name)
+        assert not is_guessable(case, seen.search().receipt)
+        case.cluster.run("signers", "--rotate")
+        chain = bytes.fromhex(case.ok("GET", "/seal")["chain"])
+        anchored = H("tideline chain", H("tideline mask", chain, chain).hex()).hex()[:32]
+        listed = send(case.cluster, notes["key"], "GET /v1/signers").text
+        assert "histories" in listed and not any(it in listed for it in [anchored, *guesses(chain)])
 
 
 def test_a_backup_from_before_the_chains_of_scopes_must_be_renewed_for_a_new_receipt_of_an_idle_snapshot():

@@ -1,11 +1,11 @@
 # Leaks that were weighed and left
 
-A model listed these from the documents. The first two are staged in `tests/test_open_bugs_of_access.py`, whose tests are expected to fail.
+A model listed these from the documents. The first two have since been cured.
 [What a key can infer](../../../docs/explanation/what-a-key-can-infer.md) tells users of those that concern keys.
 
 ## Scores tell how many hidden documents hold a word
 
-No cure keeps the scores, since a filter never changes one. Leaving the statistics out of receipts would not help, because the scores give them. Scopes close it between matters. [A new rule of scoring](../../statistics-of-the-visible.md) would close the rest.
+No cure keeps the scores, since a filter never changes one. Leaving the statistics out of receipts would not help, because the scores give them. Scopes close it between matters. [A new rule of scoring](../../statistics-of-the-visible.md) has closed the rest.
 
 ## A purged document's digest confirms an exact guess at its whole content
 
@@ -21,6 +21,13 @@ The guess in the test then failed. Of 148 tests of archives, restores, packages,
   Hashing the key's name in, as patches do, would make a resend across the upgrade a conflict, unless each commit had both digests.
 
 A whole cure thus needs a new version of archives and of the digests, and a second digest in commits.
+
+Version 7 has that cure (`tests/test_salts.py`). Archives went to version 4, so earlier programs refuse them and call nothing unsound. `content` hashes the salt with the old digest.
+A keyed write gets a fingerprint with its key's name in it. No commit has a second digest: only after a conflict does the coordinator ask again with the unsalted one, which finds a try from before the upgrade.
+A salt drawn from the key's name would have made all tries alike, with no fingerprint. But a name such as `batch-17` would then confirm guesses for good.
+A salvage can no longer tell an unanswered upsert of a purged id from a resend of the purged write, so it lists the id without the content, as it does for patches.
+
+Likewise a key with a filter or scopes now gets every hash chain under the collection's secret, whatever the snapshot. An archive from before that secret can't verify such a receipt, and no design avoids it: whatever that archive can compute, a right guess at its writes can too.
 
 ## Small facts about hidden versions
 

@@ -265,6 +265,7 @@ impl Adversary {
             vector: self.rng.percent(85).then(|| self.vector()),
             attributes,
             passages: Vec::new(),
+            salt: None,
         };
         if self.sometimes_with_passages(40) {
             self.add_passages(&mut document);

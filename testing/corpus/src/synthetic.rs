@@ -239,7 +239,7 @@ impl Corpus {
         } else {
             vector = self.vector(Role::Document, topic, &mut rng);
         }
-        Document { id: Self::id(number), text, vector, attributes, passages }
+        Document { id: Self::id(number), text, vector, attributes, passages, salt: None }
     }
 
     /// For a document that is a copy, `rng` becomes that of its family.

@@ -243,13 +243,7 @@ impl RetentionClient {
         let upsert = |number| {
             let text = "bid ".repeat(self.rng.below(3) as usize) + &"rig ".repeat(self.rng.below(3) as usize);
             let attributes = [("note".to_owned(), Value::Keyword(note(number)))].into();
-            Change::Upsert(Document {
-                id: memo(number),
-                text,
-                vector: None,
-                attributes,
-                passages: Vec::new(),
-            })
+            Change::Upsert(Document { id: memo(number), text, attributes, ..Document::default() })
         };
         Write::new(numbers.into_iter().map(upsert).collect())
     }

@@ -337,6 +337,7 @@ impl From<HitBody> for Hit {
             vector: vector.map(Vec::from),
             attributes: converted(attributes.unwrap_or_default()),
             passages: passages.into_iter().flatten().map(Into::into).collect(),
+            salt: None,
         });
         let highlights = highlights.into_iter().flatten().map(|span| span.start..span.end).collect();
         Self {

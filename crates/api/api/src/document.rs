@@ -94,7 +94,7 @@ impl WriteRequest {
 
 impl DocumentBody {
     pub fn new(document: Document, form: fn(Vec<f32>) -> Vector) -> Self {
-        let Document { id, text, vector, passages, attributes } = document;
+        let Document { id, text, vector, passages, attributes, salt: _ } = document;
         let passages = PassageBody::list(passages, form);
         Self {
             id,
@@ -110,6 +110,13 @@ impl From<DocumentBody> for Document {
     fn from(DocumentBody { id, text, vector, passages, attributes }: DocumentBody) -> Self {
         let attributes = converted(attributes.0);
         let passages = passages.into_iter().flatten().map(Into::into).collect();
-        Self { id, text: text.unwrap_or_default(), vector: vector.map(Vec::from), attributes, passages }
+        Self {
+            id,
+            text: text.unwrap_or_default(),
+            vector: vector.map(Vec::from),
+            attributes,
+            passages,
+            salt: None,
+        }
     }
 }

@@ -7,8 +7,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{
-    AccessFilter, Change, Digest, DocId, ErasedScope, Error, Filter, PatchGroup, Result, Schema, Snapshot,
-    Syntax, Traces, Write,
+    AccessFilter, Change, Digest, DocId, Document, ErasedScope, Error, Filter, PatchGroup, Result, Salt,
+    Schema, Snapshot, Syntax, Traces, Write,
 };
 use tideline_signature::{PublicKey, SecretKey};
 use utoipa::ToSchema;
@@ -175,6 +175,9 @@ pub struct ArchivedWrite {
     pub author: Option<AuthorBody>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub upsert: Vec<DocumentBody>,
+    /// The salt of each upsert, in base64. Writes from before release 0.9.0 have none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub salts: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub delete: Vec<DocId>,
@@ -264,9 +267,19 @@ impl HistoryBody {
                 self.writes.push(piece);
                 continue;
             };
-            let ArchivedWrite { number: _, author: _, upsert, delete, purge, erased, patch, erased_patch } =
-                piece;
+            let ArchivedWrite {
+                number: _,
+                author: _,
+                upsert,
+                salts,
+                delete,
+                purge,
+                erased,
+                patch,
+                erased_patch,
+            } = piece;
             write.upsert.extend(upsert);
+            write.salts.extend(salts);
             write.delete.extend(delete);
             write.purge.extend(purge);
             write.erased.extend(erased);
@@ -457,7 +470,10 @@ impl From<(Snapshot, Write)> for ArchivedWrite {
             PatchGroup::extract(&mut write.changes).into_iter().map(ArchivedPatches::new).collect();
         for change in write.changes {
             match change {
-                Change::Upsert(document) => archived.upsert.push(DocumentBody::new(document, Vector::Packed)),
+                Change::Upsert(document) => {
+                    archived.salts.extend(document.salt.map(|salt| BASE64_STANDARD.encode(salt.0)));
+                    archived.upsert.push(DocumentBody::new(document, Vector::Packed));
+                }
                 Change::Delete(id) => archived.delete.push(id),
                 Change::Purge(id) => archived.purge.push(id),
                 Change::Erased { id, content, scope, traces } => {
@@ -475,7 +491,14 @@ impl From<(Snapshot, Write)> for ArchivedWrite {
 
 impl ArchivedWrite {
     pub fn into_parts(self) -> Result<(Snapshot, Write)> {
-        let mut changes: Vec<Change> = self.upsert.into_iter().map(|it| Change::Upsert(it.into())).collect();
+        let read = |salt: &String| Some(Salt(BASE64_STANDARD.decode(salt).ok()?.try_into().ok()?));
+        let salts = self.salts.iter().map(read).collect::<Option<Vec<_>>>();
+        let salts = salts.filter(|salts| salts.is_empty() || salts.len() == self.upsert.len());
+        let mut salts = salts
+            .ok_or_else(|| Error::invalid("salts: must be 16 bytes for each upsert, in base64"))?
+            .into_iter();
+        let upsert = |body: DocumentBody| Change::Upsert(Document { salt: salts.next(), ..body.into() });
+        let mut changes: Vec<Change> = self.upsert.into_iter().map(upsert).collect();
         changes.extend(self.delete.into_iter().map(Change::Delete));
         changes.extend(self.purge.into_iter().map(Change::Purge));
         for erased in self.erased {

@@ -31,6 +31,10 @@ const PATCH: u8 = 4;
 const ERASED_UPSERT: u8 = 5;
 const ERASED_PATCH: u8 = 6;
 
+/// The flags of a record.
+const HAS_VECTOR: u8 = 1;
+const HAS_SALT: u8 = 2;
+
 /// A point in a collection's history: a write's number, and the hash chain after that write. The
 /// default is the point before any write.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -178,7 +182,12 @@ impl OpenBlock {
         for (name, value) in &document.attributes {
             self.records.bytes(name).value(value);
         }
-        self.records.byte(document.vector.is_some().into()).count(document.passages.len());
+        let flags =
+            document.vector.as_ref().map_or(0, |_| HAS_VECTOR) | document.salt.map_or(0, |_| HAS_SALT);
+        self.records
+            .byte(flags)
+            .raw(document.salt.as_ref().map_or(&[][..], |salt| &salt.0))
+            .count(document.passages.len());
         for passage in &document.passages {
             self.records.number(passage.start.into()).number(passage.end.into());
         }
@@ -378,14 +387,17 @@ fn read_body(id: &DocId, records: &mut Input, vectors: &mut Input, schema: &Sche
         anyhow::Ok(Vec::from_iter(numbers.iter().copied().map(f32::from_le_bytes)))
     };
     let (text, attributes) = (records.text()?.to_owned(), records.by_name(Input::value)?);
-    let vector = records.optional(|_| next_vector())?;
+    let flags = records.byte()?;
+    ensure!(flags <= HAS_VECTOR | HAS_SALT, "{id} has unknown flags");
+    let vector = (flags & HAS_VECTOR != 0).then(&mut next_vector).transpose()?;
+    let salt = (flags & HAS_SALT != 0).then(|| records.array().map(Salt)).transpose()?;
     let count @ ..=Passage::MAX_PER_DOCUMENT = records.count()? else { bail!("{id} has too many passages") };
     let passage = |_| {
         let (start, end) = (records.number()?.try_into()?, records.number()?.try_into()?);
         Ok(Passage { start, end, vector: next_vector()? })
     };
     let passages = (0..count).map(passage).collect::<Result<_>>()?;
-    Ok(Document { id: id.clone(), text, vector, passages, attributes })
+    Ok(Document { id: id.clone(), text, vector, passages, attributes, salt })
 }
 
 #[cfg(test)]

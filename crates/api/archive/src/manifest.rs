@@ -67,7 +67,9 @@ pub struct Run {
 }
 
 impl Manifest {
-    pub const VERSION: u32 = 3;
+    pub const VERSION: u32 = 4;
+    /// It differs only in that no record has a salt.
+    pub const UNSALTED: u32 = 3;
 
     /// Reads a manifest of this version, and checks its signature. The caller must decide whether to trust its key.
     pub fn decode(json: &[u8]) -> Result<Self> {

@@ -90,7 +90,7 @@ impl Contents {
             version: u32,
         }
         Ok(match serde_json::from_slice::<Versioned>(json)?.version {
-            Manifest::VERSION => Self::Current(Manifest::decode(json)?.into()),
+            Manifest::UNSALTED | Manifest::VERSION => Self::Current(Manifest::decode(json)?.into()),
             _ => Self::Earlier(ArchiveManifest::decode(json)?.into()),
         })
     }

@@ -36,8 +36,10 @@ impl History {
                 Change::Patch(patch) => _ = patches.insert(number, patch.edit.clone()),
                 Change::ErasedPatch { .. } => {}
                 _ => {
-                    let analyzed =
-                        |document| Analyzed { written: number, ..Analyzed::new(document, self.rule) };
+                    let analyzed = |document| Analyzed {
+                        written: number,
+                        ..Analyzed::new(Document { salt: None, ..document }, self.rule)
+                    };
                     versions.insert(number, change.document().cloned().map(analyzed));
                 }
             }

@@ -52,7 +52,8 @@ impl Node {
             self.require_unheld(cluster_state, collection, &ids).map_err(as_write_error).boxed()
         };
         let write = Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author };
-        let conditions = &Conditions { check: Some(&check), guard: Some(self.guard(name, false)) };
+        let conditions =
+            &Conditions { check: Some(&check), guard: Some(self.guard(name, false)), ..Default::default() };
         self.replication.write_if(collection, write, None, conditions).await
     }
 

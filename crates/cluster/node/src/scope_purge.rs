@@ -85,7 +85,11 @@ impl Node {
             };
             let write =
                 Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author: author.clone() };
-            let conditions = &Conditions { check: Some(&check), guard: Some(self.guard(name, false)) };
+            let conditions = &Conditions {
+                check: Some(&check),
+                guard: Some(self.guard(name, false)),
+                ..Default::default()
+            };
             let written = self.replication.write_if(name.0, write, None, conditions).await;
             purged.snapshot = written.map_err(|error| after_some(error, purged.documents))?;
             purged.documents += ids.len() as u64;

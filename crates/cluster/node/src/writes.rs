@@ -291,7 +291,7 @@ impl Node {
         if access_filter.is_none() && demands.are_none() {
             return self
                 .replication
-                .write_if(collection, write, key, &Conditions { check: None, guard })
+                .write_if(collection, write, key, &Conditions { check: None, guard, salts_upserts: true })
                 .await;
         }
         let mut presumed = Vec::from_iter(target.filter_made_for);
@@ -308,7 +308,7 @@ impl Node {
             .await?
             .for_person(target.author.and_then(|author| author.by.as_ref()), target.group_grant);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
-        let conditions = &Conditions { check: Some(&check), guard };
+        let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true };
         match demands.validated_for {
             Some(_) => self.replication.write_validated_if(collection, write, key, conditions).await,
             None => self.replication.write_if(collection, write, key, conditions).await,

@@ -261,5 +261,6 @@ pub(crate) fn included(document: Document, include: Include) -> Document {
         vector: document.vector,
         attributes: if include.attributes { document.attributes } else { BTreeMap::new() },
         passages: if include.vector { document.passages } else { Vec::new() },
+        salt: None,
     }
 }

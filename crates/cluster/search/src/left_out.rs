@@ -39,7 +39,8 @@ impl Searcher {
             let Some(filter) = grant.access_filter_in(&now.collection.schema)? else {
                 return Ok(None);
             };
-            let history = now.collection.chain_mask().apply(now.snapshot, now.collection.chain);
+            let history =
+                now.collection.chain_mask().for_caller(true).apply(now.snapshot, now.collection.chain);
             let left_out = if old.snapshot < now.snapshot {
                 now.left_out(old, &filter).await?
             } else {

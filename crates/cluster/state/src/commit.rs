@@ -47,7 +47,7 @@ pub struct Commit {
     /// If the write consists only of patches, the attributes that they change.
     pub patched: Option<AttributeBits>,
     /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with
-    /// patches needs this, because each try gives the patches new salts and so has another digest.
+    /// salts needs this, because each try gets new ones and so has another digest.
     pub fingerprint: Option<Digest>,
     /// What is remembered with the idempotency key for every try to answer, from version 7 on. A commit that has this
     /// and no parts only takes its key, and gets the number of the collection's last write.

@@ -21,6 +21,9 @@ pub struct Document {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passages: Vec<Passage>,
     pub attributes: BTreeMap<String, Value>,
+    /// An upsert gets one from version 7 on. Only the history has it, and no fetch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<Salt>,
 }
 
 /// What a write does to one id.
@@ -161,6 +164,12 @@ impl Document {
     /// The digest of everything but the id. An erased version keeps only this and its id, which is
     /// enough to compute [`Self::digest`] and so to prove which document it was.
     pub fn content_digest(&self) -> Digest {
+        let plain = self.unsalted_digest();
+        self.salt.map_or(plain, |salt| Digest::of_fields([&b"salted"[..], &salt.0, &plain.0]))
+    }
+
+    /// It is the same for every try of an upsert, and so would confirm a guess at its content.
+    pub fn unsalted_digest(&self) -> Digest {
         let mut vectors = Vec::with_capacity(self.vectors().map(<[f32]>::len).sum());
         self.vectors().for_each(|vector| vectors.extend(vector.iter().map(|x| x.to_le_bytes())));
         let spans =
@@ -268,6 +277,15 @@ impl Write {
         for change in &mut self.changes {
             if let Change::Patch(patch) = change {
                 patch.salt = Salt::derive(seed, &patch.id);
+            }
+        }
+    }
+
+    /// Likewise for each upsert.
+    pub fn salt_upserts(&mut self, seed: u128) {
+        for change in &mut self.changes {
+            if let Change::Upsert(document) = change {
+                document.salt = Some(Salt::derive(seed, &document.id));
             }
         }
     }

@@ -21,9 +21,8 @@ pub struct Patch {
     pub edit: Arc<Edit>,
 }
 
-/// Random bytes that go into a patch's digest. A purge erases them along with the edit, so that
-/// nobody can use the remaining digest to confirm a guess at what the patch set. The node that
-/// receives a write generates them.
+/// Random bytes that go into the digest of a patch or an upsert. A purge erases them along with the content, so that
+/// nobody can use the remaining digest to confirm a guess at it. The node that receives a write generates them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salt(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
@@ -67,7 +66,7 @@ impl Patch {
 }
 
 impl Salt {
-    /// Derives the salt of one patch in a write. `seed` is stored nowhere, and without it one salt
+    /// Derives the salt of one change in a write. `seed` is stored nowhere, and without it one salt
     /// reveals nothing about another.
     pub fn derive(seed: u128, id: &DocId) -> Self {
         let digest = Digest::of_fields([&seed.to_le_bytes(), id.as_str().as_bytes()]);

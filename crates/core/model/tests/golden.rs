@@ -137,6 +137,7 @@ fn digests() {
         vector: Some(vec![1.0, -0.5]),
         attributes: attributes.map(|(name, value)| (name.to_owned(), value)).into(),
         passages: Vec::new(),
+        salt: None,
     };
     assert_eq!(
         document.digest().to_string(),

@@ -36,7 +36,9 @@ impl Adversary {
                 *change = Change::Patch(Patch::new(change.id().clone(), edit));
             }
         }
-        write.salt(self.rng.next_u64().into());
+        let seed = self.rng.next_u64().into();
+        write.salt(seed);
+        write.salt_upserts(seed);
         write
     }
 

@@ -157,6 +157,7 @@ pub fn document(number: u64) -> Document {
         vector: Some(embed(&format!("{topic} {body}"))),
         attributes: BTreeMap::from_iter(attributes.map(|(name, value)| (name.to_owned(), value))),
         passages: Vec::new(),
+        salt: None,
     }
 }
 

@@ -32,6 +32,8 @@ pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &Cluster
     let (deadline, mut known) = (Instant::now() + PATIENCE, KnownHistories::default());
     for collection in cluster_state.all_collections() {
         let Ok(caller) = &caller.for_collection(&collection.name) else { continue };
+        let mask = collection.chain_mask().for_caller(caller.grant().is_confined());
+        known.masks.insert(collection.id, mask);
         let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
         if !collection.has_whole_history() && may_read_all(caller) {
             let (history, mask) = history_by_seals(&cluster_state.seals_of(collection, through));
@@ -52,7 +54,7 @@ pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &Cluster
                 (collection.last_write <= through).then_some((collection.last_write, collection.chain));
             (collection.last_write, None, last.into_iter().collect())
         };
-        let mask = collection.chain_mask().anchored(chains.iter().map(|(&number, &chain)| (number, chain)));
+        let mask = mask.anchored(chains.iter().map(|(&number, &chain)| (number, chain)));
         let keys = collection.scope_chains.as_ref().map(|chains| &*chains.keys);
         let history = KnownHistory::new((&collection.name, &collection.schema, keys), through, chains, mask);
         known.histories.push(KnownHistory {

@@ -32,5 +32,9 @@ pub(super) fn issued_to(caller: &Caller, node: &Node, scope: Option<Value>, rece
     let chains = collection.scope_chains.as_ref().zip(scope);
     let root =
         chains.and_then(|(chains, scope)| chains.root(&scope, receipt.snapshot, collection.last_write));
-    receipt.masked(collection.chain_mask(), collection.last_write, root)
+    receipt.masked(
+        collection.chain_mask().for_caller(caller.grant().is_confined()),
+        collection.last_write,
+        root,
+    )
 }

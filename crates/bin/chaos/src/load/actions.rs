@@ -199,8 +199,7 @@ impl VirtualUser<'_> {
         let text = collection.adversary.lock().text();
         let scope = collection.adversary.lock().scope();
         let attributes = scope.map(|scope| (scope.attribute, scope.value)).into_iter().collect();
-        let secret =
-            Change::Upsert(Document { id: id.clone(), text, attributes, vector: None, passages: Vec::new() });
+        let secret = Change::Upsert(Document { id: id.clone(), text, attributes, ..Document::default() });
         self.send(collection.keyed(vec![secret], &self.label)).await?;
         let patch = Change::Patch(Patch::new(id.clone(), collection.adversary.lock().edit()));
         let snapshot = Some(self.send(collection.keyed(vec![patch], &format!("{id}-patch"))).await?);

@@ -21,7 +21,7 @@ fn marks() -> String {
 
 fn document(text: &str, note: &str) -> Document {
     let attributes = [("note".to_owned(), Value::Keyword(note.to_owned()))].into();
-    Document { id: "a".into(), text: text.to_owned(), attributes, vector: None, passages: Vec::new() }
+    Document { id: "a".into(), text: text.to_owned(), attributes, ..Document::default() }
 }
 
 async fn write(node: &Node, document: Document) -> Result<(), ErrorCode> {

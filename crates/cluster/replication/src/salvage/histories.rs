@@ -246,7 +246,7 @@ impl<'a> Histories<'a> {
 impl Version {
     pub fn after(self, change: &Change) -> Self {
         match (change, self) {
-            (Change::Upsert(new), _) => Self::Present(new.clone()),
+            (Change::Upsert(new), _) => Self::Present(Document { salt: None, ..new.clone() }),
             (Change::Patch(patch), Self::Present(mut document)) => {
                 patch.edit.apply(&mut document.attributes);
                 Self::Present(document)

@@ -406,7 +406,10 @@ impl Evidence {
             for change in part.shares.iter().flat_map(|share| &share.changes) {
                 let is_clear = histories.last_purge_of(change.id()).is_none_or(|purge| {
                     let is_later = purge <= follows && !histories.differ_in_purges_of(change.id());
-                    is_later && change.patch().is_none() && !purged.contains(&change.digest())
+                    // A salt hides whether it is what was purged.
+                    let is_salted =
+                        change.patch().is_some() || change.document().is_some_and(|it| it.salt.is_some());
+                    is_later && !is_salted && !purged.contains(&change.digest())
                         || may_be_latest && matches!(change, Change::Purge(_))
                 });
                 let unconfirmed = || Unconfirmed { change: change.clone(), replaces_through };

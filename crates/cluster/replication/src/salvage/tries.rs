@@ -37,10 +37,13 @@ impl KeptTries {
     }
 }
 
-/// Whether two changes to one id could be tries of one request. Each try of a patch has a salt of its own.
+/// Whether two changes to one id could be tries of one request. Each try has salts of its own.
 pub(super) fn are_alike(first: &Change, second: &Change) -> bool {
-    match first.patch().zip(second.patch()) {
-        Some((first, second)) => first.edit.digest() == second.edit.digest(),
-        None => first.digest() == second.digest(),
+    match (first, second) {
+        (Change::Patch(first), Change::Patch(second)) => first.edit.digest() == second.edit.digest(),
+        (Change::Upsert(first), Change::Upsert(second)) => {
+            first.unsalted_digest() == second.unsalted_digest()
+        }
+        _ => first.digest() == second.digest(),
     }
 }

@@ -44,11 +44,13 @@ pub trait Guard: Send + Sync {
     async fn check(&self, state: Arc<ClusterState>, ids: Option<&IdHashes>) -> Result<Option<Checked>>;
 }
 
-/// What a write's commit depends on.
+/// What a write's commit depends on, and how it is made.
 #[derive(Clone, Default)]
 pub struct Conditions<'a> {
     pub check: Option<&'a Check<'a>>,
     pub guard: Option<Arc<dyn Guard>>,
+    /// Whether its upserts get salts, once the cluster has version 7.
+    pub salts_upserts: bool,
 }
 
 impl Checked {

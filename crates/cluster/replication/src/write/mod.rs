@@ -175,18 +175,30 @@ impl Replication {
         };
         let (salt, version) = (self.salt(), cluster_state.version());
         let guard = conditions.guard.clone();
+        let has_upserts = write.changes.iter().any(|change| change.document().is_some());
+        // Unlike `salt`, it is stored nowhere.
+        let seed = (conditions.salts_upserts && has_upserts && version >= Version::V7).then(|| self.salt());
+        let lacks_fingerprint = seed.is_some() && key.is_some_and(|key| key.fingerprint.is_none());
         let split = move || {
-            let write = validate(&collection.schema, write)?;
+            let mut write = validate(&collection.schema, write)?;
+            let unsalted = lacks_fingerprint.then(|| write.digest());
+            seed.into_iter().for_each(|seed| write.salt_upserts(seed));
             let flags = guard.map(|guard| guard.study(&cluster_state, &collection, &write));
             let split = Split::new(&collection, write, salt, version);
-            Ok::<_, Error>(Split { patched: split.patched.map(|it| it | flags.unwrap_or_default()), ..split })
+            let patched = split.patched.map(|it| it | flags.unwrap_or_default());
+            Ok::<_, Error>((Split { patched, ..split }, unsalted))
         };
-        let split = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
+        let (split, unsalted) = if is_small { charged(split) } else { self.env.compute(bytes, split).await }?;
+        let key =
+            key.map(|key| unsalted.map_or(key, |request| IdempotencyKey::for_request(key.name, request)));
         let (fingerprint, answer) = key.map_or((None, None), |key| (key.fingerprint, key.answer.cloned()));
         let split = Split { fingerprint, answer, inherited_keys, ..split };
         let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
         let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
-            Some(key) => self.commit_once(id, &split, key, conditions, &mut group).await?,
+            Some(key) => match self.commit_once(id, &split, key, conditions, &mut group).await {
+                Err(error) => Box::pin(self.unsalted_try_or(error, id, &split, key, unsalted)).await?,
+                Ok(number) => number,
+            },
             None => {
                 let key = IdempotencyHash::drawn(salt);
                 self.store_and_commit(id, &split, key, Command::commit, conditions, &mut group).await?
@@ -219,6 +231,24 @@ impl Replication {
             }
             outcome => outcome,
         }
+    }
+
+    /// A key from before version 7, which a restore can bring too, goes with its write's `unsalted` digest and no
+    /// fingerprint. So if the key has been taken, this returns the number of such a try, or else `error`.
+    async fn unsalted_try_or(
+        &self,
+        error: Error,
+        id: CollectionId,
+        split: &Split,
+        key: IdempotencyHash,
+        unsalted: Option<Digest>,
+    ) -> Result<Snapshot> {
+        if unsalted.is_none() || error.code != ErrorCode::Conflict || error.late.is_some() {
+            return Err(error);
+        }
+        let earlier =
+            Split { fingerprint: unsalted, inherited_keys: split.inherited_keys.clone(), ..Split::default() };
+        self.look_up_outcome(id, &earlier, key).await.unwrap_or(Err(error))
     }
 
     /// Returns the outcome of an earlier write with this key and fingerprint, or `None` if none was committed.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Write,
+    Change, CollectionId, Digest, DocId, Error, ErrorCode, Result, ShardId, Snapshot, Version, Write,
 };
 use tideline_runtime::Charge;
 use tideline_scheduler::Lane;
@@ -165,6 +165,10 @@ impl Replication {
         writes.retain(|(number, _)| *number > after.number);
         if writes.is_empty() {
             return Ok(None);
+        }
+        let mut documents = writes.iter().flat_map(|(_, write)| &write.changes).filter_map(Change::document);
+        if documents.any(|document| document.salt.is_some()) {
+            self.log.require_version(Version::V7, "an archive with salted documents").await?;
         }
         let memory =
             self.reserve_to_split(writes.iter().map(|(_, write)| memory_to_split(collection, write)).sum())?;

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::harness::{Cluster, SPARE, VOTER, until};
 
 fn checked_by<'a>(check: &'a Check<'a>) -> Conditions<'a> {
-    Conditions { check: Some(check), guard: None }
+    Conditions { check: Some(check), ..Conditions::default() }
 }
 
 /// A document whose text doesn't compress.

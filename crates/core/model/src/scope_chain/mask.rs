@@ -43,6 +43,13 @@ impl ChainMask {
         Self { secret: secret.map(|it| (it.since, it.key)), anchor: None }
     }
 
+    /// For a caller with a filter or scopes, this masks even earlier snapshots with the secret. An archive from before
+    /// the secret then can't confirm them, and neither can someone who guesses the writes.
+    pub fn for_caller(self, is_confined: bool) -> Self {
+        let secret = self.secret.map(|(since, key)| (if is_confined { Snapshot(0) } else { since }, key));
+        Self { secret, ..self }
+    }
+
     /// The mask for a list of signers that has these writes, each with the chain after it. They must ascend.
     pub fn anchored(self, listed: impl IntoIterator<Item = (Snapshot, Digest)>) -> Self {
         Self { anchor: listed.into_iter().find(|(_, chain)| *chain != Digest::default()), ..self }

@@ -1,7 +1,7 @@
 //! The content that is read for one document at a time: its f32 vector and its record.
 //!
 //! Each of a document's vectors is stored as little-endian f32. A record is the attributes, the spans
-//! of any passages and the text's length in postcard, followed by the text as one zstd frame. Each
+//! of any passages, any salt and the text's length in postcard, followed by the text as one zstd frame. Each
 //! document is compressed on its own, so that a merge can copy it unchanged and a fetch
 //! decompresses nothing else. As a result one file can hold records that different releases wrote,
 //! and they carry no version. [`StoredValue`] says what that means for changing the format.
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use tideline_container::Cursor;
-use tideline_model::{Date, Document, Error, Passage, Result, Value};
+use tideline_model::{Date, Document, Error, Passage, Result, Salt, Value};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::Segment;
@@ -102,6 +102,8 @@ enum StoredValue<'a> {
     Text(#[serde(borrow)] Cow<'a, str>),
     /// The start and end of each passage. This is no attribute, and has an empty name.
     Spans(Vec<(u32, u32)>),
+    /// Nor is this one. It needs version 7.
+    Salt([u8; 16]),
 }
 
 type StoredValues<'a> = Vec<(&'a str, StoredValue<'a>)>;
@@ -120,7 +122,7 @@ impl<'a> From<&'a Value> for StoredValue<'a> {
 }
 
 impl StoredValue<'_> {
-    /// Adds the attribute to a document, or else its passages, still without their vectors.
+    /// Adds the attribute to a document, or else its salt or its passages, still without their vectors.
     fn add_to(self, document: &mut Document, name: String) {
         let value = match self {
             Self::Keyword(word) => Value::Keyword(word.into_owned()),
@@ -129,6 +131,7 @@ impl StoredValue<'_> {
             Self::Keywords(words) => Value::Keywords(words.into_owned()),
             Self::Date(date) => Value::Date(date),
             Self::Text(text) => Value::Text(text.into_owned()),
+            Self::Salt(salt) => return document.salt = Some(Salt(salt)),
             Self::Spans(spans) => {
                 let passage = |(start, end)| Passage { start, end, vector: Vec::new() };
                 return document.passages.extend(spans.into_iter().map(passage));
@@ -146,6 +149,7 @@ pub(crate) fn encode_record(document: &Document) -> Vec<u8> {
         attributes
             .push(("", StoredValue::Spans(document.passages.iter().map(|it| (it.start, it.end)).collect())));
     }
+    attributes.extend(document.salt.map(|salt| ("", StoredValue::Salt(salt.0))));
     let head = (attributes, document.text.len());
     // A buffer that grew would end up twice as large as a huge attribute.
     let bytes = postcard::serialize_with_flavor(&head, Size::default()).expect("plain data");

@@ -263,6 +263,10 @@ impl Segment {
         ordinal: u32,
         with_vectors: bool,
     ) -> Result<Document> {
+        Ok(Document { salt: None, ..self.read_upsert(reader, ordinal, with_vectors)? })
+    }
+
+    fn read_upsert(&self, reader: &mut RowReader, ordinal: u32, with_vectors: bool) -> Result<Document> {
         let mut vector = Vec::new();
         if with_vectors {
             self.vector_reader()?.read_floats(ordinal, &mut vector)?;
@@ -284,7 +288,7 @@ impl Segment {
     pub fn change(&self, reader: &mut RowReader, ordinal: u32) -> Result<Change> {
         let id = reader.id(ordinal)?.into();
         let change = match (self.rows.kind(ordinal), reader.tombstone(ordinal)?) {
-            (Kind::Upsert, _) => Change::Upsert(self.read_document(reader, ordinal, true)?),
+            (Kind::Upsert, _) => Change::Upsert(self.read_upsert(reader, ordinal, true)?),
             (Kind::Patch, _) => {
                 reader.patch(ordinal).map(|(edit, salt)| Change::Patch(Patch { id, salt, edit }))?
             }

@@ -28,6 +28,7 @@ fn shard_of(texts: impl IntoIterator<Item = String>) -> View {
             attributes,
             vector: None,
             passages: Vec::new(),
+            salt: None,
         })
     };
     let changes = Vec::from_iter(texts.into_iter().enumerate().map(upsert));

@@ -37,6 +37,7 @@ fn twin() -> Twin {
                 vector: None,
                 attributes,
                 passages: Vec::new(),
+                salt: None,
             })
         };
         twin.write(&Write::new(numbers.map(upsert).collect()));

@@ -4,8 +4,10 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
+use tideline_api::{ArchivedWrite, IdempotencyKeys};
+use tideline_signature::SecretKey;
 
-use super::rewriting::rewrite;
+use super::rewriting::{rewrite, rewrite_as, writes_in};
 use super::signers::{back_up, fill, signing_key};
 use super::{copy_folder, restore_trusting};
 use crate::support::{Serve, with_retries};
@@ -27,6 +29,21 @@ async fn drop_and_restore(serve: &Serve, archive: &Path) {
     restore_trusting(archive, &format!("cases --url {}", serve.url)).await.unwrap();
 }
 
+/// Makes it what 0.4.0 would have written, if only the first write has upserts. Its key then goes with its plain digest.
+async fn rewrite_without_salts(archive: &Path, key: &SecretKey) {
+    let mut writes = writes_in(archive).await;
+    writes[0].as_object_mut().unwrap().remove("salts");
+    rewrite_as(archive, &writes, 1, key);
+    let (number, first) =
+        serde_json::from_value::<ArchivedWrite>(writes.remove(0)).unwrap().into_parts().unwrap();
+    let file = archive.join("cases/idempotency-keys");
+    let mut page: IdempotencyKeys =
+        serde_json::from_slice(&zstd::decode_all(&std::fs::read(&file).unwrap()[..]).unwrap()).unwrap();
+    let key = page.keys.iter_mut().find(|key| key.number == number).unwrap();
+    key.digest = first.digest().to_string()[..key.digest.len()].to_owned();
+    std::fs::write(file, zstd::encode_all(format!("{}\n", json!(page)).as_bytes(), 0).unwrap()).unwrap();
+}
+
 #[tokio::test]
 async fn an_unsigned_key_counts_if_the_history_has_its_write_and_is_refused_if_that_is_in_doubt() {
     let (folder, serve) = Serve::in_new_folder().await;
@@ -37,7 +54,7 @@ async fn an_unsigned_key_counts_if_the_history_has_its_write_and_is_refused_if_t
     serve.ok(WRITE, tag("hot")).await;
     serve.ok(WRITE, tag("privileged")).await;
     back_up(&serve, &archive).await;
-    rewrite(&archive, 1, &signing_key(folder.path())).await;
+    rewrite_without_salts(&archive, &signing_key(folder.path())).await;
     // The second round shows that a signed backup turns no doubt into trust.
     for _ in 0..2 {
         drop_and_restore(&serve, &archive).await;

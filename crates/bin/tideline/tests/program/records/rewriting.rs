@@ -30,8 +30,13 @@ pub async fn writes_in(archive: &Path) -> Vec<Value> {
 
 /// One run that holds all these writes: its entry in a manifest of this version, its hash chain, and its files.
 pub fn run_of(writes: &[Value], version: u32) -> (Value, String, Vec<(String, Vec<u8>)>) {
-    let (mut at, mut chained) = (ChainHead::default(), Vec::new());
-    for write in writes {
+    let (mut at, mut chained, mut writes) = (ChainHead::default(), Vec::new(), writes.to_vec());
+    for write in &mut writes {
+        // An edit may have added upserts, or taken the last ones away.
+        let upserts = write["upsert"].as_array().map_or(0, Vec::len);
+        if let Some(salts) = write.get_mut("salts").and_then(Value::as_array_mut) {
+            salts.resize(upserts, json!("A".repeat(22) + "=="));
+        }
         let (number, write) =
             serde_json::from_value::<ArchivedWrite>(write.clone()).unwrap().into_parts().unwrap();
         at = ChainHead { number, chain: at.chain.then(number, write.digest()) };
@@ -69,7 +74,7 @@ pub fn sign_files(manifest: &mut Value, key: &SecretKey) {
         _ => {
             let run =
                 fields("partition first_write last_write changes erased_through owes_erasure heads bodies");
-            json!([3, [], [run], keys, listed(&manifest["scope_chains"])])
+            json!([version, [], [run], keys, listed(&manifest["scope_chains"])])
         }
     };
     let files = Some(Digest::of_fields([b"tideline files", list.to_string().as_bytes()]).to_string());
@@ -78,9 +83,14 @@ pub fn sign_files(manifest: &mut Value, key: &SecretKey) {
 }
 
 /// Stores the archive's writes again as one run of this version, and seals that with `key`. With version 1 it is what
-/// 0.4.0 could have written: it has no ends of signing keys, and nothing signs its files. Only version 3 has a secret.
+/// 0.4.0 could have written: it has no ends of signing keys, and nothing signs its files. Only later versions than 2 have a secret.
 pub async fn rewrite(archive: &Path, version: u32, key: &SecretKey) {
-    let (run, _, files) = run_of(&writes_in(archive).await, version);
+    rewrite_as(archive, &writes_in(archive).await, version, key);
+}
+
+/// Likewise, with other writes under the same numbers.
+pub fn rewrite_as(archive: &Path, writes: &[Value], version: u32, key: &SecretKey) {
+    let (run, chain, files) = run_of(writes, version);
     for file in super::files_under(&archive.join("cases")) {
         if file.extension().is_some_and(|it| it == "heads" || it == "bodies") {
             std::fs::remove_file(file).unwrap();
@@ -94,6 +104,7 @@ pub async fn rewrite(archive: &Path, version: u32, key: &SecretKey) {
             std::fs::remove_file(archive.join(format!("cases/scope-chains-{digest:.16}"))).unwrap();
             manifest["seal"]["scopes"].take();
         }
+        manifest["seal"]["chain"] = json!(chain);
         let (seal, keys) = (manifest["seal"].clone(), manifest["idempotency_keys"].clone());
         if version == 1 {
             if let Some(digest) = keys["digest"].as_str() {

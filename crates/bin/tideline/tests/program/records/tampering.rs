@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tideline_api::SearchResponse;
-use tideline_model::{Document, Ranking, Search, TextQuery};
+use tideline_api::{ArchivedWrite, SearchResponse};
+use tideline_model::{Ranking, Search, TextQuery};
 use tideline_signature::SecretKey;
 
 use super::rewriting::{rewrite, run_of, sign_files, writes_in};
@@ -57,9 +57,11 @@ fn upserts(write: &mut Value) -> &mut Vec<Value> {
 
 /// Replaces a document by its erased form, which leaves the hash chain unchanged.
 fn erase_b(writes: &mut [Value], id: &str) {
+    let (_, write) =
+        serde_json::from_value::<ArchivedWrite>(writes[0].clone()).unwrap().into_parts().unwrap();
+    let content = write.changes[1].document().unwrap().content_digest();
     upserts(&mut writes[0]).remove(1);
-    let content = Document { text: "lunch".into(), vector: Some(vec![0.0, 1.0]), ..Document::default() }
-        .content_digest();
+    writes[0]["salts"].as_array_mut().unwrap().remove(1);
     writes[0]["erased"] = json!([{"id": id, "content": content.to_string()}]);
 }
 
