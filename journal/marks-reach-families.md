@@ -15,8 +15,8 @@ The console and `export` judged only the hits. A search found an attachment and 
 | Leave such documents out unasked | A production would lack responsive documents, and nobody would have decided that. |
 | Stop at a relative's values of unknown meaning too | Nearly every family has a member with `responsive=false`. |
 | Count `--where 'privileged!=true'` as a decision | It says nothing of families, and is the very search that hands an attachment over. |
-| A route that judges marks on the node | It would be the one place for all three. It needs a receipt-free answer, a grant's view and the console's badges to move too, and was not built. |
-| **One search for the marked relatives of what is about to leave** | Chosen. `export` and `disclose` share its code. The console sends the same filter, and all three read the marks and the families' names from one vocabulary. |
+| One search for the marked relatives of what is about to leave, made by each client | Built first. `export` and `disclose` shared its code, but the console had a copy in JavaScript. |
+| **A route that makes that search, and judges the marks** | Chosen: `POST .../marks`. The console's export asks it about hits and relatives, and judges nothing. The commands judge the hits that they have fetched by the route's own code. Only the table's badges still read the vocabulary in JavaScript. |
 
 A key whose filter hides the marked relative can't be stopped by it.
 

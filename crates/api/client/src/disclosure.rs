@@ -1,7 +1,7 @@
 //! The calls from which packages, and the signed lists of exports, are made.
 
 use reqwest::Method;
-use tideline_api::{ProductionPage, ProductionRequest, ScopeHistoryRequest};
+use tideline_api::{MarksRequest, MarksResponse, ProductionPage, ProductionRequest, ScopeHistoryRequest};
 
 use crate::{Client, Result, read, send};
 
@@ -18,5 +18,9 @@ impl Client {
         request: &ProductionRequest,
     ) -> Result<ProductionPage> {
         read(self.request(Method::POST, &["v1", "collections", collection, "production"]).json(request)).await
+    }
+
+    pub async fn find_marks(&self, collection: &str, request: &MarksRequest) -> Result<MarksResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "marks"]).json(request)).await
     }
 }

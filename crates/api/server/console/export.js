@@ -3,11 +3,11 @@
 
 import { call, collectionPath, fromJson, pageAfter, post, toJson } from "./api.js";
 import { button, byId, download, element, number, plural } from "./dom.js";
-import { relativesOf, withheldBy } from "./filters.js";
-import { caption, display, layoutOf, valueOf } from "./layout.js";
-import { canMarkPrivilege, countsByPresence, isMetadata, keyOfMarks, marksOn, readMarks } from "./privilege.js";
+import { withheldBy } from "./filters.js";
+import { caption, display, valueOf } from "./layout.js";
+import { countsByPresence, isMetadata, keyOfMarks, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
-import { fetchAll, hiddenSince, idsThatPass, isFiltered, LARGEST_PAGE } from "./reread.js";
+import { fetchAll, hiddenSince, idsThatPass, isFiltered } from "./reread.js";
 import { changesEnded, requireAllSaved } from "./saving.js";
 
 const PAGE = 1000;
@@ -70,11 +70,9 @@ async function warnOfPrivilege(result, onWithhold) {
   let hits = [];
   try {
     await changesEnded();
-    const fields = await privilegeFieldsNow(result);
     const negations = result.withholdings.filter(({ mayWaive }) => mayWaive);
-    if (fields.length + negations.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: namesOf(fields) }, PAGE_OF_MARKS));
-    const states = [...hits, ...(await statesOf(result, hits, fields)), ...(await relativesStates(result, hits, fields))];
-    for (const [key, marks] of marksIn(states, fields)) {
+    if ((await canBeMarked(result)) || negations.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: [] }, PAGE_OF_MARKS));
+    for (const [key, marks] of await marksOf(result, hits)) {
       const consent = element("input", { type: "checkbox" });
       const withhold = (label, how, values) => (result.isRerun ? [] : [remedy(label, () => onWithhold(how, keyOfMarks(marks.field, values)))]);
       box.append((marks.verdict === "privileged" ? warningOfMarks : warningOfUnknown)(marks, consent, withhold, result.layout));
@@ -105,7 +103,7 @@ async function warnOfPrivilege(result, onWithhold) {
 }
 
 function warningOfMarks({ field, ids, relatives, values }, consent, withhold, { family }) {
-  const [all, own] = [[...values], ids.size - relatives.size];
+  const [all, own] = [[...values.keys()], ids.size - relatives.size];
   const choices = [
     ...(own > 0 ? withhold(relatives.size > 0 ? "Withhold only the marked ones" : "Withhold them", "withhold", all) : []),
     ...(family ? withhold("Withhold their whole families", "withhold_families", all) : []),
@@ -117,14 +115,14 @@ function warningOfMarks({ field, ids, relatives, values }, consent, withhold, { 
 }
 
 function warningOfUnknown({ field, ids, values }, consent, withhold) {
-  const listed = countsByPresence(field) ? ["them"] : [...values].slice(0, LISTED_VALUES);
+  const listed = countsByPresence(field) ? ["them"] : [...values.keys()].slice(0, LISTED_VALUES);
   const choices = [
     ...listed.flatMap((value) => withhold(`Withhold ${countsByPresence(field) ? "all" : `“${display(value, field.kind)}”`}`, "withhold", [value])),
     element("label", { className: "inline" }, consent, `No such value of ${field.name} is a mark of privilege`),
   ];
   const shortened = (value) => display(value, field.kind).slice(0, 80);
-  const examples = [...values].slice(0, LISTED_VALUES).map(shortened);
-  const others = countsByPresence(field) ? [] : [...values].slice(LISTED_VALUES).map(shortened);
+  const examples = [...values.keys()].slice(0, LISTED_VALUES).map(shortened);
+  const others = countsByPresence(field) ? [] : [...values.keys()].slice(LISTED_VALUES).map(shortened);
   if (others.length > 0) choices.push(element("details", {}, element("summary", {}, plural(others.length, "more value")), others.join(", ")));
   const among = `${examples.join(", ")}${values.size > LISTED_VALUES ? ", …" : ""}`;
   return warning(`Only you can tell whether ${field.name} marks ${plural(ids.size, "document")} as privileged: ${among}. An export stops unless you choose:`, choices);
@@ -154,73 +152,42 @@ function warningOfExample(result, hits, consent) {
   return box;
 }
 
-// The schema is read again, because a colleague may have added an attribute since the page was opened.
-const privilegeFieldsNow = async ({ collection }, signal) => layoutOf(await call(collectionPath(collection), undefined, signal)).privilegeFields;
+const canBeMarked = async ({ collection, request: { scope } }, signal) => (await post(collection, "marks", { ids: [], scope }, signal)).attributes.length > 0;
 
-const namesOf = (fields) => fields.map(({ name }) => name);
-
-// The hits with their values of `fields`, at `snapshot` or now. The search is not simply run again at the newest snapshot,
-// because a document that has been marked since may no longer pass it.
-async function statesOf({ collection, request: { scope } }, hits, fields, snapshot, signal) {
-  const states = [];
-  for (let at = 0; fields.length > 0 && at < hits.length; at += PAGE_OF_MARKS) {
-    const ids = hits.slice(at, at + PAGE_OF_MARKS).map(({ id }) => id);
-    const request = { filter: { in: { _id: ids } }, scope, snapshot, k: ids.length, attributes: namesOf(fields) };
-    states.push(...(await post(collection, "search", request, signal)).hits);
+// The marks that a node finds on the hits and their relatives, at the result's snapshot and now, in a group for each attribute and verdict.
+// `values` has each with one id that holds it.
+async function marksOf({ collection, withholdings, request: { scope, snapshot } }, hits, signal) {
+  const [groups, own, found] = [new Map(), new Set(hits.map(({ id }) => id)), []];
+  for (let at = 0; at < hits.length; at += PAGE_OF_MARKS) {
+    const request = { ids: hits.slice(at, at + PAGE_OF_MARKS).map(({ id }) => id), scope, withheld: withholdings.map(({ filter }) => filter.not) };
+    for (const when of [snapshot, undefined]) found.push((await post(collection, "marks", { ...request, snapshot: when }, signal)).marks);
   }
-  return states;
-}
-
-// The other members of the hits' families, at the result's snapshot and now, unless the user has withheld them. A mark of privilege
-// on one of these stops an export as one on a hit does. `marked_relatives.rs` has the same rule for the command line.
-async function relativesStates({ collection, layout, withholdings, request: { scope, snapshot } }, hits, fields, signal) {
-  const [states, own, attributes] = [[], new Set(hits.map(({ id }) => id)), namesOf(fields.filter(canMarkPrivilege))];
-  for (let at = 0; layout.family && attributes.length > 0 && at < hits.length; at += PAGE_OF_MARKS) {
-    const named = { in: { _id: hits.slice(at, at + PAGE_OF_MARKS).map(({ id }) => id) } };
-    const filter = { and: [relativesOf(named, layout), { not: named }, { or: attributes.map((exists) => ({ exists })) }, ...withholdings.map((it) => it.filter)] };
-    for (const when of [snapshot, undefined]) {
-      const page = await post(collection, "search", { filter, scope, snapshot: when, k: LARGEST_PAGE, attributes }, signal);
-      if (page.hits.length === LARGEST_PAGE) throw new Error("These families are too large for a browser. Use “tideline export”.");
-      for (const hit of page.hits) if (!own.has(hit.id)) states.push({ ...hit, isRelative: true });
-    }
+  // The schema is read again, because a colleague may have added an attribute since the page was opened.
+  const kinds = (await call(collectionPath(collection), undefined, signal)).attributes;
+  for (const { verdict, attribute: name, value, ids, relatives } of found.flat()) {
+    const [key, others] = [`${verdict} ${name}`, relatives.filter((id) => !own.has(id))];
+    if (ids.length + others.length === 0) continue;
+    if (!groups.has(key)) groups.set(key, { field: { name, kind: kinds[name] }, verdict, ids: new Set(), relatives: new Set(), values: new Map() });
+    const group = groups.get(key);
+    for (const id of [ids, others].flat()) group.ids.add(id);
+    for (const id of others) group.relatives.add(id);
+    group.values.set(value, ids[0] ?? others[0]);
   }
-  return states;
-}
-
-const stoppingMarks = (state, field, verdict) => (state.isRelative && verdict !== "privileged" ? [] : marksOn(state, field, verdict));
-
-// For each field and each verdict that stops an export, the ids and the values that have it.
-function marksIn(states, fields) {
-  const groups = ["privileged", "unknown"].flatMap((verdict) => fields.map((field) => ({ field, verdict, ids: new Set(), relatives: new Set(), values: new Set() })));
-  for (const { field, verdict, ids, relatives, values } of groups) {
-    for (const state of states) {
-      for (const value of stoppingMarks(state, field, verdict)) {
-        ids.add(state.id);
-        if (state.isRelative) relatives.add(state.id);
-        values.add(value);
-      }
-    }
-  }
-  return new Map(groups.filter(({ ids }) => ids.size > 0).map((it) => [`${it.verdict} ${it.field.name}`, it]));
+  return new Map([...groups].sort(([one], [other]) => (one < other ? -1 : 1)));
 }
 
 // A marked document leaves only if the user was warned of that very one, and has agreed. Likewise for a value of unknown
 // meaning. The marks are read again, because the dialog may have stood open for long, and an export takes time too.
 async function refuseMarked(result, hits, warned, signal) {
-  const fields = await privilegeFieldsNow(result, signal);
-  const then = await statesOf(result, hits, fields, result.request.snapshot, signal);
-  const now = await statesOf(result, hits, fields, undefined, signal);
-  if (fields.length > 0) await refuseDeleted(result, hits, signal);
-  const states = [...now, ...then, ...(await relativesStates(result, hits, fields, signal))];
-  for (const [key, { field, verdict }] of marksIn(states, fields)) {
-    const { ids, values, consent } = warned.get(key) ?? {};
-    for (const state of states) {
-      const marks = stoppingMarks(state, field, verdict);
-      const isKnown = verdict === "privileged" ? ids?.has(state.id) : marks.every((value) => values?.has(value));
-      if (marks.length === 0 || (isKnown && consent.checked)) continue;
-      const what = verdict === "privileged" ? field.name : `with a value of ${field.name} that may mean privilege`;
-      throw new Error(`Nothing was exported, because ${state.id}${state.isRelative ? ", a relative of a hit," : ""} is ${isKnown ? "" : "now "}marked ${what}. Export again to choose what to do with it.`);
-    }
+  const groups = await marksOf(result, hits, signal);
+  if (await canBeMarked(result, signal)) await refuseDeleted(result, hits, signal);
+  for (const [key, { field, verdict, ids, relatives, values }] of groups) {
+    const known = warned.get(key);
+    const news = verdict === "privileged" ? [...ids].find((id) => !known?.ids.has(id)) : [...values].find(([value]) => !known?.values.has(value))?.[1];
+    if (news === undefined && known.consent.checked) continue;
+    const id = news ?? [...ids][0];
+    const what = verdict === "privileged" ? field.name : `with a value of ${field.name} that may mean privilege`;
+    throw new Error(`Nothing was exported, because ${id}${relatives.has(id) ? ", a relative of a hit," : ""} is ${news === undefined ? "" : "now "}marked ${what}. Export again to choose what to do with it.`);
   }
 }
 

@@ -1,7 +1,7 @@
 // Works out what a collection's attributes are for. A schema gives only their kinds, so the rest is guessed from the names that
 // mail and load files use. A guess only chooses what is shown first: every attribute can be shown and filtered on.
 
-import { canMarkPrivilege, hasTrait, privilegeFieldsOf } from "./privilege.js";
+import { hasTrait, privilegeFieldsOf } from "./privilege.js";
 
 const MAX_OPEN_FACETS = 4;
 const MAX_PLAIN_COLUMNS = 3;
@@ -39,8 +39,7 @@ const distinct = (names) => [...new Set(names.filter(Boolean))];
 
 // The attributes that a row of the table needs, if it has these columns.
 export function neededBy(columns, { kinds, title, family, privilegeFields }) {
-  const flagged = privilegeFields.filter(canMarkPrivilege);
-  const names = [...columns, title, family, "file_name", "media_type", "is_attachment", ...flagged.map(({ name }) => name)];
+  const names = [...columns, title, family, "file_name", "media_type", "is_attachment", ...privilegeFields.map(({ name }) => name)];
   return distinct(names).filter((name) => Object.hasOwn(kinds, name));
 }
 

@@ -1,5 +1,4 @@
-// Recognizes the documents that are marked as privileged, or may be. The rules are in `vocabulary.json`, which also says how
-// to read them, so that the command line judges an export alike.
+// Recognizes marks of privilege for the table's badges, by the rules in `vocabulary.json`. What stops an export, only a node says.
 
 import { fromJson, toJson } from "./api.js";
 import words from "./vocabulary.js";
@@ -29,15 +28,13 @@ export function privilegeFieldsOf(kinds, scope) {
     const rules = words.rules.filter((rule) => (rule.kinds?.includes(kind) ?? true) && hasAll(rule.name, has));
     return { name, kind, rules: rules.slice(0, rules.findIndex(({ value }) => !value) + 1) };
   });
-  return fields.filter(({ rules }) => rules.some(({ verdict }) => verdict !== "clear"));
+  return fields.filter(({ rules }) => rules.some(({ verdict }) => verdict === "privileged"));
 }
 
-export const canMarkPrivilege = ({ rules }) => rules.some(({ verdict }) => verdict === "privileged");
-
-// The hit's values of one of those attributes that get this verdict.
-export function marksOn({ attributes = {} }, { name, rules }, verdict = "privileged") {
+// The hit's values of one of those attributes that mark it as privileged.
+export function marksOn({ attributes = {} }, { name, rules }) {
   const verdictOn = (value) => rules.find((rule) => hasAll(rule.value, (trait) => hasTrait(String(value), trait))).verdict;
-  return Object.hasOwn(attributes, name) ? [attributes[name]].flat().filter((value) => verdictOn(value) === verdict) : [];
+  return Object.hasOwn(attributes, name) ? [attributes[name]].flat().filter((value) => verdictOn(value) === "privileged") : [];
 }
 
 // Of a text or a date, what counts is that it is there.

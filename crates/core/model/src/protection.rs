@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::vocabulary::{Judge, Verdict};
+use crate::vocabulary::{Judge, Verdict, texts};
 use crate::{AttributeKind, Change, Filter, Grant, Operation, Schema, Value};
 
 /// A list of which filters name more keywords is protected as a whole, and so many values of one attribute are
@@ -209,17 +209,6 @@ impl Decision {
 
 fn lists(value: Option<&Value>, word: &String) -> bool {
     matches!(value, Some(Value::Keywords(words)) if words.contains(word))
-}
-
-/// A value as the vocabulary reads it: each keyword of a list, or else the value itself.
-fn texts(value: &Value) -> Vec<String> {
-    match value {
-        Value::Keywords(words) => words.clone(),
-        Value::Keyword(text) | Value::Text(text) => vec![text.clone()],
-        Value::Integer(number) => vec![number.to_string()],
-        Value::Boolean(flag) => vec![flag.to_string()],
-        Value::Date(date) => vec![date.to_string()],
-    }
 }
 
 #[cfg(test)]

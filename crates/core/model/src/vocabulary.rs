@@ -1,13 +1,13 @@
 //! What the names and values of attributes mean in a review. The rules are in `vocabulary.json`, which also says
-//! how to read them, so that the console judges an export alike.
+//! how to read them, so that the console's badges agree with them.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{AttributeKind, Schema};
+use crate::{AttributeKind, Schema, Value};
 
 #[derive(Deserialize)]
 struct Words {
@@ -41,7 +41,7 @@ struct Trait {
 struct Pattern(Regex);
 
 /// What one value of an attribute says about its document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Privileged,
@@ -98,9 +98,32 @@ impl Judge {
         self.0.iter().any(|rule| rule.verdict == verdict)
     }
 
+    /// The verdict on each keyword of a list, or else on the value itself.
+    pub fn verdicts_on(&self, held: Value) -> impl Iterator<Item = (Value, Verdict)> {
+        let values = match held {
+            Value::Keywords(words) => words.into_iter().map(Value::Keyword).collect(),
+            other => vec![other],
+        };
+        values.into_iter().map(|value| {
+            let verdict = texts(&value).iter().map(|word| self.verdict_on(word)).min();
+            (value, verdict.unwrap_or(Verdict::Clear))
+        })
+    }
+
     pub fn verdict_on(&self, value: &str) -> Verdict {
         let rule = self.0.iter().find(|rule| has_all(&rule.value, |wanted| has_trait(value, wanted)));
         rule.expect("the last rule fits any value").verdict
+    }
+}
+
+/// A value as the rules read it: each keyword of a list, or else the value itself.
+pub(crate) fn texts(value: &Value) -> Vec<String> {
+    match value {
+        Value::Keywords(words) => words.clone(),
+        Value::Keyword(text) | Value::Text(text) => vec![text.clone()],
+        Value::Integer(number) => vec![number.to_string()],
+        Value::Boolean(flag) => vec![flag.to_string()],
+        Value::Date(date) => vec![date.to_string()],
     }
 }
 

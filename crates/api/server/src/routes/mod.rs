@@ -17,6 +17,7 @@ mod idempotency;
 mod keys;
 mod known_histories;
 mod load;
+mod marks;
 mod production;
 mod receipts;
 mod report;
@@ -102,6 +103,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(retention::preview_purge))
         .routes(routes!(retention::place_hold, retention::release_hold))
         .routes(routes!(scopes::history))
+        .routes(routes!(marks::find))
         .routes(routes!(production::sign))
         .merge(routes_of_archives())
         .routes(routes!(keys::whoami))

@@ -108,7 +108,7 @@ impl PolicyArguments {
         let leaving = Leaving {
             documents: returned,
             scope: &Some(scope.value.clone().into()),
-            families: family_attributes(schema).collect(),
+            not_family: None,
             withheld,
         };
         leaving

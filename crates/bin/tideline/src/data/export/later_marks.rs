@@ -14,7 +14,7 @@ use super::privilege::{Mark, Marks};
 use crate::data::Remote;
 use crate::data::vocabulary::Verdict;
 
-pub(super) const PAGE_SIZE: u32 = 10_000;
+const PAGE_SIZE: u32 = 10_000;
 const CANT_TELL: &str = "nothing was exported, because it can't be told whether documents were marked before they were \
     deleted or replaced. Export the newest snapshot, or add --ignore-later-marks to export this one as it was";
 
@@ -206,13 +206,13 @@ async fn among(
     Ok(found)
 }
 
-pub(super) fn named(ids: &[&DocId]) -> Result<FilterBody> {
+fn named(ids: &[&DocId]) -> Result<FilterBody> {
     Ok(serde_json::from_value(json!({"in": {"_id": ids}}))?)
 }
 
 /// The documents that pass `filter` at `snapshot`, or now. The export's own conditions are left out, because a
 /// document that has been marked may have been recoded too.
-pub(super) async fn meeting(
+async fn meeting(
     remote: &Remote,
     filter: &FilterBody,
     marks: Option<&Marks>,

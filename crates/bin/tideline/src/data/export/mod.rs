@@ -146,11 +146,10 @@ pub async fn run(
         marked.retain(|id, _| hits.contains(id));
     }
     privilege::refuse(&marked, NOTHING, has_families || family_attributes(&remote.schema).count() > 0)?;
-    let waived = family.as_ref().filter(|_| options.all_relatives);
-    let leaving = |schema: &Schema| Leaving {
+    let leaving = Leaving {
         documents: &exported.documents,
         scope: &exported.scope,
-        families: family_attributes(schema).filter(|name| Some(name) != waived).collect(),
+        not_family: family.clone().filter(|_| options.all_relatives),
         withheld: withheld.iter().map(|(_, filter)| filter.clone()).collect(),
     };
     if !options.ignore_later_marks {
@@ -158,12 +157,12 @@ pub async fn run(
             let remote = Remote::open(&connection, &collection).await?;
             let marks = marks_in(&remote.schema)?;
             later_marks::check(&remote, &exported, withheld.clone(), &marks).await?;
-            leaving(&remote.schema).refuse_marked_relatives(&remote, &marks, None, NOTHING).await
+            leaving.refuse_marked_relatives(&remote, &marks, None, NOTHING).await
         };
         unless_stopped(check).await?;
     }
     let then = Some(exported.snapshot);
-    unless_stopped(leaving(&remote.schema).refuse_marked_relatives(&remote, &marks, then, NOTHING)).await?;
+    unless_stopped(leaving.refuse_marked_relatives(&remote, &marks, then, NOTHING)).await?;
     let lacks_example = example.is_some_and(|id| !exported.documents.contains(&id));
     ensure!(options.receipts.is_some() || !lacks_example, RECEIPTS_TELL);
     unless_stopped(exported.require_still_shown(&remote)).await?;
