@@ -30,6 +30,7 @@ Only the last was built.
 
 ## What is left
 
-A node that was down during the replacement, and reaches no quorum, takes the old key for the status and for a force. An operator who puts a hash from before the upgrade back into a node that has run makes it the cluster's key.
+A node that is cut off from the log asks the others whether its key has been replaced, and one that says so is enough. If it missed the replacement and reaches none of those, it takes the old key for the status and for a force.
+Its state is then that of the last survivor of a cluster whose key was never replaced, whose operator needs just those routes. Only a second credential for every force, such as the machine's `node.key`, would tell the two apart. That was not built. An operator who puts a hash from before the upgrade back into a node that has run makes it the cluster's key.
 
 **Tests.** `tests/test_replaced_keys.py`.

@@ -127,6 +127,21 @@ def test_a_node_that_was_down_serves_no_document_to_a_replaced_key(tmp_path):
         assert send(cluster, cluster.key, "POST /v1/collections/mail/search", {}, node=3).status_code == 401
 
 
+def test_a_node_that_was_down_and_reaches_no_quorum_asks_another_about_its_key(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=5) as cluster:
+        await_marks(cluster, cluster.key, range(5))
+        cluster.stop(4)
+        set_hash(cluster, 0, "root", cluster.run("key", "root", "new.key").strip())
+        cluster.install(0, PROGRAM)
+        await_marks(cluster, Path("new.key").read_text().strip(), range(4))
+        for index in range(4):
+            cluster.stop(index)
+        for index in 0, 4:
+            cluster.start(index)
+        eventually("a refusal", lambda: status_with(cluster, cluster.key, 4) == 401)
+        assert send(cluster, cluster.key, "POST /v1/cluster/force-recovery", node=4).status_code == 401
+
+
 def test_an_added_node_that_reaches_no_other_takes_no_replaced_key(own_cluster):
     old, _, _ = replace_key(own_cluster, "root")
     for index in range(3):

@@ -1,4 +1,4 @@
-//! Lets a node that has yet to learn the root and monitor keys from the log ask the others about its own.
+//! Lets a node that can't learn the root and monitor keys from the log ask the others about its own.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,12 +7,14 @@ use futures::future::join_all;
 use tideline_model::Digest;
 
 use crate::Log;
+use crate::liveness::CUT_OFF_AFTER;
 use crate::message::LogRequest;
 
 impl Log {
-    /// Takes the hashes of the root and monitor keys that this node accepts.
-    pub fn set_configured_keys(&self, keys: BTreeSet<Digest>) {
+    /// Takes the hashes of the root and monitor keys that this node accepts, and those that they have replaced.
+    pub fn set_configured_keys(&self, keys: BTreeSet<Digest>, replaced: BTreeSet<Digest>) {
         *self.context.configured_keys.lock() = keys;
+        *self.context.replaced_keys.lock() = replaced;
     }
 
     /// It is `None` if this node has no keys.
@@ -23,11 +25,22 @@ impl Log {
 
     /// Whether at least half of the other nodes that answer use the key. It is `None` if none does.
     pub async fn others_use_key(&self, hash: Digest, timeout: Duration) -> Option<bool> {
+        let answers = self.ask_others(|| LogRequest::UsesKey(hash), timeout).await;
+        (!answers.is_empty()).then(|| 2 * answers.iter().filter(|&&it| it).count() >= answers.len())
+    }
+
+    /// Whether this node is cut off from the log, and another knows that the key has been replaced. That is for good, so
+    /// one node's word is enough.
+    pub async fn has_missed_replacement(&self, hash: Digest, timeout: Duration) -> bool {
+        self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_none()
+            && self.ask_others(|| LogRequest::HasReplacedKey(hash), timeout).await.contains(&true)
+    }
+
+    async fn ask_others(&self, request: impl Fn() -> LogRequest, timeout: Duration) -> Vec<bool> {
         let context = &self.context;
         let mut others = &context.contacts() | &context.bystanders();
         others.remove(&context.me);
-        let ask = |node| context.ask::<bool>(node, LogRequest::UsesKey(hash), timeout);
-        let answers = Vec::from_iter(join_all(others.into_iter().map(ask)).await.into_iter().flatten());
-        (!answers.is_empty()).then(|| 2 * answers.iter().filter(|&&it| it).count() >= answers.len())
+        let ask = |node| context.ask::<bool>(node, request(), timeout);
+        join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 }

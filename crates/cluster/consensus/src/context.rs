@@ -54,6 +54,7 @@ pub struct Context {
     pub voted_for: Mutex<Option<Leader>>,
     pub absences: Mutex<Absences>,
     pub configured_keys: Mutex<BTreeSet<Digest>>,
+    pub replaced_keys: Mutex<BTreeSet<Digest>>,
     /// Set once the data folder's file `identity` names this node and its cluster.
     pub identity_is_recorded: OnceCell<()>,
     /// Whether the node has tried to make its configuration name its cluster.
@@ -90,6 +91,7 @@ impl Context {
             voted_for: Mutex::default(),
             absences: Mutex::default(),
             configured_keys: Mutex::default(),
+            replaced_keys: Mutex::default(),
             identity_is_recorded: OnceCell::new(),
             has_configured_cluster: AtomicBool::new(false),
             has_marked: AtomicBool::new(false),

@@ -310,6 +310,9 @@ impl Log {
                 LogRequest::SpareRoom => Some(encode(&self.context.replicas()?.spare_room().await)),
                 LogRequest::HadApiKeys => Some(encode(&self.knows_of_api_keys().await?)),
                 LogRequest::UsesKey(hash) => Some(encode(&self.uses_key(hash)?)),
+                LogRequest::HasReplacedKey(hash) => {
+                    Some(encode(&self.context.replaced_keys.lock().contains(&hash)))
+                }
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer_peer(request).await?)),

@@ -77,6 +77,9 @@ pub enum LogRequest {
     /// Asks whether this is the hash of the receiver's root or monitor key. The reply is a `bool`. A program that lacks
     /// version 6 doesn't reply, nor does a node that can't tell.
     UsesKey(Digest),
+    /// Asks whether the receiver knows that this key has been replaced. The reply is a `bool`. A program that lacks
+    /// version 7 doesn't reply.
+    HasReplacedKey(Digest),
     /// An operator lets a roll call end without these nodes. The reply is a `Vec<NodeId>` of those that it waits for.
     GoOnWithout(BTreeSet<NodeId>),
 }

@@ -21,6 +21,10 @@ impl Succession {
         self.0.last().copied()
     }
 
+    pub fn replaced(&self) -> &[Digest] {
+        self.0.split_last().map_or(&[], |(_, earlier)| earlier)
+    }
+
     pub fn has_had(&self, hash: Digest) -> bool {
         self.0.contains(&hash)
     }

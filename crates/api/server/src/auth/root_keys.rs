@@ -77,7 +77,12 @@ impl RootKeys {
         let cluster_state = node.log.cluster_state();
         for (&key, &configured) in &self.configured {
             match self.succession(key, &cluster_state).current() {
-                Some(current) if current == hash => return Ok(Some(key)),
+                Some(current) if current == hash => {
+                    if Box::pin(node.log.has_missed_replacement(hash, ASK_WITHIN)).await {
+                        return Err(Error::new(ErrorCode::Unauthorized, "this key has been replaced"));
+                    }
+                    return Ok(Some(key));
+                }
                 None if configured == hash => {
                     return Box::pin(self.ask_others(node, hash)).await.map(|()| Some(key));
                 }
@@ -128,7 +133,9 @@ impl RootKeys {
 
     fn publish(&self, node: &Node, cluster_state: &ClusterState) {
         let valid = |(&key, &own): (_, &Digest)| self.succession(key, cluster_state).current().unwrap_or(own);
-        node.log.set_configured_keys(self.configured.iter().map(valid).collect());
+        let replaced =
+            self.configured.keys().flat_map(|&key| self.succession(key, cluster_state).replaced().to_vec());
+        node.log.set_configured_keys(self.configured.iter().map(valid).collect(), replaced.collect());
     }
 
     /// Keeps the log and the marks in step with each other.
