@@ -65,7 +65,7 @@ def test_the_same_goes_after_a_force(own_cluster):
     replace_disks(own_cluster, 1, 2)
     own_cluster.start(0)
     force_recovery(own_cluster)
-    own_cluster.run("cluster", "confirm", "holds")
+    own_cluster.run("cluster", "confirm", "holds", "--folder", own_cluster.folder)
     require_writes_to_outlast_a_restore(case)
 
 

@@ -49,7 +49,7 @@ def test_a_force_lets_no_revoked_key_in_and_no_held_document_be_destroyed(own_cl
     assert own_cluster.run("status").count("A forced recovery awaits") == 2
 
     own_cluster.run("key", "revoke", "leaver")
-    own_cluster.run("cluster", "confirm", "holds")
+    own_cluster.run("cluster", "confirm", "holds", "--folder", own_cluster.folder)
     own_cluster.run("purge", "cases", "D00001", "--yes")
     with pytest.raises(tideline.NoQuorum, match="confirm access"):
         search_as("stayer", own_cluster.urls[0])
@@ -152,7 +152,7 @@ def test_a_backup_after_a_force_keeps_a_hold_that_only_the_archive_has(own_clust
 def test_a_snapshot_that_a_force_has_lost_stays_refused_after_a_restore(own_cluster):
     cases, _ = load(own_cluster)
     lost = force_without(own_cluster, lambda: cases.write([{"id": "lost"}]))
-    own_cluster.run("cluster", "confirm", "holds")
+    own_cluster.run("cluster", "confirm", "holds", "--folder", own_cluster.folder)
     case = Case(own_cluster, "cases")
     case.write("later")
     assert case.found(lost) == "conflict"
@@ -201,7 +201,7 @@ def test_a_purge_ends_beside_the_files_of_a_collection_that_the_log_has_lost(tmp
         force_without(cluster, make_another)
         cluster.start(3)
         cluster.wait_until_ready()
-        cluster.run("cluster", "confirm", "holds")
+        cluster.run("cluster", "confirm", "holds", "--folder", cluster.folder)
         case = Case(cluster, "cases")
         case.purge(purged)
         given_up_at = time.monotonic() + (5 if purged == "in-both" else TIMEOUT_S)
@@ -217,7 +217,7 @@ def test_a_lost_purge_and_a_later_hold_are_repeated_in_their_order(own_cluster):
         own_cluster.run("hold", "cases", "trial")
 
     force_without(own_cluster, purge_and_hold)
-    own_cluster.run("cluster", "confirm", "holds")
+    own_cluster.run("cluster", "confirm", "holds", "--folder", own_cluster.folder)
     purge_and_hold()
     own_cluster.run("cluster", "confirm", "access")
     assert cases.ranking().count == 99

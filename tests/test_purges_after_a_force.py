@@ -33,7 +33,7 @@ def test_a_node_that_is_down_since_a_force_is_erasing_until_it_has_looked_at_its
         replace_disks(cluster, 1, 2)
         cluster.start(0)
         force_recovery(cluster)
-        cluster.run("cluster", "confirm", "holds")
+        cluster.run("cluster", "confirm", "holds", "--folder", cluster.folder)
         eventually("the purge", lambda: case.send("POST", "/purge", {"ids": ["a"]}).is_success)
         eventually("the other nodes", lambda: set(case.ok("GET", "")["erasing"]) <= {"n4"})
         assert case.ok("GET", "")["erasing"] == ["n4"] and has_the_text()
@@ -76,7 +76,7 @@ def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_a
         for index in range(3):
             cluster.start(index)
         force_recovery(cluster)
-        cluster.run("cluster", "confirm", "holds")
+        cluster.run("cluster", "confirm", "holds", "--folder", folder)
         eventually("the purge", lambda: cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).is_success)
         eventually("the other nodes", lambda: set(erasing()) <= {"n4"})
         assert erasing() == ["n4"] and has_the_text()
@@ -88,11 +88,6 @@ def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_a
         assert has_the_text() == is_removed
 
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
-
-
 @pytest.mark.parametrize("trace", ["peers.toml", "marks"])
 def test_every_node_names_a_forgotten_node_that_one_of_them_remembers(tmp_path, trace):
     purge_without_the_forgotten_node(tmp_path / "cluster", trace)
@@ -102,7 +97,6 @@ def test_a_purge_waits_for_a_forgotten_node_that_only_the_folder_remembers(tmp_p
     purge_without_the_forgotten_node(tmp_path / "cluster", "folder")
 
 
-@KNOWN_ISSUE
 def test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers(tmp_path):
     purge_without_the_forgotten_node(tmp_path / "cluster", None)
 
@@ -154,7 +148,11 @@ def purge_without_the_forgotten_node(folder, trace):
         force_recovery(cluster)
         cluster.start(3)
         cluster.wait_until_ready(3)
-        cluster.run("cluster", "confirm", "holds", *["--folder", folder] * (trace == "folder"))
+        assert "--folder" in cluster.refuse("cluster", "confirm", "holds")
+        assert cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).status_code == 409
+        # An operator who names too low a number leaves it to the nodes to remember n5.
+        known = {"folder": ["--folder", folder], None: ["--last-node=5"]}.get(trace, ["--last-node=4"])
+        cluster.run("cluster", "confirm", "holds", *known)
         eventually("the purge", lambda: cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).is_success)
         eventually("the other nodes", lambda: set(erasing()) <= {"n5"})
         for node in cluster.urls[:4]:

@@ -148,7 +148,7 @@ def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_r
     own_cluster.wait_until_ready()
     data = [node["data"] for node in own_cluster.nodes]
     assert any(b"secret" in content for content in files(data).values())
-    own_cluster.run("cluster", "confirm", "holds")
+    own_cluster.run("cluster", "confirm", "holds", "--folder", own_cluster.folder)
     own_cluster.run("purge", "cases", "a", "--yes")
     eventually("the erasure", lambda: not cases.describe().get("erasing"))
     for index in range(3):

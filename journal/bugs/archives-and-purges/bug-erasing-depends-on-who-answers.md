@@ -13,7 +13,7 @@
 **Cost.** Once a cluster has been forced, a node that `cluster add` has configured and that never starts holds up purges until `cluster remove`. Taking it out of `peers.toml` is no longer enough.
 
 **What has no cure.** If no surviving `peers.toml` or mark names the node, the survivors' disks are those of a cluster that it never joined. A rule that waited for it would also keep that cluster's purges from ending.
-`test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers` is expected to fail. The node is named again, and erases, when it returns.
+The node is named again, and erases, when it returns.
 
 **The operator's folder does know.** It records the last number that `cluster add` gave, so `confirm` sends that, and the log notes each lower one that it lacks (`test_a_purge_waits_for_a_forgotten_node_that_only_the_folder_remembers`).
-The folder is not demanded, since the runbook of 0.8.0 runs the command from anywhere, and a cluster need not have been made from a folder.
+The command now demands the folder, or that number as `--last-node` for a cluster without one (`test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers`). A warning had come first, and cured nothing. The route still takes a request without the number, as 0.8.0's command sends it.

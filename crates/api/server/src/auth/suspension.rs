@@ -21,7 +21,7 @@ pub(super) async fn admit(node: &Node, caller: &Caller, destroys: bool) -> Resul
     }
     if destroys && node.log.awaits_confirmation(Safeguard::Holds) {
         let message = format!(
-            "a forced recovery may have lost legal holds. Place them again, and run `tideline cluster confirm holds`: \
+            "a forced recovery may have lost legal holds. Place them again, and run `tideline cluster confirm holds` with its --folder: \
              {RUNBOOK}"
         );
         return Err(Error::new(ErrorCode::Conflict, message));
