@@ -23,7 +23,7 @@ The first build had 16 digits of stem and 12 for the copy, and made every purged
 leaving out its purged mail. Four more digits, a hash with `--set`, tell that case from another custodian's copy. The file then needs 16 of its own: with 10, a million messages of
 100 copies each would have a collision once in 200 collections.
 
-The costs: ids show which documents are copies, also withheld and purged ones. A purged id of an earlier release has no stem, so beside one all unknown mail needs `--new-mail`.
+The costs: ids show which documents are copies, also withheld and purged ones. A purged id of an earlier release has no stem, so beside one all unknown mail needs a flag.
 A key with a filter may not list purged ids, since a purged document can't be tried against its filter. Any answer that depended on the data would let it find them by bisection.
 
 Mail that is given by another of its folders used to keep its id if a custodian was set. That merged `Inbox` with `old/Inbox` in one order of imports and not in the other, so it is now refused.
@@ -33,6 +33,9 @@ without any `>` before `From `, and the older hash is kept beside it to find sto
 
 `--new-mail` at first overrode every doubt, and so brought back purged mail from a renamed mailbox, which 0.8.0 had kept out. It no longer counts for a key with a filter, since a key without one can look the stems up.
 For older ids no key can, and refusing the flag would close the collection to mail for good. So with that flag, the ids are also tried under the names of the custodian's mailboxes that share a message with the file. A mailbox that shares none, a renamed folder, and a numbered message that has moved stay open.
+
+No import can close those, since the collection is the same whether the input is new or was purged under a name that it lacks. But `--new-mail` is also asked for by two harmless doubts, and whoever gave it for one of them waived this one unawares.
+So it no longer settles any doubt about a purge. Only `--bring-back-untraceable` does, whose name says what it risks.
 
 ## Threads
 

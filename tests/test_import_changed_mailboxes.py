@@ -58,6 +58,7 @@ def is_numbered(request):
 
 
 #: Beside a purged id without a stem, all unknown mail is a bad record.
+UNTRACEABLE = "--bring-back-untraceable"
 ASIDE = "--rejects=rejects.jsonl"
 
 
@@ -81,7 +82,7 @@ CHANGED = {
 def test_a_message_is_known_whatever_its_neighbours(cluster, reviewed, change, flag, is_numbered):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback", end=b"")))
     content, messages = CHANGED[change]
-    flags = ["--new-mail" if change == "grown" else ASIDE] * is_numbered
+    flags = (["--new-mail", UNTRACEABLE] if change == "grown" else [ASIDE]) * is_numbered
     messages -= is_numbered and change == "sorted"
     check_repeat(cluster, cases, save("Inbox.mbox", content), messages, flag, *flags)
 
@@ -115,7 +116,7 @@ def test_a_purged_message_stays_out_after_a_long_run_of_new_mail(cluster, review
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice 1 2 3 4 5 6 clawback")))
     cases.write(delete=list(texts(cases, text="1 2 3 4 5 6")))
     save("Inbox.mbox", mailbox(b"advice a b c d e f g clawback"))
-    assert "--new-mail" in cluster.refuse("import", cases.name, "Inbox.mbox", LAY)
+    assert UNTRACEABLE in cluster.refuse("import", cases.name, "Inbox.mbox", LAY)
     assert not texts(cases, text="clawback")
 
 
@@ -132,8 +133,8 @@ def test_another_mailbox_is_new_after_a_purge(cluster, reviewed, is_numbered):
     save("ken/Inbox.mbox", mailbox(b"advice clawback"))
     cases = reviewed("ken")
     save("ken/Sent.mbox", mailbox(b"golf"))
-    assert not is_numbered or "--new-mail" in cluster.refuse("import", cases.name, "ken", LAY)
-    check_repeat(cluster, cases, "ken", 2, *["--new-mail"] * is_numbered)
+    assert not is_numbered or UNTRACEABLE in cluster.refuse("import", cases.name, "ken", LAY)
+    check_repeat(cluster, cases, "ken", 2, *[UNTRACEABLE] * is_numbered)
 
 
 def test_a_deleted_message_with_other_flags_holds_no_new_mail_back(cluster, mail):  # noqa: F811
@@ -167,7 +168,7 @@ def test_a_mailbox_is_known_when_its_folder_is_given(cluster, reviewed):
 
 def test_equal_messages_of_one_mailbox_stay_apart(cluster, reviewed, request):
     cases = reviewed(save("Inbox.mbox", mailbox(b"lunch lunch advice clawback")))
-    flags = ["--new-mail"] * (request.node.callspec.params["reviewed"] == "numbered ids")
+    flags = ["--new-mail", UNTRACEABLE] * (request.node.callspec.params["reviewed"] == "numbered ids")
     check_repeat(cluster, cases, save("Inbox.mbox", mailbox(b"lunch advice lunch clawback lunch")), 4, *flags)
 
 
@@ -195,7 +196,7 @@ def test_a_renamed_mailbox_adds_all_but_its_purged_mail(cluster, reviewed, kept,
     cases = reviewed(save("Inbox.mbox", mailbox(b" ".join(words))))
     save("Old.mbox", mailbox(b" ".join(words[it] for it in kept)))
     if is_numbered:
-        assert "--new-mail" in cluster.refuse("import", cases.name, "Old.mbox", LAY)
+        assert UNTRACEABLE in cluster.refuse("import", cases.name, "Old.mbox", LAY)
         assert not texts(cases, text="clawback")
     for flags in [[], ["--new-mail", "--replace"]] * (not is_numbered):
         assert "2 skipped as deleted or purged" in cluster.run("import", cases.name, "Old.mbox", LAY, *flags)
@@ -304,7 +305,7 @@ def test_a_filtered_key_sets_aside_the_mail_that_may_have_been_purged(cluster, r
     cluster.run("import", cases.name, file, LAY, key, ASIDE)
     assert not texts(cases, text="clawback") and len(rejects()) == 8
     assert all("key without a filter" in it["reason"] for it in rejects())
-    words = ["import", cases.name, LAY, "--new-mail"]
+    words = ["import", cases.name, LAY, "--new-mail", UNTRACEABLE]
     assert "key without a filter" in cluster.refuse(*words, save("Sent.mbox", mailbox(b"golf clawback")), key)
     cluster.run(*words, save("Sent.mbox", mailbox(b"golf")))
     assert texts(cases, text="golf") and not texts(cases, text="clawback")
@@ -354,7 +355,7 @@ def test_the_same_mail_with_other_values_of_set_is_refused(cluster, reviewed, fi
 def test_mail_with_other_values_of_set_needs_to_be_called_new_only_once(cluster, reviewed):
     cases = reviewed(save("Inbox.mbox", mailbox(b"advice clawback")))
     save("Inbox.mbox", mailbox(b"advice"))
-    for flags in [["--new-mail"], []]:
+    for flags in [["--new-mail", UNTRACEABLE], []]:
         cluster.run("import", cases.name, "Inbox.mbox", "--create", LAY, "--set=batch=feb", *flags)
         assert len(texts(cases)) == 4
 
@@ -402,7 +403,14 @@ def test_purged_mail_stays_out_if_a_value_is_left_out_and_a_part_came_first(clus
 )
 def test_new_mail_in_a_renamed_mailbox_brings_no_purged_mail_with_it(cluster, reviewed, is_filtered):
     held = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
-    flags = [LAY, ASIDE, "--new-mail", *[new_key(cluster, filter=UNMARKED)] * is_filtered]
+    flags = [LAY, ASIDE, "--new-mail", UNTRACEABLE, *[new_key(cluster, filter=UNMARKED)] * is_filtered]
     cluster.run("import", held.name, save("Old.mbox", mailbox(b"golf advice clawback lunch")), *flags)
     assert not texts(held, text="clawback")
     assert bool(texts(held, text="golf")) != is_filtered
+
+
+@NUMBERED
+def test_new_mail_brings_no_purged_mail_from_a_mailbox_without_a_trace(cluster, reviewed):
+    held = reviewed(save("Inbox.mbox", mailbox(b"lunch advice clawback")))
+    cluster.run("import", held.name, save("Old.mbox", mailbox(b"golf clawback")), LAY, ASIDE, "--new-mail")
+    assert not texts(held, text="clawback")

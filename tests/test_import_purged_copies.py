@@ -106,7 +106,7 @@ def test_a_collection_of_release_0_8_takes_its_mail_again(cluster, mail):  # noq
     assert "0.8.0 or earlier" in cluster.refuse(*words, "--set=batch=feb")
     save("ken/Inbox.mbox", mailbox(b"junk clawback advice dinner"))
     assert "Inbox.mbox#4" in cluster.refuse(*words) and texts(mail) == before
-    cluster.run(*words, "--new-mail")
+    cluster.run(*words, "--bring-back-untraceable")
     assert texts(mail).keys() - before.keys() == texts(mail, text="dinner").keys() != set()
 
 

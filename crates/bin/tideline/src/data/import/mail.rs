@@ -24,7 +24,7 @@ use crate::data::Remote;
 pub const CUSTODIANS_HINT: &str = "import each custodian's mail with its own --set custodian=NAME, \
                                    or give the folder that holds all custodians";
 const MAY_BE_PURGED: &str = "its mailbox may have been purged as one message of a maildir. If not, give \
-                             --bring-back purged or --new-mail";
+                             --bring-back-untraceable";
 const MAY_BE_DELETED: &str = "it may be in a document that was deleted from a mailbox of this name. To add it in any \
                               case, give --bring-back deleted or --new-mail";
 
@@ -54,6 +54,8 @@ pub struct MailCheck<'a> {
     bring_back: Vec<Removal>,
     /// Whether the user vouches for the mail that can't be shown to be new.
     is_new_mail: bool,
+    /// Whether the user wants the mail that can't be shown not to have been purged.
+    takes_untraceable: bool,
     /// It is listed when the first records are judged.
     purged: Option<PurgedMail>,
     former_names: FormerNames,
@@ -86,13 +88,20 @@ struct Traces {
 }
 
 impl<'a> MailCheck<'a> {
-    pub fn new(remote: &'a Remote, fields: &'a Fields, bring_back: Vec<Removal>, is_new_mail: bool) -> Self {
+    pub fn new(
+        remote: &'a Remote,
+        fields: &'a Fields,
+        bring_back: Vec<Removal>,
+        is_new_mail: bool,
+        takes_untraceable: bool,
+    ) -> Self {
         let (purged, waiting, first_known, claimed, strangers, last_mailbox) = Default::default();
         Self {
             remote,
             fields,
             bring_back,
             is_new_mail,
+            takes_untraceable,
             purged,
             former_names: FormerNames::default(),
             waiting,
@@ -190,13 +199,14 @@ impl<'a> MailCheck<'a> {
         Ok(findings)
     }
 
-    /// `--new-mail` settles a doubt about purges, but not for mail whose purge can still be shown.
+    /// `--bring-back-untraceable` settles a doubt about purges, but not for mail whose purge can still be shown.
     async fn purged_by_former_names(
         &mut self,
         records: &[Record],
         standings: &BTreeMap<DocId, Standing>,
     ) -> Result<BTreeSet<DocId>> {
-        if !self.is_new_mail || self.purged.as_ref().is_none_or(|it| it.doubt.is_none() || it.is_hidden) {
+        if !self.takes_untraceable || self.purged.as_ref().is_none_or(|it| it.doubt.is_none() || it.is_hidden)
+        {
             return Ok(BTreeSet::new());
         }
         let messages = Vec::from_iter(records.chunk_by(is_same_family).map(|family| &family[0]));
@@ -337,7 +347,9 @@ impl<'a> MailCheck<'a> {
         let may_have_been_one =
             origin.whole_file.is_some() && origin.identity.file.is_in_maildir && !purged.is_empty();
         let doubt = purged.doubt.or(may_have_been_one.then_some(MAY_BE_PURGED));
-        doubt.filter(|_| purged.is_hidden || !self.is_new_mail).map(|reason| Verdict::Doubtful(reason.into()))
+        doubt
+            .filter(|_| purged.is_hidden || !self.takes_untraceable)
+            .map(|reason| Verdict::Doubtful(reason.into()))
     }
 
     async fn kept_texts(

@@ -67,11 +67,17 @@ pub struct Arguments {
     #[arg(long)]
     repeat: bool,
     // Gains: mail can be added that the collection can't be shown to lack; there is nothing to measure. Off because it
-    // may be purged mail, or a copy without its tags. Give it once you have checked the messages that a refusal
+    // may be deleted mail, or a copy without its tags. Give it once you have checked the messages that a refusal
     // names. See journal/mail-depends-on-itself.md.
     /// The messages that the collection may have or have had under another id, as an error says, are new
     #[arg(long)]
     new_mail: bool,
+    // Gains: mail can be added after a purge whose ids don't say what it was of; there is nothing to measure. Off because it
+    // may be that very mail. Give it once you have checked the messages that a refusal names. See
+    // journal/mail-depends-on-itself.md.
+    /// Also add the messages that may have been purged, as an error says. Those that surely were stay out
+    #[arg(long)]
+    bring_back_untraceable: bool,
     // Gains: corrected records can be loaded; there is nothing to measure. Off because a repeated import would undo
     // what reviewers have changed in the input's columns. Give it if the input is newer than the collection. See
     // journal/import-only-inserts.md.
@@ -149,8 +155,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let rejects = arguments.rejects.as_ref().map(|path| Rejects::create(path, arguments.check));
     let mut totals = Totals::new(rejects.transpose()?);
     let existing = Remote::find(&arguments.connection, &arguments.collection).await?;
-    let mail_check =
-        |remote| MailCheck::new(remote, &options.fields, arguments.bring_back.clone(), arguments.new_mail);
+    let mail_check = |remote| {
+        MailCheck::new(
+            remote,
+            &options.fields,
+            arguments.bring_back.clone(),
+            arguments.new_mail,
+            arguments.bring_back_untraceable,
+        )
+    };
     let mut mail = existing.as_ref().filter(|_| !arguments.check).map(mail_check);
     let records = Records::new(&sources, &options, &plan.schema, "checked");
     let mut survey =

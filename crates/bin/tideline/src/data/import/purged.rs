@@ -13,7 +13,7 @@ use super::records::family_of;
 use crate::data::Remote;
 
 const OLDER: &str = "it may be mail that was purged under an id of release 0.8.0 or earlier, which is known only by \
-                     its first file and --set. If no message with this reason was purged, give --new-mail";
+                     its first file and --set. If no message with this reason was purged, give --bring-back-untraceable";
 const HIDDEN: &str = "the collection has had a purge, and this key may not ask whether that was of this mail. Use a key \
                       without a filter";
 
