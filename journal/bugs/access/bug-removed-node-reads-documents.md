@@ -10,7 +10,8 @@
 That knowledge lapses after three seconds without a leader, so the rule can't hold up an election, a recovery or a force. It needs no new message, and works node by node during an upgrade.
 The removed node refuses its own clients with `no_quorum`, on which they fail over. A model that tested this found that `status` through it called every node silent, so it also refuses the routes that ask all nodes.
 
-It may still follow the log, by which it learns of its removal and of what it must erase.
+It may still follow the log, by which it learns of its removal. That was also thought to tell it what to erase, but it doesn't: a node that was down at its removal never registers again, and in a trial still had a purged text two minutes after its start.
+So a cure loses no erasure. It needs a bare notice of the removal in place of the log, for a node that has restarted and has no cluster state, and it must let the log through to one that is ending its own removal.
 
 **Tests.** `test_a_removed_node_can_read_no_later_write`, and `the_certificate_of_a_removed_node_is_good_only_for_following_the_log`.
 

@@ -43,7 +43,7 @@ fn is_harmless(request: &LogRequest) -> bool {
     service == Service::Log && decode(request).is_some_and(|request| only_follows(&request))
 }
 
-/// By following the log, a node learns that it has been removed, that it has lost its vote, and what it must erase.
+/// By following the log, a node learns that it has been removed, and that it has lost its vote.
 /// Its marks may also be the only proof that the log has gone back.
 fn only_follows(request: &LogRequest) -> bool {
     matches!(
