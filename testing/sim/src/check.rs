@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Answer, Digest, PatchByFilter, Query, Ranking, Report, ReportResult, Schema, Search, Snapshot, Write,
+    Answer, Digest, Excerpt, Highlighter, PatchByFilter, Query, Ranking, Report, ReportResult, Schema,
+    Search, Snapshot, Write,
 };
 use tideline_reference::History;
 
@@ -55,7 +56,21 @@ impl Record {
         let rescans = with_text().map(|served| served.answer.profile.rescans as usize).sum();
         let is_sum = |served: &&Served| matches!(served.search.query, Query::Ranked(Ranking::Sum { .. }));
         let unguessed = with_text().filter(is_sum).count();
-        Summary { writes, served, rescans, unguessed, refused: self.refused, ..Summary::default() }
+        let hits = self.searches.iter().flat_map(|served| &served.answer.hits);
+        let excerpts = hits.filter(|hit| hit.excerpt.is_some()).count();
+        let has_related = |it: &Search| it.filter.as_ref().is_some_and(|it| !it.all_related().is_empty());
+        let later_pages =
+            self.searches.iter().filter(|it| it.search.after.is_some() && has_related(&it.search)).count();
+        Summary {
+            writes,
+            served,
+            rescans,
+            unguessed,
+            excerpts,
+            later_pages,
+            refused: self.refused,
+            ..Summary::default()
+        }
     }
 
     pub fn check(&self) -> Result<(), String> {
@@ -194,6 +209,14 @@ impl Record {
                 query.and_then(|query| history.document(&hit.key.id, answer.snapshot)?.best_passage(query));
             if hit.passage.as_deref() != best.as_ref() {
                 return Err(format!("gave {:?}, not {best:?}, for {}", hit.passage, hit.key.id));
+            }
+        }
+        for hit in answer.hits.iter().filter(|_| search.form.excerpt) {
+            let text = &history.document(&hit.key.id, answer.snapshot).expect("it is a right hit").text;
+            let marks = Highlighter::new(&search, self.schema.token_rule, true).marks(text, &|| false);
+            let expected = Excerpt::new(text, &marks.map_err(|error| error.to_string())?);
+            if hit.excerpt.as_deref() != Some(&expected) {
+                return Err(format!("gave {:?}, not {expected:?}, for {}", hit.excerpt, hit.key.id));
             }
         }
         for hit in answer.hits.iter().filter(|_| include.text && include.attributes && include.vector) {

@@ -73,6 +73,8 @@ struct Client {
     call: Option<Call>,
     /// When it next sends, or gives up on its call.
     wakes_ms: u64,
+    /// The page that it will ask for next, and the node that served the last one.
+    next_page: Option<(Search, NodeId)>,
 }
 
 struct Call {
@@ -88,6 +90,8 @@ pub struct Clients {
     pub record: Record,
     pub created: bool,
     pub may_add_attributes: bool,
+    /// Whether the searchers mostly ask for families with excerpts, and for their next pages.
+    pub reviews: bool,
     sends_batches: bool,
     keys_used: u64,
     /// `Some` after the faults: the nodes that have since served the whole collection.
@@ -118,6 +122,7 @@ impl Clients {
             record: Record::new(schema),
             created: false,
             may_add_attributes: true,
+            reviews: false,
             sends_batches: false,
             keys_used: 0,
             audited: None,
@@ -177,9 +182,15 @@ impl Clients {
     }
 
     fn send(&mut self, index: usize, cluster: &Cluster) {
-        let request = self.clients[index].request.take().or_else(|| self.next_request(index, cluster.now_ms));
+        let next_page = self.clients[index].next_page.take().filter(|_| self.audited.is_none());
+        let (page, last_node) = next_page.unzip();
+        let page = page.map(|search| Request::Search { search, began_ms: cluster.now_ms });
+        let request = self.clients[index].request.take().or(page);
+        let request = request.or_else(|| self.next_request(index, cluster.now_ms));
         self.clients[index].request = request.clone();
         let any = *self.rng.pick(&cluster.ids());
+        // Only the node that served a page can name its values for the next.
+        let any = last_node.filter(|_| self.rng.percent(80)).unwrap_or(any);
         let to = self.unaudited.filter(|_| index >= WRITERS && self.audited.is_some()).unwrap_or(any);
         let (Some(request), Some(process)) = (request, &cluster.machines[&to].process) else { return };
         let node = process.node.clone();
@@ -211,9 +222,10 @@ impl Clients {
             return Some(Request::Batch { searches: searches.collect(), began_ms });
         }
         if index >= WRITERS {
-            let search =
-                Search { snapshot: earlier.map(|write| write.number), ..self.adversary.any_search() };
-            return Some(Request::Search { search, began_ms });
+            let snapshot = earlier.map(|write| write.number);
+            let is_page = self.reviews && self.rng.percent(70);
+            let search = if is_page { self.adversary.review_page() } else { self.adversary.any_search() };
+            return Some(Request::Search { search: Search { snapshot, ..search }, began_ms });
         }
         if let Some(Acknowledged { key, write, patch, began_ms, .. }) = earlier.cloned() {
             return Some(match patch {
@@ -283,10 +295,7 @@ impl Clients {
                 });
             }
             (Request::Search { search, began_ms }, Some(Ok(Reply::Found(answer)))) => {
-                if let Some(audited) = self.audited.as_mut().filter(|_| search == everything()) {
-                    audited.insert(call.to);
-                }
-                self.record.searches.push(Served { search, answer, began_ms });
+                self.found(index, call.to, Served { search, answer, began_ms });
             }
             (Request::Batch { searches, began_ms }, Some(Ok(Reply::FoundAll(answers)))) => {
                 if answers.iter().any(|answer| answer.snapshot != answers[0].snapshot) {
@@ -314,6 +323,18 @@ impl Clients {
             }
         }
         Ok(())
+    }
+
+    fn found(&mut self, index: usize, node: NodeId, served: Served) {
+        let Served { search, answer, .. } = &served;
+        if let Some(audited) = self.audited.as_mut().filter(|_| *search == everything()) {
+            audited.insert(node);
+        }
+        if self.reviews && !answer.hits.is_empty() && self.rng.percent(60) {
+            self.clients[index].next_page =
+                Some((search.clone().after_hit(answer, answer.hits.len() / 2), node));
+        }
+        self.record.searches.push(served);
     }
 
     fn refused(&mut self, request: &Request, error: Error) -> Result<(), String> {

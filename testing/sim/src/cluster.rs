@@ -27,13 +27,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(mut rng: SeededRng, settings: Settings) -> Self {
+    pub fn new(rng: SeededRng, settings: Settings) -> Self {
+        Self::with_engine(rng, settings, Engine::inline)
+    }
+
+    pub fn with_engine(mut rng: SeededRng, settings: Settings, engine: fn() -> Engine) -> Self {
         // Numbers of nodes and of voters, each with its weight.
         let shapes = [((1, 1), 1), ((3, 3), 6), ((4, 3), 6), ((5, 3), 2), ((5, 5), 4), ((6, 5), 3)];
         let (nodes, voters) = rng.weighted(&shapes);
         tracing::info!(nodes, voters, "cluster");
         let network = SimulatedNetwork::new(SeededRng::new(&[rng.next_u64()]));
-        Self::of(nodes, voters, network, settings, Engine::inline, rng)
+        Self::of(nodes, voters, network, settings, engine, rng)
     }
 
     pub fn of(

@@ -29,6 +29,7 @@ use std::panic::catch_unwind;
 use tideline_corpus::SeededRng;
 use tideline_model::Digest;
 use tideline_node::Settings;
+use tideline_scan::{Engine, Settings as ScanSettings};
 
 use crate::clients::Clients;
 use crate::cluster::Cluster;
@@ -69,6 +70,9 @@ pub struct Summary {
     /// searches were of a kind that never guesses its statistics.
     pub rescans: usize,
     pub unguessed: usize,
+    /// How many served hits had an excerpt, and how many served searches were later pages with a `related`.
+    pub excerpts: usize,
+    pub later_pages: usize,
     pub refused: u64,
     /// How many collections ended with more shards than they began with.
     pub split: u64,
@@ -119,6 +123,9 @@ pub enum Scenario {
     LostLog,
     /// Documents have passages. Searches collapse, filter by `similar` and `_written`, and come in batches.
     Passages,
+    /// Reviewers page through families with excerpts, at times during splits. Nodes take the shortcuts for their own
+    /// frames and for few vectors.
+    Review,
     /// Some machines stay down after a power cut, and another may have gone back. Later all logs go back.
     PowerCut,
     /// A zone is away and returns, and then another.
@@ -167,6 +174,9 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::Growth => {
             simulate_random_faults(seed, rng.weighted(&BESIDE_SPLITS), Some(Splitter::automatic(rng)))
         }
+        Scenario::Review => {
+            simulate_random_faults(seed, scenario, rng.percent(40).then(|| Splitter::new(rng)))
+        }
         _ => simulate_random_faults(seed, scenario, None),
     }
 }
@@ -174,6 +184,14 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
 fn cluster_for(scenario: Scenario, rng: SeededRng) -> Cluster {
     match scenario {
         Scenario::Shortages => shortages::limited_cluster(rng),
+        Scenario::Review => {
+            let mut settings = Settings::small();
+            settings.search.hands_over_own_frames = true;
+            settings.search.least_dealt_values = 0;
+            let engine =
+                || Engine::with_settings(ScanSettings { most_unswept_rows: 8, ..ScanSettings::small() });
+            Cluster::with_engine(rng, settings, engine)
+        }
         _ => Cluster::new(rng, Settings::small()),
     }
 }
@@ -249,6 +267,7 @@ fn simulate_random_faults(
     if scenario == Scenario::Passages {
         clients = clients.with_passages_and_batches();
     }
+    clients.reviews = scenario == Scenario::Review;
     let mut retention = retention_for(scenario, SeededRng::new(&[seed, 3]), &cluster);
     while cluster.now_ms < FAULTY_MS {
         faults.step(&mut cluster);

@@ -67,6 +67,12 @@ fn passages_groups_and_batches_keep_every_promise() {
 }
 
 #[test]
+fn pages_of_families_and_their_excerpts_keep_every_promise() {
+    let runs: Vec<_> = (0..30).into_par_iter().map(|seed| run(seed, Scenario::Review).unwrap()).collect();
+    assert!(runs.iter().filter(|summary| summary.excerpts > 0 && summary.later_pages > 0).count() > 15);
+}
+
+#[test]
 fn a_node_that_has_just_started_asks_for_no_upgrade_of_one_that_never_has() {
     [1030, 1037].into_par_iter().for_each(|seed| _ = run(seed, Scenario::Passages).unwrap());
 }
