@@ -56,7 +56,7 @@ impl ShardStore {
         while let Some(file) = self.file_after(pass.done_through) {
             let resumed = pass.current.take().filter(|check| self.is_listed(check.file));
             let mut check = resumed.unwrap_or_else(|| FileCheck::new(file));
-            check.warms_cache = !self.is_verified();
+            check.warms_cache = !self.is_verified() && self.is_of_the_present(check.file);
             let path = self.folder.path_of(&check.file.name(SEGMENT));
             match check.advance(&*self.folder.disk, &path, &mut budget) {
                 Ok(false) => {
@@ -82,6 +82,12 @@ impl ShardStore {
     fn file_after(&self, done_through: Option<Digest>) -> Option<SegmentFile> {
         let files = self.state().listing(None).files.into_iter();
         files.filter(|file| Some(file.digest) > done_through).min_by_key(|file| file.digest)
+    }
+
+    /// Files of history would only push out of the cache what searches need.
+    fn is_of_the_present(&self, file: SegmentFile) -> bool {
+        let segments = self.state().segments;
+        segments.iter().any(|it| !it.removals.is_history() && it.files().any(|own| own.listed == file))
     }
 
     fn is_listed(&self, file: SegmentFile) -> bool {
