@@ -19,13 +19,15 @@ const LOOKUP_EFFORT: usize = 150;
 const WALKING_EFFORT: usize = 3;
 const HASHING_EFFORT: usize = 16;
 /// What each doubling of the gap between two keys adds to looking the second up.
-const GALLOP_EFFORT: usize = 100;
+const GALLOP_EFFORT: usize = 20;
 /// So many documents' keys are found before any is read, so that the cache misses overlap.
 const KEYS_AT_ONCE: u32 = 512;
 /// The effort of comparing one id with two bounds.
 const ID_EFFORT: usize = 16;
 /// What a value that passes takes until its holders are marked: its place, as a range and as a slice.
 const PLACE_BYTES: usize = 48;
+/// So few holders are quicker to mark than to cut off.
+const SHORT_LIST: usize = 16;
 /// When more than one row in this many passes, it is quicker to fill a bitset over all rows than to
 /// find the set's tight bounds first.
 const DENSE: usize = 16;
@@ -92,7 +94,7 @@ impl AttributeFilter<'_> {
         let mut all = DocSet::default();
         for layer in self.view.layers(attribute, within)? {
             let most_places = keys.len().min(layer.column.places().len());
-            // Each key is sought from the last, and nearly every probe misses the cache.
+            // Each key is sought among those that lie between its neighbours.
             let gap = layer.column.places().len() / most_places.max(1);
             let by_keys = GALLOP_EFFORT * most_places * gap.max(1).ilog2() as usize;
             // That is never much slower than walking the whole column.
@@ -101,11 +103,15 @@ impl AttributeFilter<'_> {
                 all = all.or(&holding_by_ordinal(&layer, by_ordinal, keys, pace).await);
                 continue;
             }
-            let _places = pace.room.hold(most_places * size_of::<usize>())?;
+            let _places = pace.room.hold(most_places * PLACE_BYTES)?;
             pace.spend(LOOKUP_EFFORT * most_places).await;
             let (Layer { column, documents }, bounds) = (&layer, layer.documents.bounds());
-            let places = column.places_among(keys).into_iter();
-            all = all.or(&marked(places.map(|it| part_in(column.holders(it..it + 1), &bounds)), documents));
+            // All lists are found before any is read, so that the cache misses overlap.
+            let lists =
+                Vec::from_iter(column.places_among(keys).into_iter().map(|it| column.holders(it..it + 1)));
+            let clipped =
+                lists.into_iter().map(|it| if it.len() > SHORT_LIST { part_in(it, &bounds) } else { it });
+            all = all.or(&marked(clipped, documents));
         }
         Ok(all)
     }

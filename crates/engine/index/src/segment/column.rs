@@ -14,6 +14,7 @@ use std::sync::OnceLock;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tideline_kernels::prefetch;
 use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
 
@@ -21,7 +22,9 @@ pub(crate) use self::by_ordinal::ByOrdinal;
 use super::span;
 
 /// A binary search for one key takes about as long as stepping through this many keys in sequence.
-const STEPS_A_SEARCH: usize = 32;
+const STEPS_A_SEARCH: usize = 12;
+/// So many keys are sought side by side.
+const KEYS_AT_ONCE: usize = 32;
 
 /// The index of one attribute in one segment. It maps each value's key to the documents that hold
 /// the value.
@@ -181,12 +184,32 @@ impl Column {
             let mut is_among = keys.finder();
             return places.filter(|&place| is_among(self.key(place))).collect();
         }
-        let mut next = 0;
-        let place_of = |(key, _)| {
-            next = partition_point(next..self.starts.len(), |place| self.key(place) < key);
-            (next < self.starts.len() && self.key(next) == key).then_some(next)
-        };
-        keys.iter().filter_map(place_of).collect()
+        let (mut found, mut start) = (Vec::new(), places.start);
+        for first in (0..keys.len()).step_by(KEYS_AT_ONCE) {
+            let some = Vec::from_iter((first..keys.len().min(first + KEYS_AT_ONCE)).map(|it| keys.key(it)));
+            let end = partition_point(start..places.end, |place| self.key(place) <= some[some.len() - 1]);
+            self.find_side_by_side(&some, start..end, &mut found);
+            start = end;
+        }
+        found
+    }
+
+    /// Adds the places of those `keys` that lie among `places`. Nearly every probe of a binary search misses the cache,
+    /// so all searches take each step together, and no branch depends on a probe.
+    fn find_side_by_side(&self, keys: &[&[u8]], places: Range<usize>, found: &mut Vec<usize>) {
+        let (mut lows, mut length) = ([places.start; KEYS_AT_ONCE], places.len());
+        let (lows, mut probes) = (&mut lows[..keys.len()], [&[][..]; KEYS_AT_ONCE]);
+        while length > 1 {
+            let half = length / 2;
+            probes.iter_mut().zip(&*lows).for_each(|(probe, low)| *probe = self.key(low + half));
+            probes[..keys.len()].iter().filter_map(|probe| probe.first()).for_each(prefetch);
+            for ((low, probe), key) in lows.iter_mut().zip(&probes).zip(keys) {
+                *low += half * usize::from(probe <= key);
+            }
+            length -= half;
+        }
+        let are_equal = |(low, key): &(&usize, &&[u8])| length > 0 && self.key(**low) == **key;
+        found.extend(lows.iter().zip(keys).filter(are_equal).map(|(low, _)| low));
     }
 
     /// Iterates over those `places` whose value at least one of `documents` holds.
@@ -321,4 +344,21 @@ pub(crate) fn places_within(
         Bound::Unbounded => length,
     };
     start..end.max(start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_finds_the_places_of_few_keys_and_of_many() {
+        let key = |number: u32| format!("{number:05}").into_bytes();
+        let column = Column::new((0..5000).map(|it| (key(100 + 3 * it).into(), it)).collect());
+        for (first, step) in itertools::iproduct!([0, 100, 101, 15_097, 15_098], [1, 7, 37, 39, 300, 20_000])
+        {
+            let keys: Counts = (first..16_000).step_by(step).map(|it| (key(it), 1)).collect();
+            let expected = Vec::from_iter(keys.iter().filter_map(|(key, _)| column.place_of(key)));
+            assert_eq!(column.places_among(&keys), expected, "from {first} in steps of {step}");
+        }
+    }
 }
