@@ -237,8 +237,12 @@ impl<'a> Coordinator<'a> {
 
     /// For a search in which each `related` has its values. It also returns [`Winners::fused`].
     async fn answer_collected(&self, search: &Arc<Search>) -> Result<(Answer, Option<Digest>)> {
-        let (chain, Winners { keys, count, statistics, fused }, facets) =
-            futures::try_join!(self.chain(), self.winners(search), self.facets(search))?;
+        // Side by side, the scan and the facets would each evaluate the filter. Afterwards the shards remember its result.
+        let is_costly = |it: &Filter| !it.matches().is_empty() || !it.all_related().is_empty();
+        let facets_wait = search.filter.as_ref().is_some_and(is_costly);
+        let facets_if = async |is_due| if is_due { self.facets(search).await } else { Ok(BTreeMap::new()) };
+        let (chain, Winners { keys, count, statistics, fused }, mut facets) =
+            futures::try_join!(self.chain(), self.winners(search), facets_if(!facets_wait))?;
         let (keys, sorts) = match search.query.sort() {
             Some(sort) => keys.iter().map(|key| sort.hit_of(key)).collect::<Result<_>>()?,
             None => (keys, Vec::new()),
@@ -247,10 +251,14 @@ impl<'a> Coordinator<'a> {
             // Counts take no notice of `after`.
             self.trace.profile().hits_without_cutoff = None;
         }
-        let hits = match search.include.passage {
-            true => Box::pin(self.hits_with_passages(keys, search)).await?,
-            false => self.hits(keys, search).await?,
+        let hits = async {
+            match search.include.passage {
+                true => Box::pin(self.hits_with_passages(keys, search)).await,
+                false => self.hits(keys, search).await,
+            }
         };
+        let (hits, mut later_facets) = futures::try_join!(hits, facets_if(facets_wait))?;
+        facets.append(&mut later_facets);
         let details = Details { sorts, facets };
         let token_rule = self.collection.schema.token_rule;
         let answer = Answer {
