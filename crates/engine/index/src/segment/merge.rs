@@ -65,6 +65,11 @@ impl<'a> Merge<'a> {
         })
     }
 
+    /// The changes in the order of the new segment.
+    pub fn into_sources(self) -> Vec<Source> {
+        self.sources
+    }
+
     /// Makes the new segment record which of its upserts the writes up to `through` have removed. Those writes
     /// must be applied, and must be saved no later than the segment is.
     pub fn recording_removals(self, through: Snapshot) -> Self {

@@ -62,7 +62,7 @@ pub(crate) use resident::Readers;
 pub(crate) use rows::{AuthorReader, CHAINS, HashedId, Kind, PARTS, Rows, Tombstone, Upserts};
 pub(crate) use saved_file::SavedFile;
 pub(crate) use sink::{FileSink, MemorySink};
-pub(crate) use vector_files::VectorFile;
+pub(crate) use vector_files::{VectorFile, VectorPlan};
 pub(crate) use vectors::{FittedBasis, Vectors, version_hash};
 
 /// The section with the inverted index. `tideline-postings` has its layout.

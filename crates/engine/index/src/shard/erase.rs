@@ -9,8 +9,9 @@ use itertools::Itertools;
 use tideline_model::{DocId, ErrorCode, Result, Snapshot};
 
 use super::bases::PurgedVersions;
+use super::regroup::{Erasure, cost_to_regroup};
 use crate::purge::{self, Purge, purges_after};
-use crate::segment::{HashedId, Kind, Segment};
+use crate::segment::{FittedBasis, HashedId, Kind, Segment, Source, Vectors};
 use crate::{RewriteCost, ShardStore};
 
 /// A piece of an erasure takes the size of the largest file, divided by this, of memory.
@@ -28,7 +29,7 @@ impl ShardStore {
         unerased.fold(state.durable, Snapshot::min)
     }
 
-    /// Takes one step towards erasing all that saved purges cover. It rewrites one file or, if none
+    /// Takes one step towards erasing all that saved purges cover. It rewrites a file or two or, if none
     /// needs that, ends the pass: it advances [`Self::erased_through`] to what [`Self::durable`] was
     /// when the pass began. Later purges don't prolong a pass, or a steady stream would let none end.
     ///
@@ -54,17 +55,18 @@ impl ShardStore {
         let erased = erased.max(self.progress.lock().erased_through);
         let mut purges = purges_after(&state.segments, erased)?;
         purges.retain(|purge| purge.1 <= state.durable);
-        for segment in &*state.segments {
-            let ordinals = to_erase(segment, &purges, goal)?;
-            if ordinals.is_empty() {
-                continue;
+        let all = state.segments.iter().map(|segment| Ok((segment, to_erase(segment, &purges, goal)?)));
+        let mut due = all.filter_ok(|(_, ordinals)| !ordinals.is_empty());
+        if let Some(first) = due.next().transpose()? {
+            if let Some(second) = self.partner_of(&first, due)?
+                && let Ok(_reservation) = reserve(cost_to_regroup([&first, &second]))
+            {
+                return self.regroup([&first, &second]);
             }
-            let (pieces, _reservation) = self.plan_erasure(segment, &reserve)?;
-            return self.rewrite_without(segment, &ordinals, pieces, Self::known_basis);
+            return self.erase_from(first, &reserve, Self::known_basis);
         }
         if let Some(segment) = self.file_with_purged_basis(erased)? {
-            let (pieces, _reservation) = self.plan_erasure(&segment, &reserve)?;
-            return self.rewrite_without(&segment, &[], pieces, Self::known_basis);
+            return self.erase_from((&segment, Vec::new()), &reserve, Self::known_basis);
         }
         self.remove_orphans()?;
         if purge::any_after(&state.segments, erased) {
@@ -88,11 +90,24 @@ impl ShardStore {
         for segment in &*segments {
             let ordinals = to_erase(segment, &purges, after_all)?;
             if !ordinals.is_empty() || purged.spoil_basis_of(segment)? {
-                let (pieces, _reservation) = self.plan_erasure(segment, &reserve)?;
-                self.rewrite_without(segment, &ordinals, pieces, |_, _| Ok(None))?;
+                self.erase_from((segment, ordinals), &reserve, |_, _| Ok(None))?;
             }
         }
         self.remove_orphans()
+    }
+
+    fn erase_from<R>(
+        &self,
+        (segment, purged): Erasure,
+        reserve: impl Fn(RewriteCost) -> Result<R>,
+        choose_basis: impl Fn(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
+    ) -> Result<()> {
+        let (pieces, _reservation) = self.plan_erasure(segment, reserve)?;
+        let sources = |ordinals: Vec<u32>| {
+            Vec::from_iter(ordinals.into_iter().map(|ordinal| Source { input: 0, ordinal }))
+        };
+        let pieces = pieces.into_iter().map(sources).collect();
+        self.rewrite_without(std::slice::from_ref(segment), &sources(purged), pieces, choose_basis)
     }
 
     /// Reserves the room to rewrite a file, and returns the ordinals for each new one. That is one file if the

@@ -9,6 +9,7 @@ mod open;
 mod patch_logs;
 mod pins;
 mod progress;
+mod regroup;
 mod replay;
 mod rewrite;
 mod scrub;

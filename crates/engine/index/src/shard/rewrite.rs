@@ -175,32 +175,29 @@ impl ShardStore {
         }
     }
 
-    /// Rewrites a file without the content of some upserts and patches. It does nothing if a merge is using the
-    /// file or has replaced it, and the caller then tries again. `purged` are ascending ordinals. Each of the
-    /// `pieces`, which have all of the ordinals between them, becomes a file.
+    /// Rewrites files without the content of some upserts and patches. It does nothing if a merge is using one of
+    /// them or has replaced it, and the caller then tries again. `purged` must ascend. Each of the
+    /// `pieces`, which have all of the changes between them, becomes a file.
     /// `choose_basis` must not choose one that was fitted on purged vectors.
     pub(super) fn rewrite_without(
         &self,
-        segment: &Arc<Segment>,
-        purged: &[u32],
-        pieces: Vec<Vec<u32>>,
+        inputs: &[Arc<Segment>],
+        purged: &[Source],
+        pieces: Vec<Vec<Source>>,
         choose_basis: impl Fn(&ShardStore, &Vectors) -> Result<Option<FittedBasis>>,
     ) -> Result<()> {
         let _writing = self.writing.read();
         check_open(&self.closed)?;
-        let inputs = vec![segment.clone()];
-        let mut claim = self.claim_file(segment);
+        let mut claim = self.claim_files(inputs);
         if claim.segments.is_empty() {
             return Ok(());
         }
         let (saved, mut outputs) = (self.durable(), Vec::new());
-        for mut piece in pieces {
-            piece.sort_unstable();
-            let sources = Vec::from_iter(piece.into_iter().map(|ordinal| Source { input: 0, ordinal }));
-            let purged = Vec::from_iter(
-                sources.iter().copied().filter(|it| purged.binary_search(&it.ordinal).is_ok()),
-            );
-            outputs.push(claim.write_unfolded(&inputs, saved, sources, &purged, &choose_basis)?);
+        for mut sources in pieces {
+            sources.sort_unstable();
+            let purged =
+                Vec::from_iter(sources.iter().copied().filter(|it| purged.binary_search(it).is_ok()));
+            outputs.push(claim.write_unfolded(inputs, saved, sources, &purged, &choose_basis)?);
         }
         claim.commit(outputs, Snapshot::default())
     }
@@ -283,9 +280,14 @@ impl ShardStore {
 
     /// Reserves one file. The result is empty if a merge is using the file or has replaced it.
     pub(super) fn claim_file(&self, segment: &Arc<Segment>) -> RewriteGuard<'_> {
+        self.claim_files(std::slice::from_ref(segment))
+    }
+
+    /// Likewise, for all of these files or none.
+    fn claim_files(&self, files: &[Arc<Segment>]) -> RewriteGuard<'_> {
         let mut claimed = self.claimed.lock();
-        let is_free = !is_among(segment, &claimed) && is_among(segment, &self.state().segments);
-        let segments = Vec::from_iter(is_free.then(|| segment.clone()));
+        let is_free = |file| !is_among(file, &claimed) && is_among(file, &self.state().segments);
+        let segments = if files.iter().all(is_free) { files.to_vec() } else { Vec::new() };
         claimed.extend_from_slice(&segments);
         RewriteGuard { shard: self, segments, drafts: Vec::new(), arrivals: Vec::new() }
     }
@@ -466,7 +468,7 @@ fn with_ordinals<'a>(
     logs.iter().zip(new_ordinals).map(|(log, new)| (&**log, &new[..]))
 }
 
-fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
+pub(super) fn sources(inputs: &[Arc<Segment>]) -> impl Iterator<Item = Source> {
     let all = inputs.iter().enumerate();
     all.flat_map(|(input, segment)| (0..segment.rows.changes()).map(move |ordinal| Source { input, ordinal }))
 }

@@ -204,3 +204,50 @@ fn the_purge_of_a_small_matter_leaves_most_of_the_shard_as_it_is() {
     let written: u64 = after.files.iter().filter(|it| !before.files.contains(it)).map(|it| it.length).sum();
     assert!(written < before.bytes() / 4, "{written} bytes were written, of {}", before.bytes());
 }
+
+/// Each of eight files of the largest size has a slice of each of 500 matters.
+#[test]
+fn purges_sort_the_matters_apart_so_that_later_ones_leave_most_of_the_shard_as_it_is() {
+    let _turn = TURN.lock();
+    let matter = |id: usize| Value::Keyword(format!("{:03}", id % 500));
+    let write = |file: usize| {
+        Vec::from_iter(
+            (2000 * file..2000 * (file + 1)).map(|id| upsert(id, [("matter".to_owned(), matter(id))])),
+        )
+    };
+    let file_bytes = {
+        let shard = open(&(Arc::new(MemoryDisk::default()) as Arc<dyn Disk>));
+        shard.apply(Snapshot(1), prepare(&schema(), &write(7))).unwrap();
+        shard.checkpoint().map(|_| shard.export().listing().bytes()).unwrap()
+    };
+    let settings = Settings { max_segment_bytes: file_bytes * 3 / 2, ..Settings::default() };
+    let (disk, _folder) = (Arc::new(MemoryDisk::default()) as Arc<dyn Disk>, tempfile::tempdir().unwrap());
+    let firm =
+        Firm { shard: ShardStore::open(disk.clone(), "shard", schema(), settings).unwrap(), disk, _folder };
+    for file in 0..8 {
+        firm.apply(write(file).into_iter());
+        firm.save();
+    }
+    let all_bytes = firm.shard.export().listing().bytes();
+    let written = Vec::from_iter((0..24).map(|turn| {
+        let purged = (turn * 191 % 500..16_000).step_by(500);
+        let purge = firm.apply(purged.map(|id| Change::Purge(id.to_string().into())));
+        firm.save();
+        let (mut listing, mut written) = (firm.shard.export().listing().clone(), 0);
+        while firm.shard.erased_through() < purge {
+            firm.shard.erase_once().unwrap();
+            let before = std::mem::replace(&mut listing, firm.shard.export().listing().clone());
+            written +=
+                listing.files.iter().filter(|it| !before.files.contains(it)).map(|it| it.length).sum::<u64>();
+        }
+        100 * written / all_bytes
+    }));
+    println!("percent of the shard: {written:?}");
+    assert!(written[0] < 110 && written[12..].iter().sum::<u64>() < 12 * 25, "{written:?}");
+    let shard = open(&firm.disk);
+    let view = shard.view(shard.applied());
+    for id in 0..500 {
+        let is_purged = (0..24).any(|turn| turn * 191 % 500 == id);
+        assert_eq!(count(&view, &is("matter", matter(id))), if is_purged { 0 } else { 32 });
+    }
+}

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tempfile::TempDir;
-use tideline_corpus::{Corpus, Shape};
+use tideline_corpus::{Corpus, Firm, Shape};
 use tideline_index::{PreparedWrite, RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
-use tideline_model::{Change, Error, ErrorCode, Operation, Room, Schema, Snapshot, Value, Write};
+use tideline_model::{Change, Error, ErrorCode, Operation, Room, Schema, Scope, Snapshot, Value, Write};
 use tideline_postings::{Pacer, run_steps};
-use tideline_runtime::RealDisk;
+use tideline_runtime::{Disk, RealDisk};
 
 use crate::{HEAP, TURN, bare, patches};
 
@@ -260,4 +260,57 @@ fn an_old_snapshot_holds_no_more_of_a_lists_amendments_than_it_reserves() {
         assert_eq!(refusal.map_err(|error| error.code), Err(ErrorCode::Overloaded));
         0
     });
+}
+
+#[test]
+fn two_files_are_regrouped_within_their_reservation_and_lose_only_what_was_purged() {
+    let _turn = TURN.lock();
+    let settings =
+        tideline_corpus::Settings { documents: 24_000, dimensions: 0, words: 100, ..Default::default() };
+    let firm = Firm::new(Corpus::new(settings).into(), 200);
+    let (schema, folder) = (firm.schema(), tempfile::tempdir().unwrap());
+    let disk = Arc::new(RealDisk::open(folder.path().into()).unwrap());
+    let open = |max_segment_bytes| {
+        let settings = Settings { max_segment_bytes, ..Settings::default() };
+        ShardStore::open(disk.clone(), "shard", schema.clone(), settings).unwrap()
+    };
+    let (shard, secret) = (open(1 << 30), "@party0.m20.example");
+    let save = |shard: &ShardStore, write| {
+        apply(shard, prepare(&schema, &schema.validate_write(write).unwrap().changes));
+        shard.checkpoint().unwrap();
+    };
+    for numbers in [0..12_000, 12_000..24_000] {
+        save(&shard, Write::new(numbers.map(|it| Change::Upsert(firm.document(it))).collect()));
+    }
+    let file_bytes = shard.export().listing().bytes() / 2;
+    drop(shard);
+    let shard = open(file_bytes * 3 / 2);
+    save(&shard, firm.write(0..6000));
+    save(&shard, Write::new((0..24_000).step_by(50).map(|it| Change::Delete(Corpus::id(it))).collect()));
+    save(&shard, Write::new(firm.numbers_in(20).map(|it| Change::Purge(Corpus::id(it))).collect()));
+    let is_on_disk = || {
+        let has_secret = |bytes: &[u8]| bytes.windows(secret.len()).any(|it| it == secret.as_bytes());
+        disk.list("shard")
+            .unwrap()
+            .iter()
+            .any(|name| has_secret(&disk.read(&format!("shard/{name}")).unwrap().unwrap()))
+    };
+    let documents = |shard: &ShardStore| {
+        let view = shard.view(shard.applied());
+        Vec::from_iter((0..24_000).map(|it| view.document(&Corpus::id(it)).unwrap()))
+    };
+    let files_with = |shard: &ShardStore, matter| {
+        let scope = Scope { attribute: "matter".into(), value: Firm::name_of(matter) };
+        shard.view(shard.applied()).within(Some(&scope)).segments().unwrap().len()
+    };
+    let before = (documents(&shard), whole_history(&shard));
+    assert!(is_on_disk() && files_with(&shard, 0) == 2);
+    check("regrouping", || erase_once(&shard, u64::MAX));
+    while shard.erased_through() < shard.durable() {
+        shard.erase_once().unwrap();
+    }
+    assert!(!is_on_disk() && files_with(&shard, 0) == 1);
+    assert!((documents(&shard), whole_history(&shard)) == before);
+    drop(shard);
+    assert!(documents(&open(1 << 30)) == before.0);
 }
