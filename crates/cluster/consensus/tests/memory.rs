@@ -77,6 +77,22 @@ async fn a_log_of_few_but_large_entries_is_compacted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_log_is_compacted_once_it_is_quiet() {
+    let _turn = TURN.lock().await;
+    let (log, env) = lone_voter(MemoryDisk::default(), 64 << 30).await;
+    let bytes = || env.disk.length("log/journal").unwrap();
+    while bytes() < 12 << 20 {
+        let before = bytes();
+        log.commit(large_command()).await.unwrap().unwrap_err();
+        sleep(Duration::from_millis(100)).await;
+        assert!(bytes() > before, "a busy log is left alone");
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert!(bytes() < 2 << 20, "the journal has {} bytes", bytes());
+    log.commit(large_command()).await.unwrap().unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_voter_that_its_keys_have_filled_takes_no_more_and_forgets_none() {
     const LIMIT_BYTES: u64 = 40_000;
     let _turn = TURN.lock().await;

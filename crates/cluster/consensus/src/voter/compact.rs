@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_state::{Command, Health, KeptKey};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Voter, metrics};
 use crate::message::{AnswerWanted, FoundAnswer, KeysWanted};
@@ -21,6 +21,9 @@ use crate::store::Image;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How large the log may grow on a disk that has little room left.
 const TIGHT_LOG_BYTES: usize = 1 << 20;
+/// A log that has had no new entry for this long is compacted from this size on, since a start reads and rewrites all of it.
+const QUIET_AFTER: Duration = Duration::from_secs(5);
+const QUIET_LOG_BYTES: usize = 4 << 20;
 /// Keys get a write refused only if they take more than the memory limit divided by this.
 const LIMIT_PER_KEY_BYTE: u64 = 4;
 /// Or by this, if the process has no room for the next Raft snapshot.
@@ -94,14 +97,22 @@ impl Voter {
 
     /// Asks for a snapshot or a purge whenever the entries take too much memory or disk. It returns if Raft stops.
     pub(super) async fn keep_compacting(&self, raft: &Raft) {
-        let mut changes = raft.data_metrics();
-        while changes.changed().await.is_ok() {
+        let (mut changes, mut tip, mut tip_since) = (raft.data_metrics(), self.store.tip(), Instant::now());
+        while timeout(QUIET_AFTER, changes.changed()).await.unwrap_or(Ok(())).is_ok() {
             sleep(CHECK_INTERVAL).await;
-            let max_bytes = self.max_log_bytes().await;
+            if std::mem::replace(&mut tip, self.store.tip()) != tip {
+                tip_since = Instant::now();
+            }
+            let mut max_bytes = self.max_log_bytes().await;
+            let mut kept_bytes = max_bytes;
+            if tip_since.elapsed() >= QUIET_AFTER {
+                max_bytes = max_bytes.min(QUIET_LOG_BYTES.max(self.snapshot_bytes()));
+                kept_bytes = kept_bytes.min(TIGHT_LOG_BYTES);
+            }
             if self.store.read(|image| image.bytes_after_snapshot()) > max_bytes {
                 _ = raft.trigger().snapshot().await;
             }
-            let kept_bytes = max_bytes.max(self.awaited_bytes(raft));
+            let kept_bytes = kept_bytes.max(self.awaited_bytes(raft));
             if let Some(index) = self.store.read(|image| image.excess_behind_snapshot(kept_bytes)) {
                 _ = raft.trigger().purge_log(index).await;
             }
@@ -118,9 +129,11 @@ impl Voter {
         if !members.any(|(&node, matched)| *matched < now.snapshot && is_alive(node)) {
             return 0;
         }
-        let snapshot_bytes =
-            self.store.read(|image| image.snapshot.as_ref().map_or(0, |it| it.snapshot.len()));
-        snapshot_bytes.min(self.context.config.settings.raft_snapshot_bytes)
+        self.snapshot_bytes().min(self.context.config.settings.raft_snapshot_bytes)
+    }
+
+    fn snapshot_bytes(&self) -> usize {
+        self.store.read(|image| image.snapshot.as_ref().map_or(0, |it| it.snapshot.len()))
     }
 
     /// The journal takes its room twice, because of the spare file. If that gets writes refused, the log stops
