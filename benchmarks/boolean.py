@@ -3,10 +3,10 @@
     real_text.py WORK
     boolean.py WORK --baseline OLD/target/release/tideline
 
-Searches go one at a time, to a node with one shard. Tideline's times include HTTP and signing the receipt, and the
-row `nothing` shows how long those take. tantivy runs inside the process that times it, on a second pass over the
-same searches. The column `new's scan` is measured in the same way: it is the node's own time for the scan, on a second
-pass. The engines take turns.
+Searches go one at a time from the same client, to a node with one shard and to tantivy behind the same HTTP library.
+That server does nothing but search, whereas a node also reads its log, changes threads and signs a receipt. The row
+`nothing` shows what each request costs without any work, and `tantivy alone` is the time inside that server.
+`tideline-probe keywords` compares the two engines without HTTP. They take turns, and none sees a search twice.
 All counts must agree, and so must the two programs' hits and score bits. WORK keeps the indexes for the next run.
 """
 
@@ -17,6 +17,7 @@ import json
 import os
 import random
 import re
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ from harness import rig
 
 COLLECTION = "/v1/collections/bench"
 WRITE_DOCUMENTS = 10_000
+MOST_DRAWS = 1_000_000
 COMMON_WORDS = {"of", "the", "in", "to", "a", "is", "and", "for", "it", "that", "be", "on", "with", "as", "by"}
 SPELLINGS = {
     "and": " AND ".join,
@@ -64,24 +66,27 @@ ROWS = {
     "OR of 3": Row("or", lambda words: words[0:9:3]),
     "phrase of 2": Row("phrase", lambda words: words[:2]),
     "phrase of 4": Row("phrase", lambda words: words[:4]),
-    "common phrase": Row("phrase", common_pair, searches=20),
+    "common phrase": Row("phrase", common_pair, searches=5),
     "wildcard": Row("prefix", prefixes(3, 1)),
     "W/5": Row("near", lambda words: words[0:6:3]),
     "W/5 of wildcards": Row("near", prefixes(2, 2), searches=20),
     "top 10, AND of 3": Row("and", lambda words: words[0:9:3], "ranked"),
     "top 10, phrase of 2": Row("phrase", lambda words: words[:2], "ranked"),
     "top 10, phrase of 4": Row("phrase", lambda words: words[:4], "ranked"),
-    "top 10, common phrase": Row("phrase", common_pair, "ranked", searches=20),
-    "first 10, common phrase": Row("phrase", common_pair, "listed", searches=20),
+    "top 10, common phrase": Row("phrase", common_pair, "ranked", searches=5),
+    "first 10, common phrase": Row("phrase", common_pair, "listed", searches=5),
     "first 10, W/5 of wildcards": Row("near", prefixes(2, 2), "listed", searches=20),
 }
 
 
-def draw(row, texts, dice):
-    while True:
+def draw(row, texts, dice, asked):
+    for _ in range(MOST_DRAWS):
         words = re.findall("[a-z0-9]+", dice.choice(texts).lower())
-        if len(words) > 20 and (picked := row.pick(words[dice.randrange(len(words) - 12) :])):
+        picked = len(words) > 20 and row.pick(words[dice.randrange(len(words) - 12) :])
+        if picked and (search := (row.form, *picked)) not in asked:
+            asked.add(search)
             return picked
+    raise SystemExit("the texts have too few different searches for so many rounds")
 
 
 def request_for(row, words):
@@ -97,66 +102,73 @@ def send(connection, method, path, body):
     return answer
 
 
-def connect(node):
-    return contextlib.closing(http.client.HTTPConnection(node.url.removeprefix("http://")))
+def connect(url):
+    return contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://")))
 
 
 def load(tools, folder, documents):
     def write(first):
         numbered = enumerate(documents[first : first + WRITE_DOCUMENTS], first)
         upserts = [{"id": f"{number:08}", "text": text} for number, text in numbered]
-        with connect(node) as connection:
+        with connect(node.url) as connection:
             send(connection, "POST", COLLECTION + "/write", {"upsert": upserts})
 
     with tools.serve(folder, tools.spare_cores) as node:
-        with connect(node) as connection:
+        with connect(node.url) as connection:
             send(connection, "PUT", COLLECTION, {"shards": 1})
         with ThreadPoolExecutor(3) as writers:
             list(writers.map(write, range(0, len(documents), WRITE_DOCUMENTS)))
         node.settle()
 
 
-def time_tideline(node, requests):
-    with connect(node) as connection:
+def time_requests(url, path, requests):
+    with connect(url) as connection:
         start = time.perf_counter()
-        replies = [send(connection, "POST", COLLECTION + "/search", request) for request in requests]
+        replies = [send(connection, "POST", path, request) for request in requests]
         ms = (time.perf_counter() - start) * 1e3 / len(requests)
-    return ms, [(answer.get("count"), answer["hits"]) for answer in map(json.loads, replies)]
+    return ms, [json.loads(reply) for reply in replies]
 
 
-def time_scans(node, requests):
-    with connect(node) as connection:
-        replies = [send(connection, "POST", COLLECTION + "/search", it | {"profile": True}) for it in requests]
-    return sum(json.loads(reply)["profile"]["ms"]["scan"] for reply in replies) / len(requests)
+def time_tideline(node, requests):
+    ms, answers = time_requests(node.url, COLLECTION + "/search", requests)
+    return ms, [(it.get("count"), it["hits"]) for it in answers]
 
 
-def time_tantivy(tools, cores, row, searches):
-    file = tools.work / "searches.json"
-    file.write_text(json.dumps([{"form": row.form, "words": it, "count": row.wanted == "count"} for it in searches]))
-    figures = tools.probe("boolean", tools.work / "tantivy", file, cores=cores)
-    return figures["ms"], figures["found"]
+def found_in(answers):
+    return [len(hits) if count is None else count for count, hits in answers]
 
 
-def measure(name, tools, nodes, texts, options):
-    """Each round has new searches, so that no engine gains by remembering one."""
+@contextlib.contextmanager
+def serving_tantivy(options):
+    command = rig.pinned(options.cores, rig.ROOT / "target/release/tideline-probe", "boolean", options.work / "tantivy")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield server.stdout.readline().strip()
+        finally:
+            server.terminate()
+
+
+def measure(name, nodes, tantivy, texts, rounds, asked):
+    """Each round has new searches, so that no engine gains by remembering one. The first only warms them up."""
     row = ROWS[name]
     times = {}
-    for number in range(options.rounds):
+    for number in range(1 + rounds):
         dice = random.Random(f"{name} {number}")
-        searches = [draw(row, texts, dice) for _ in range(row.searches)]
+        searches = [draw(row, texts, dice, asked) for _ in range(row.searches)]
         requests = [request_for(row, words) for words in searches]
         answers = {}
         for engine, node in nodes.items():
             ms, answers[engine] = time_tideline(node, requests)
             times.setdefault(engine, []).append(ms)
-        times.setdefault("new's scan", []).append(time_scans(nodes["new"], requests))
         assert all(it == answers["new"] for it in answers.values()), f"{name}: the programs disagree"
         if row.form != "near" and row.wanted != "listed":
-            ms, found = time_tantivy(tools, options.cores, row, searches)
+            requests = [{"form": row.form, "words": it, "count": row.wanted == "count"} for it in searches]
+            ms, theirs = time_requests(tantivy, "/", requests)
             times.setdefault("tantivy", []).append(ms)
-            ours = [len(hits) if count is None else count for count, hits in answers["new"]]
-            assert found == ours, f"{name}: tantivy disagrees"
-    columns = (f"{engine} " + " ".join(f"{ms:.3g}" for ms in rounds) for engine, rounds in times.items())
+            times.setdefault("tantivy alone", []).append(sum(it["ms"] for it in theirs) / len(theirs))
+            found = found_in((it["count"], it["hits"]) for it in theirs)
+            assert found == found_in(answers["new"]), f"{name}: tantivy disagrees"
+    columns = (f"{engine} " + " ".join(f"{ms:.3g}" for ms in all_ms[1:]) for engine, all_ms in times.items())
     print(f"{name}: " + " | ".join(columns), flush=True)
 
 
@@ -190,9 +202,12 @@ def main():
             if not (options.work / name).exists():
                 load(tools, options.work / name, documents)
             nodes[name] = running.enter_context(tools.serve(options.work / name, options.cores))
+        tantivy = running.enter_context(serving_tantivy(options))
+        os.sched_setaffinity(0, set(spare_cores) - set(options.cores) or spare_cores)
         print(f"{len(documents)} documents; milliseconds a search, in each round")
+        asked = set()
         for name in options.rows:
-            measure(name, rigs["new"], nodes, texts, options)
+            measure(name, nodes, tantivy, texts, options.rounds, asked)
 
 
 if __name__ == "__main__":

@@ -1,16 +1,19 @@
-//! tantivy's side of `benchmarks/boolean.py`. It has its best case: one segment, no deletes, no ids to
-//! look up and no HTTP.
+//! tantivy's side of `benchmarks/boolean.py`. It has its best case: one segment, no deletes, and no ids to look up.
 
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use axum::routing::post;
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
 use serde_json::{Value, json};
 use tantivy::collector::{Count, TopDocs};
 use tantivy::query::{BooleanQuery, PhraseQuery, Query, RegexQuery, TermQuery};
 use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextOptions};
 use tantivy::tokenizer::{LowerCaser, SimpleTokenizer, TextAnalyzer};
-use tantivy::{Index, IndexWriter, Term, doc};
+use tantivy::{Index, IndexWriter, Searcher, Term, doc};
+use tokio::net::TcpListener;
 
 const TEXT: Field = Field::from_field_id(0);
 const WRITER_BYTES: usize = 2 << 30;
@@ -42,24 +45,28 @@ pub fn index_texts<'a>(texts: impl Iterator<Item = &'a str>, folder: &Path) -> R
     Ok(json!({}))
 }
 
-/// Runs a JSON list of `{"form", "words", "count"}`. Returns each one's count or number of hits, and
-/// the mean time.
-pub fn search(folder: &Path, searches: &Path) -> Result<Value> {
+/// Prints its URL, and then answers each `{"form", "words", "count"}` that is posted there, with Tideline's HTTP library.
+/// It does the least that a server can: it searches on the connection's thread, and signs and logs nothing.
+pub async fn serve(folder: &Path) -> Result<Value> {
     let searcher = Index::open_in_dir(folder)?.reader()?.searcher();
-    let searches: Vec<Value> = serde_json::from_slice(&std::fs::read(searches)?)?;
-    let run = |search: &Value| {
-        let words: Vec<String> = serde_json::from_value(search["words"].clone())?;
-        let query = query_of(search["form"].as_str().context("a search has a form")?, &words)?;
-        Ok(match search["count"] == true {
-            true => searcher.search(&query, &Count)?,
-            false => searcher.search(&query, &TopDocs::with_limit(10).order_by_score())?.len(),
-        })
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    println!("http://{}", listener.local_addr()?);
+    let answer = async move |Json(search)| answer(&searcher, &search).map(Json).map_err(|it| it.to_string());
+    axum::serve(listener.tap_io(|it| _ = it.set_nodelay(true)), Router::new().route("/", post(answer)))
+        .await?;
+    Ok(json!({}))
+}
+
+fn answer(searcher: &Searcher, search: &Value) -> Result<Value> {
+    let (words, began) = (serde_json::from_value::<Vec<String>>(search["words"].clone())?, Instant::now());
+    let query = query_of(search["form"].as_str().context("a search has a form")?, &words)?;
+    let (count, hits) = match search["count"] == true {
+        true => (Some(searcher.search(&query, &Count)?), Vec::new()),
+        false => (None, searcher.search(&query, &TopDocs::with_limit(10).order_by_score())?),
     };
-    // An untimed run maps the index's pages, which a server that keeps running would have done.
-    let found = searches.iter().map(run).collect::<Result<Vec<usize>>>()?;
-    let start = Instant::now();
-    searches.iter().try_for_each(|search| run(search).map(drop))?;
-    Ok(json!({"found": found, "ms": start.elapsed().as_secs_f64() * 1e3 / searches.len() as f64}))
+    let ms = began.elapsed().as_secs_f64() * 1e3;
+    let hits = Vec::from_iter(hits.iter().map(|(score, it)| json!({"id": it.doc_id, "score": score})));
+    Ok(json!({"count": count, "hits": hits, "ms": ms}))
 }
 
 pub fn query_of(form: &str, words: &[String]) -> Result<Box<dyn Query>> {

@@ -22,18 +22,23 @@ const DOCUMENTS_AT_ONCE: u64 = 16_384;
 pub async fn rewrite(corpus: Corpus, url: &str) -> Result<Value> {
     let (target, count) =
         (Target::new(vec![Client::new(url)?], COLLECTION).await?, corpus.settings().documents);
-    let time = tideline_bench::load(&target, 0..count, move |n| corpus.document(n * SCATTER % count)).await?;
+    let time = tideline_bench::load(&target, &all_of(&corpus), move |n| corpus.document(n * SCATTER % count))
+        .await?;
     Ok(json!({ "seconds": time.as_secs_f64() }))
 }
 
 pub async fn load(corpus: Corpus, url: &str, vectors: &Path) -> Result<Value> {
     let vectors = read_vectors(&corpus, vectors)?;
     let target = Target::new(vec![Client::new(url)?], COLLECTION).await?;
-    target.create(corpus.schema(), Some(1), None).await?;
-    let numbers = 0..corpus.settings().documents;
+    target.create(COLLECTION, corpus.schema(), Some(1), None).await?;
+    let numbers = all_of(&corpus);
     let document =
         move |number| Document { vector: Some(vectors[number as usize].clone()), ..corpus.document(number) };
-    Ok(json!({ "seconds": tideline_bench::load(&target, numbers, document).await?.as_secs_f64() }))
+    Ok(json!({ "seconds": tideline_bench::load(&target, &numbers, document).await?.as_secs_f64() }))
+}
+
+fn all_of(corpus: &Corpus) -> Vec<(String, Vec<u64>)> {
+    vec![(COLLECTION.into(), (0..corpus.settings().documents).collect())]
 }
 
 /// From a file of raw f32.

@@ -3,6 +3,7 @@
 //! tantivy has its best case: one segment, no deletes, and no ids to look up. Tideline has the segments that
 //! loading left, and its time includes the statistics, a change of threads and the ids of the hits.
 
+use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,6 +27,9 @@ use crate::boolean;
 
 const WRITE_DOCUMENTS: usize = 10_000;
 const WRITES_PER_CHECKPOINT: usize = 4;
+/// The searches of a round. Few pairs of common words occur in the texts.
+const SEARCHES: usize = 200;
+const COMMON_SEARCHES: usize = 4;
 const COMMON_WORDS: [&str; 15] =
     ["of", "the", "in", "to", "a", "is", "and", "for", "it", "that", "be", "on", "with", "as", "by"];
 
@@ -53,30 +57,34 @@ pub struct Arguments {
     /// How often each text is loaded, in a shuffled order
     #[arg(long, default_value_t = 12)]
     copies: usize,
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..8))]
     rounds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
 
 /// For each cell and round: both engines' milliseconds a search, and a hash of Tideline's answers, by which two
-/// builds can be compared. Each round has new searches, and each engine is timed on its second pass over them.
+/// builds can be compared. Each round has new searches, and no engine sees one twice, since Tideline would
+/// remember its matches. The first round only warms both engines up.
 pub async fn compare(arguments: Arguments) -> Result<Value> {
     let texts = std::fs::read_to_string(&arguments.texts)?;
     let texts = Vec::from_iter(texts.lines());
     let (shard, rival) = open(&texts, arguments.copies, &arguments.work)?;
     let engine = Engine::new(1);
-    let mut figures = Map::new();
+    let (mut figures, mut asked) = (Map::new(), HashSet::new());
     for (name, form, words, step) in KINDS {
         for limit in [None, Some(10), Some(1_000)] {
             let cell = format!("{name}, {}", limit.map_or("counted".into(), |k| format!("top {k}")));
             let mut rounds = Vec::new();
-            for round in (0..arguments.rounds).filter(|_| format!("{cell}.").contains(&arguments.only)) {
+            for round in (0..=arguments.rounds).filter(|_| format!("{cell}.").contains(&arguments.only)) {
                 let rng = &mut SeededRng::new(&[arguments.seed, round]);
-                let searches = draw(&texts, words, step, name.starts_with("common"), rng);
+                let are_common = name.starts_with("common");
+                let new =
+                    draw(&texts, words, step, are_common, rng).filter(|it| asked.insert((form, it.clone())));
+                let searches = Vec::from_iter(new.take(if are_common { COMMON_SEARCHES } else { SEARCHES }));
                 rounds.push(time(&shard, &engine, &rival, form, &searches, limit).await?);
             }
-            figures.extend((!rounds.is_empty()).then(|| (cell, rounds.into())));
+            figures.extend((!rounds.is_empty()).then(|| (cell, rounds[1..].into())));
         }
     }
     Ok(figures.into())
@@ -120,14 +128,14 @@ fn draw(
     step: usize,
     are_common: bool,
     rng: &mut SeededRng,
-) -> Vec<Vec<String>> {
-    let attempts = std::iter::repeat_with(|| {
+) -> impl Iterator<Item = Vec<String>> {
+    let attempts = std::iter::repeat_with(move || {
         let tokens = analyzer::tokens(texts[rng.below(texts.len() as u64) as usize]);
         let start = rng.below(tokens.len().checked_sub(20)? as u64 + 8) as usize;
         let picked = Vec::from_iter(tokens.into_iter().skip(start).step_by(step).take(words));
         (!are_common || picked.iter().all(|word| COMMON_WORDS.contains(&&**word))).then_some(picked)
     });
-    attempts.flatten().take(if are_common { 10 } else { 200 }).collect()
+    attempts.flatten()
 }
 
 async fn time(
@@ -139,23 +147,16 @@ async fn time(
     limit: Option<u32>,
 ) -> Result<Value> {
     let ms_since = |start: Instant| start.elapsed().as_secs_f64() * 1e3 / searches.len() as f64;
-    let (mut ours, mut theirs, mut answers) = (0.0, 0.0, Vec::new());
-    for _ in 0..2 {
-        answers.clear();
-        let start = Instant::now();
-        for words in searches {
-            answers.push(ask_tideline(shard, engine, form, words, limit).await?);
-        }
-        ours = ms_since(start);
+    let (start, mut answers) = (Instant::now(), Vec::new());
+    for words in searches {
+        answers.push(ask_tideline(shard, engine, form, words, limit).await?);
     }
-    for _ in 0..2 {
-        let start = Instant::now();
-        for (words, answer) in searches.iter().zip(&answers) {
-            let found = answer.count.map_or(answer.hits.len(), |count| count as usize);
-            ensure!(ask_tantivy(rival, form, words, limit)? == found, "the engines disagree on {words:?}");
-        }
-        theirs = ms_since(start);
+    let (ours, start) = (ms_since(start), Instant::now());
+    for (words, answer) in searches.iter().zip(&answers) {
+        let found = answer.count.map_or(answer.hits.len(), |count| count as usize);
+        ensure!(ask_tantivy(rival, form, words, limit)? == found, "the engines disagree on {words:?}");
     }
+    let theirs = ms_since(start);
     let mut hasher = DefaultHasher::new();
     for hit in answers.iter().flat_map(|answer| &answer.hits) {
         (hit.id.as_str(), hit.score.value().to_bits()).hash(&mut hasher);

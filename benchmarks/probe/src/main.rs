@@ -48,8 +48,8 @@ enum Command {
     Text { shard: PathBuf, tantivy: PathBuf },
     /// Index each line of a file with tantivy, with positions
     IndexLines { texts: PathBuf, folder: PathBuf },
-    /// Time a file of Boolean searches on that index
-    Boolean { folder: PathBuf, searches: PathBuf },
+    /// Answer Boolean searches of that index through HTTP
+    Boolean { folder: PathBuf },
     /// Time OR, AND and phrase searches of real text beside tantivy, in this process
     Keywords(keywords::Arguments),
     /// The most that this core can get from an exact 8-bit scan
@@ -69,7 +69,7 @@ async fn main() -> Result<()> {
         Command::Tantivy { folder } => text::index_with_tantivy(&corpus, &folder)?,
         Command::Text { shard, tantivy } => text::compare(&corpus, shard, &tantivy).await?,
         Command::IndexLines { texts, folder } => boolean::index(&texts, &folder)?,
-        Command::Boolean { folder, searches } => boolean::search(&folder, &searches)?,
+        Command::Boolean { folder } => boolean::serve(&folder).await?,
         Command::Keywords(arguments) => keywords::compare(arguments).await?,
         Command::Ceiling => ceiling::measure(documents as usize)?,
     };

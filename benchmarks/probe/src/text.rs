@@ -15,9 +15,9 @@ use tantivy::query::BooleanQuery;
 use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextOptions};
 use tantivy::{Index, IndexWriter, Searcher, Term, doc};
 use tideline_corpus::Corpus;
-use tideline_runtime::RealDisk;
 use tideline_index::{Settings, ShardStore};
 use tideline_model::{NoAdvice, Ranking, ShardQuery, TextQuery, analyzer};
+use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
 
 const TEXT: Field = Field::from_field_id(0);
@@ -45,7 +45,8 @@ pub fn index_with_tantivy(corpus: &Corpus, folder: &Path) -> Result<Value> {
 /// Milliseconds a search: the mean over the queries of the best of a few turns, taken alternately.
 pub async fn compare(corpus: &Corpus, shard: PathBuf, tantivy: &Path) -> Result<Value> {
     let (parent, name) = (shard.with_file_name(""), shard.file_name().unwrap_or_default().to_string_lossy());
-    let shard = ShardStore::open(Arc::new(RealDisk::open(parent)?), &name, corpus.schema(), Settings::default())?;
+    let shard =
+        ShardStore::open(Arc::new(RealDisk::open(parent)?), &name, corpus.schema(), Settings::default())?;
     let (engine, rival) = (Engine::new(1), Index::open_in_dir(tantivy)?.reader()?.searcher());
     let mut figures = Map::new();
     for (words, with_stop_words) in [false, true].into_iter().flat_map(|with| [2, 5, 12].map(|n| (n, with))) {
