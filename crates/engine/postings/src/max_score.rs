@@ -18,15 +18,23 @@ use tideline_model::{Result, Score, score};
 
 use crate::candidates::{Candidates, Scored};
 use crate::cursor::{Cursor, CursorBuffers};
+use crate::list::BLOCK;
 use crate::union::Union;
 use crate::{DocSet, Postings, QueryLists};
 
 /// The most ordinals in one window, chosen so that a byte for each fits in the second-level cache.
 pub(crate) const WINDOW: u32 = 1 << 17;
 /// How many postings a window should read. Longer ones let more cache misses overlap, but the threshold can rise
-/// only between windows. So they begin short, and double.
-const FIRST_WINDOW_POSTINGS: usize = 256;
+/// only between windows. So they begin short, and then have at most a few times the documents that came before.
+const FIRST_WINDOW_POSTINGS: usize = 96;
 const WINDOW_POSTINGS: usize = 16_384;
+const WINDOW_GROWTH: f64 = 3.0;
+/// If this share of the ordinals is allowed, it is quicker to score the others too than to test each posting.
+const NEARLY_ALL: f64 = 0.8;
+/// Before candidates are looked up in a list, their lengths lower the bounds of so many of the next lists. That
+/// takes as long as reading so many blocks.
+const LISTS_BOUND_BY_LENGTH: usize = 4;
+const LEAST_BLOCKS_TO_SPARE: usize = 4;
 /// A window costs each term a seek, which is worth about this many postings.
 const POSTINGS_PER_SEEK: usize = 64;
 /// A window is halved if a union would hold more postings than this. One document has fewer for any query.
@@ -70,9 +78,10 @@ pub struct Scorer<'a> {
     allowed: &'a DocSet,
     /// The share of the ordinals within its bounds that are in `allowed`.
     share: f64,
-    /// The ordinals that [`Self::next_window`] has yet to cover, and the postings that it last meant to read.
+    /// The ordinals that [`Self::next_window`] has yet to cover.
     rest: Range<u32>,
-    window_postings: usize,
+    /// About how many documents the threshold comes from, once that is known.
+    seen: Option<f64>,
     isa: Isa,
     found: Vec<Scored>,
 }
@@ -93,10 +102,15 @@ impl<'a> Scorer<'a> {
             allowed,
             share: f64::from(members) / allowed.bounds().len().max(1) as f64,
             rest: allowed.bounds(),
-            window_postings: 0,
+            seen: None,
             isa,
             found: Vec::new(),
         })
+    }
+
+    /// Says that the first threshold comes from so many documents. Without this, any above 0 is taken to be a good one.
+    pub fn after(self, documents: u64) -> Self {
+        Self { seen: Some(documents as f64), ..self }
     }
 
     /// The next window, and exactly those of its allowed documents that match with at least `least` units, in
@@ -106,22 +120,26 @@ impl<'a> Scorer<'a> {
         if self.rest.is_empty() {
             return None;
         }
-        let first = if least == 0 { FIRST_WINDOW_POSTINGS } else { WINDOW_POSTINGS };
-        self.window_postings =
-            if self.window_postings == 0 { first } else { WINDOW_POSTINGS.min(2 * self.window_postings) };
-        let window =
-            self.rest.start..self.rest.end.min(self.rest.start.saturating_add(self.good_length(least)));
-        self.rest.start = window.end;
+        let seen = self.seen.unwrap_or(if least == 0 { 0.0 } else { f64::INFINITY });
+        let end = self.rest.start.saturating_add(self.good_length(least, seen));
+        // A short remainder is not worth a window of its own.
+        let is_last = self.rest.len() <= WINDOW as usize
+            && self.rest.end.saturating_sub(end) < (end - self.rest.start) / 2;
+        let window = self.rest.start..if is_last { self.rest.end } else { end.min(self.rest.end) };
+        (self.rest.start, self.seen) = (window.end, Some(seen + self.share * window.len() as f64));
         Some((window.clone(), self.reaching(window, least)))
     }
 
     /// The fewer postings there are to read, the longer a window.
-    fn good_length(&self, least: u64) -> u32 {
+    fn good_length(&self, least: u64, seen: f64) -> u32 {
         let read = &self.cursors[..lists_to_read(&self.cursors, least)];
-        let documents = self.postings.documents();
         let postings = read.iter().map(|it| it.postings() as f64).sum::<f64>() * self.share;
-        let wanted = self.window_postings.max(POSTINGS_PER_SEEK * read.len()).min(MOST_UNITED_POSTINGS / 2);
-        ((wanted as f64 * f64::from(documents) / postings.max(1.0)) as u32).clamp(1, WINDOW)
+        let length_for = |wanted: usize| {
+            let wanted = wanted.max(POSTINGS_PER_SEEK * read.len()).min(MOST_UNITED_POSTINGS / 2);
+            wanted as f64 * f64::from(self.postings.documents()) / postings.max(1.0)
+        };
+        let earned = (WINDOW_GROWTH * seen / self.share).min(length_for(WINDOW_POSTINGS));
+        (earned.max(length_for(FIRST_WINDOW_POSTINGS)) as u32).clamp(1, WINDOW)
     }
 
     /// Like [`Self::next_window`], for any window of at most [`WINDOW`] ordinals.
@@ -130,9 +148,10 @@ impl<'a> Scorer<'a> {
         self.found.clear();
         let mut buffers = BUFFERS.take().unwrap_or_default();
         let mut rest = self.allowed.within(window).bounds();
-        let mut length = rest.len() as u32;
+        let (mut length, is_lax) = (rest.len() as u32, self.share >= NEARLY_ALL);
         while !rest.is_empty() {
-            let part = self.allowed.within(rest.start..rest.end.min(rest.start.saturating_add(length)));
+            let part = rest.start..rest.end.min(rest.start.saturating_add(length));
+            let part = if is_lax { DocSet::range(part) } else { self.allowed.within(part) };
             let before = self.found.len();
             let has_room = self.isa.vectorize(
                 #[inline(always)]
@@ -146,6 +165,9 @@ impl<'a> Scorer<'a> {
             }
         }
         BUFFERS.set(Some(buffers));
+        if is_lax && !self.allowed.is_range() {
+            self.found.retain(|it| self.allowed.contains(it.ordinal));
+        }
         &self.found
     }
 
@@ -238,10 +260,19 @@ impl QueryLists {
 /// Adds each term's units to the candidates, and keeps those that match and reach `least`.
 #[inline(always)]
 fn look_up(cursors: &mut [Cursor], least: u64, Buffers { candidates, cursor: room, .. }: &mut Buffers) {
-    for cursor in cursors {
+    for place in 0..cursors.len() {
+        let next = &cursors[place..];
+        if least > 0 && candidates.len() > 0 && next[0].postings() > LEAST_BLOCKS_TO_SPARE * BLOCK {
+            candidates.begin_ceilings(next[0].term.bound + next[0].term.later);
+            for cursor in next.iter().take(LISTS_BOUND_BY_LENGTH) {
+                cursor.lower_ceilings(candidates);
+            }
+            candidates.keep_hopeful(least);
+        }
         if candidates.len() == 0 {
             return;
         }
+        let cursor = &mut cursors[place];
         cursor.look_up(candidates, room);
         if cursor.term.is_required {
             candidates.keep_holders();

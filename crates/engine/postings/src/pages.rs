@@ -9,8 +9,8 @@ use tideline_container::{FileRange, Section, StoredSection};
 use tideline_kernels::{LINE_BYTES, prefetch};
 use tideline_model::Result;
 
-/// So much of a page is prefetched.
-const PREFETCHED_BYTES: usize = 512;
+/// Up to so much of a range is prefetched. The processor keeps ahead of a longer copy by itself.
+const PREFETCHED_BYTES: usize = 1024;
 /// So much is read ahead when a series of reads in sequence misses the page cache, as for the lists of a wildcard.
 const READ_AHEAD_BYTES: usize = 32 << 10;
 
@@ -55,7 +55,8 @@ impl Pages {
         let page = range.start / stored.page_bytes();
         stored.checksums().get(page).into_iter().for_each(prefetch);
         let start = page * stored.page_bytes();
-        let lines = stored.in_file(start..start + PREFETCHED_BYTES).step_by(LINE_BYTES);
+        let end = range.end.next_multiple_of(stored.page_bytes()).min(start + PREFETCHED_BYTES);
+        let lines = stored.in_file(start..end).step_by(LINE_BYTES);
         lines.filter_map(|offset| stored.file().address_to_prefetch(offset)).for_each(prefetch);
     }
 

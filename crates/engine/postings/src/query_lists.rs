@@ -32,8 +32,7 @@ impl QueryLists {
     /// `terms` are the query's, in its order, as looked up in `postings`. `required` has the ascending places of
     /// those that every match must hold.
     pub fn open(postings: &Postings, terms: &[Term], bm25: &Bm25, required: &[usize]) -> Result<Self> {
-        let is_absent = |term: &Term| term.entry().is_none();
-        if terms.iter().all(is_absent) || required.iter().any(|&place| is_absent(&terms[place])) {
+        if Self::ceiling(terms, bm25, required).is_none() {
             return Ok(Self::default());
         }
         let (own, norm) = (own_norm(postings), Norm::of(bm25));
@@ -56,9 +55,12 @@ impl QueryLists {
         Ok(Self(lists))
     }
 
-    /// Whether the segment holds none of the terms, or lacks a required one.
-    pub fn match_nothing(&self) -> bool {
-        self.0.is_empty()
+    /// The most units that a document can get, as far as is known without opening a list, or `None` if none matches.
+    /// Nothing is rounded but what every score rounds, since a damping is never below 0.
+    pub fn ceiling(terms: &[Term], bm25: &Bm25, required: &[usize]) -> Option<u64> {
+        let present = terms.iter().zip(&bm25.weights).filter(|(term, _)| term.entry().is_some());
+        let bounds = present.map(|(_, &weight)| TermWeight { weight, norm: Norm::of(bm25) }.damped(0.0));
+        required.iter().all(|&place| terms[place].entry().is_some()).then(|| bounds.reduce(|a, b| a + b))?
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -81,7 +81,10 @@ impl<'a> Term<'a> {
     }
 
     pub fn prefetch_list(&self) {
-        self.entry.iter().for_each(|entry| self.postings.prefetch_list(entry));
+        if let Some(entry) = &self.entry {
+            self.postings.prefetch_list(entry);
+            self.postings.long_lists.place_of(entry);
+        }
     }
 
     /// What opening the term's list would have to wait for.

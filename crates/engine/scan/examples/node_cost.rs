@@ -8,7 +8,8 @@
 //!
 //! `NODES=40` makes the node one of so many: it finds only its quota of the hits, and counts the terms of those that it
 //! finds by text. `DIMENSIONS=0` leaves the vectors out, `PASSAGES=7` gives documents several, and `SHAPE` is the corpus's.
-//! `SEGMENT_MIB` limits merges as a node with little memory does. `FIRST` is the number of the first search, and `ISA=avx2` asks for that instruction set.
+//! `SEGMENT_MIB` limits merges as a node with little memory does. `JOINED=16` gives a search the words of so many.
+//! `FIRST` is the number of the first search, and `ISA=avx2` asks for that instruction set.
 
 use std::ops::RangeFrom;
 use std::path::{Path, PathBuf};
@@ -21,7 +22,8 @@ use tideline_corpus::{Corpus, Mix, Settings, Shape};
 use tideline_index::{ShardStore, View, prepare};
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, DocId, NoAdvice, Query, Ranking, Result, Search, ShardQuery, Snapshot, Statistics, Write,
+    Change, DocId, NoAdvice, Query, Ranking, Result, Search, ShardQuery, Snapshot, Statistics, TextQuery,
+    Write,
 };
 use tideline_runtime::{RealDisk, Recycling};
 use tideline_scan::Engine;
@@ -62,7 +64,7 @@ async fn main() -> Result<()> {
     let (schema, mut numbers) = (node.corpus.schema(), setting("FIRST", 0)..);
     for case in arguments[4..].iter().map(String::as_str).chain((arguments.len() == 4).then_some("")) {
         let mix = mix_of(case);
-        let search = |number| schema.validate_search(node.corpus.search(&mix, number).1);
+        let search = |number| schema.validate_search(node.search(&mix, number));
         let all = numbers.by_ref().take(searches as usize).map(search).collect::<Result<Vec<_>>>()?;
         let before = cpu_time();
         let (digest, segments) = node.run(all, &mut writes).await?;
@@ -156,6 +158,22 @@ impl Node {
         }
         let is_due = (write + 1).is_multiple_of(WRITES_PER_CHECKPOINT);
         self.shards.iter().filter(|_| is_due).try_for_each(save)
+    }
+
+    fn search(&self, mix: &Mix, number: u64) -> Search {
+        let text_of = |number| match self.corpus.search(mix, number).1.query {
+            Query::Ranked(ranking) => ranking.text().cloned(),
+            Query::Rrf(rrf) => Some(rrf.text),
+        };
+        let mut search = self.corpus.search(mix, number).1;
+        if let Query::Ranked(Ranking::Text(text) | Ranking::Sum { text, .. }) = &mut search.query
+            && setting("JOINED", 1) > 1
+        {
+            let others = (1..setting("JOINED", 1)).filter_map(|nth: u64| text_of(number + (nth << 32)));
+            let terms = text.terms.iter().cloned().chain(others.flat_map(|it| it.terms));
+            *text = TextQuery::new(&Vec::from_iter(terms.map(|it| it.term)).join(" "));
+        }
+        search
     }
 
     fn newest(&self) -> Snapshot {

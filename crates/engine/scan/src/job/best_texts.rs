@@ -121,8 +121,11 @@ impl BestTextSearch {
 
     fn score(&self, job: &Job, segment: u32, documents: &DocSet, members: u32) -> Result<()> {
         let lists = job.lists_of(segment)?;
-        let mut scorer = job.scorer(segment, &lists, documents, members)?;
-        let mut least = self.state.lock().best.least;
+        let (mut least, scored) = {
+            let state = self.state.lock();
+            (state.best.least, state.scored)
+        };
+        let mut scorer = job.scorer(segment, &lists, documents, members)?.after(scored);
         while let Some((window, scored)) = scorer.next_window(least) {
             let share = f64::from(window.end - documents.bounds().start) / documents.bounds().len() as f64;
             let mut state = self.state.lock();

@@ -16,22 +16,31 @@ use crate::plan::Slice;
 
 /// A search of more terms and segments than this reads the other lists as it opens them.
 const MOST_FETCHED_LISTS: usize = 2048;
+/// A search keeps its lists open until they take this much.
+const MOST_KEPT_BYTES: usize = 8 << 20;
 
 /// What a job needs in order to score texts.
 pub struct TextSide {
     bm25: Bm25,
     /// The places of the terms that every match must hold.
     required: Vec<usize>,
-    /// The lists of those segments that have several slices, and their memory. Opening a short list means reading and
-    /// checking all of it, which can cost more than a slice's scan.
-    kept: Mutex<(BTreeMap<u32, Arc<QueryLists>>, Held)>,
+    kept: Mutex<Kept>,
     has_fetched: AtomicBool,
+}
+
+/// The lists of those segments that will be needed again, and their memory. Opening a short list means reading and
+/// checking all of it, which can cost more than a slice's scan.
+struct Kept {
+    lists: BTreeMap<u32, Arc<QueryLists>>,
+    bytes: usize,
+    held: Held,
 }
 
 impl TextSide {
     pub fn new(query: &ShardQuery, required: Vec<usize>, room: &Room) -> Self {
         let bm25 = Bm25::new(query.ranking.text().unwrap_or(&TextQuery::default()), &query.statistics);
-        Self { bm25, required, kept: Mutex::new((BTreeMap::new(), room.held())), has_fetched: false.into() }
+        let kept = Kept { lists: BTreeMap::new(), bytes: 0, held: room.held() };
+        Self { bm25, required, kept: kept.into(), has_fetched: false.into() }
     }
 }
 
@@ -44,7 +53,7 @@ impl Job {
         let segments = self.shards.segments()?;
         let stored = (0..segments.len() as u32).filter(|&it| segments[it as usize].postings().is_stored());
         let terms = segments.terms(stored.take(MOST_FETCHED_LISTS / text.terms.len().max(1)), text);
-        terms.iter().for_each(Term::prefetch_list);
+        terms.iter().filter(|_| !self.has_many_terms()).for_each(Term::prefetch_list);
         let reads = with_neighbours(terms.iter().filter_map(Term::uncached_list).collect());
         if reads.is_empty() {
             return Ok(false);
@@ -63,23 +72,23 @@ impl Job {
     }
 
     fn kept_lists(&self, segment: u32) -> Option<Arc<QueryLists>> {
-        self.keeps_lists(segment).then(|| self.text_side.kept.lock().0.get(&segment).cloned())?
+        self.keeps_lists(segment).then(|| self.text_side.kept.lock().lists.get(&segment).cloned())?
     }
 
     fn keeps_lists(&self, segment: u32) -> bool {
-        (self.counts_terms || self.segments()[segment as usize].rows() > self.settings.slice_rows)
-            && !self.has_many_terms()
+        self.counts_terms || self.segments()[segment as usize].rows() > self.settings.slice_rows
     }
 
     fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<QueryLists>> {
         let TextSide { bm25, required, kept, .. } = &self.text_side;
         let lists =
             Arc::new(QueryLists::open(self.segments()[segment as usize].postings(), terms, bm25, required)?);
-        if self.keeps_lists(segment) && !lists.match_nothing() {
-            let (kept, held) = &mut *kept.lock();
+        if self.keeps_lists(segment) {
+            let (mut kept, bytes) = (kept.lock(), lists.heap_bytes());
             // Without room they are opened again for the next slice.
-            if held.add(lists.heap_bytes()).is_ok() {
-                kept.insert(segment, lists.clone());
+            if kept.bytes + bytes <= MOST_KEPT_BYTES && kept.held.add(bytes).is_ok() {
+                kept.bytes += bytes;
+                kept.lists.insert(segment, lists.clone());
             }
         }
         Ok(lists)
@@ -103,27 +112,43 @@ impl Job {
     }
 
     pub(super) fn scan_texts(&self, text: &TextQuery, slices: &[Slice]) -> Result<()> {
-        if let [slice] = slices {
-            return self.scan_text(text, slice, &*self.lists_of(slice.segment)?);
+        if let [slice] = slices
+            && let Some(lists) = self.kept_lists(slice.segment)
+        {
+            return self.scan_text(text, slice, u64::MAX, || Ok(lists));
         }
         // Small segments have their terms looked up together, so that the cache misses overlap.
         let terms = self.segments().terms(slices.iter().map(|slice| slice.segment), text);
-        slices.iter().enumerate().try_for_each(|(place, slice)| {
-            let open =
-                || self.open_lists(slice.segment, &terms[place * text.terms.len()..][..text.terms.len()]);
-            self.scan_text(text, slice, &*self.kept_lists(slice.segment).map_or_else(open, Ok)?)
-        })
+        for (place, slice) in slices.iter().enumerate() {
+            let terms = &terms[place * text.terms.len()..][..text.terms.len()];
+            let open = || self.open_lists(slice.segment, terms);
+            let lists = || self.kept_lists(slice.segment).map_or_else(open, Ok);
+            // Most small segments hold none of the terms, or only the common ones.
+            if let Some(ceiling) = QueryLists::ceiling(terms, &self.text_side.bm25, &self.text_side.required)
+            {
+                self.scan_text(text, slice, ceiling, lists)?;
+            } else {
+                self.count_scanned(slice, 0);
+                self.report_progress();
+            }
+        }
+        Ok(())
     }
 
-    fn scan_text(&self, text: &TextQuery, slice: &Slice, lists: &QueryLists) -> Result<()> {
-        // Most small segments hold none of the terms.
-        if lists.match_nothing() {
-            self.count_scanned(slice, 0);
-            self.report_progress();
-            return Ok(());
-        }
+    /// No document gets more units than `ceiling`.
+    fn scan_text(
+        &self,
+        text: &TextQuery,
+        slice: &Slice,
+        ceiling: u64,
+        lists: impl FnOnce() -> Result<Arc<QueryLists>>,
+    ) -> Result<()> {
         self.collect(slice, |segment, collector| {
-            offer_scores(self.scorer(slice.segment, lists, &slice.passing, slice.documents)?, collector)?;
+            if ceiling >= least_units(collector.least_score()) {
+                let lists = lists()?;
+                let scorer = self.scorer(slice.segment, &lists, &slice.passing, slice.documents)?;
+                offer_scores(scorer.after(self.scanned.load(Relaxed)), collector)?;
+            }
             let count = || segment.postings().holding_any(text, &slice.passing);
             Ok(match self.query.count {
                 true if self.text_side.required.is_empty() => count()?.len().into(),
