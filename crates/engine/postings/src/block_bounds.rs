@@ -7,9 +7,6 @@
 //! two parts, which are in proportion to the norm's `base` and `per_token`. If a search's statistics make each of
 //! those at least `r` times as large, they make every damping at least `r` times as large. So the bounds hold
 //! under any statistics, and are close if the segment's mean length is near the corpus's.
-//!
-//! A list's best postings are those of very short documents, and most candidates are long ones. So the frontiers also
-//! give the [highest frequency](BlockBounds::highest_frequency) that a document of each length can have.
 
 use std::ops::Range;
 
@@ -20,23 +17,11 @@ use crate::weight::{Norm, ROUNDING_MARGIN};
 /// the bound up: an overestimate costs time, but an underestimate would lose a hit.
 const DROPPED_BITS: u32 = 15;
 
-/// Lengths fall into classes, two for each power of two. The last has all from 49,152 on.
-const LENGTH_CLASSES: usize = 32;
-/// It stands for any frequency from this one on.
-const ANY_FREQUENCY: u8 = u8::MAX;
-
+/// A list of one block has no frontier. Its damping is taken to be 0.
+#[derive(Default)]
 pub struct BlockBounds {
     dampings: Box<[u16]>,
     least: u16,
-    /// For each class of lengths, the highest frequency in a document of that class or an earlier one.
-    frequencies: [u8; LENGTH_CLASSES],
-}
-
-/// For a list of one block, which has no frontier. Its damping is taken to be 0.
-impl Default for BlockBounds {
-    fn default() -> Self {
-        Self { dampings: Box::default(), least: 0, frequencies: [ANY_FREQUENCY; _] }
-    }
 }
 
 impl BlockBounds {
@@ -45,30 +30,13 @@ impl BlockBounds {
         if !list.has_frontiers() {
             return Self::default();
         }
-        let mut frequencies = [0; LENGTH_CLASSES];
         let least_in = |block| {
-            let mut least = u32::MAX;
-            for (frequency, length) in list.block_frontier(block).pairs() {
-                least = least.min(norm.damping(frequency, length).to_bits());
-                let highest = &mut frequencies[class_of(length)];
-                *highest = frequency.try_into().unwrap_or(ANY_FREQUENCY).max(*highest);
-            }
-            (least >> DROPPED_BITS) as u16
+            let pairs = list.block_frontier(block).pairs();
+            let bits = pairs.map(|(frequency, length)| norm.damping(frequency, length).to_bits()).min();
+            (bits.unwrap_or(0) >> DROPPED_BITS) as u16
         };
         let dampings: Box<[u16]> = (0..list.blocks()).map(least_in).collect();
-        (1..LENGTH_CLASSES)
-            .for_each(|class| frequencies[class] = frequencies[class].max(frequencies[class - 1]));
-        Self { least: dampings.iter().copied().min().unwrap_or(0), dampings, frequencies }
-    }
-
-    /// No document of this length holds the term more often. Each posting is matched or beaten by a pair of its block's
-    /// frontier, which is no longer, and so of no later class. Nothing is rounded.
-    #[inline(always)]
-    pub fn highest_frequency(&self, length: u32) -> u32 {
-        match self.frequencies[class_of(length)] {
-            ANY_FREQUENCY => u32::MAX,
-            frequency => frequency.into(),
-        }
+        Self { least: dampings.iter().copied().min().unwrap_or(0), dampings }
     }
 
     /// Dampings under `norm` are at least this many times those that the segment's bounds hold.
@@ -93,13 +61,6 @@ impl BlockBounds {
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.dampings)
     }
-}
-
-/// It never falls as the length rises. It is the exponent and the first digit of the length as a float.
-#[inline(always)]
-fn class_of(length: u32) -> usize {
-    let rank = |length: f32| length.to_bits() >> 22;
-    (rank(length.clamp(1, u16::MAX.into()) as f32) - rank(1.0)) as usize % LENGTH_CLASSES
 }
 
 const INFINITE: u16 = (f32::INFINITY.to_bits() >> DROPPED_BITS) as u16;

@@ -23,8 +23,6 @@ pub struct Candidates {
     pub frequencies: Vec<u32>,
     pub lengths: Vec<u32>,
     pub units: Vec<u64>,
-    /// The most units that each can get in all, from [`Self::begin_ceilings`] to [`Self::keep_hopeful`].
-    pub ceilings: Vec<u64>,
     /// Where each block's postings end, and the units that they need.
     blocks: Vec<(usize, u64)>,
     /// The places that the latest selection kept.
@@ -131,18 +129,6 @@ impl Candidates {
             places_where(&self.units, &mut self.kept, |units| units >= least);
             self.keep_selected();
         }
-    }
-
-    #[inline(always)]
-    pub fn begin_ceilings(&mut self, more: u64) {
-        self.ceilings.clear();
-        self.ceilings.extend(self.units.iter().map(|units| units + more));
-    }
-
-    #[inline(always)]
-    pub fn keep_hopeful(&mut self, least: u64) {
-        places_where(&self.ceilings, &mut self.kept, |ceiling| ceiling >= least);
-        self.keep_selected();
     }
 
     #[inline(always)]

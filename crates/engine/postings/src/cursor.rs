@@ -181,18 +181,6 @@ impl<'a> Cursor<'a> {
         Some(weight.least_frequency(length, needed))
     }
 
-    /// Lowers each candidate's ceiling by what its length takes from the term's bound. A term's units never fall as its
-    /// frequency rises, rounding included.
-    #[inline(always)]
-    pub fn lower_ceilings(&self, Candidates { lengths, frequencies, ceilings, .. }: &mut Candidates) {
-        let RankedTerm { weight, bound, .. } = *self.term;
-        frequencies.clear();
-        frequencies.extend(lengths.iter().map(|&length| self.bounds.highest_frequency(length)));
-        for (ceiling, (&frequency, &length)) in ceilings.iter_mut().zip(frequencies.iter().zip(&*lengths)) {
-            *ceiling -= bound.saturating_sub(weight.units(frequency, length));
-        }
-    }
-
     /// Sets each candidate's frequency to this term's, which is 0 if the document doesn't hold it.
     #[inline(always)]
     pub fn look_up(

@@ -18,7 +18,6 @@ use tideline_model::{Result, Score, score};
 
 use crate::candidates::{Candidates, Scored};
 use crate::cursor::{Cursor, CursorBuffers};
-use crate::list::BLOCK;
 use crate::union::Union;
 use crate::{DocSet, Postings, QueryLists};
 
@@ -31,10 +30,6 @@ const WINDOW_POSTINGS: usize = 16_384;
 const WINDOW_GROWTH: f64 = 3.0;
 /// If this share of the ordinals is allowed, it is quicker to score the others too than to test each posting.
 const NEARLY_ALL: f64 = 0.8;
-/// Before candidates are looked up in a list, their lengths lower the bounds of so many of the next lists. That
-/// takes as long as reading so many blocks.
-const LISTS_BOUND_BY_LENGTH: usize = 4;
-const LEAST_BLOCKS_TO_SPARE: usize = 4;
 /// A window costs each term a seek, which is worth about this many postings.
 const POSTINGS_PER_SEEK: usize = 64;
 /// A window is halved if a union would hold more postings than this. One document has fewer for any query.
@@ -260,19 +255,10 @@ impl QueryLists {
 /// Adds each term's units to the candidates, and keeps those that match and reach `least`.
 #[inline(always)]
 fn look_up(cursors: &mut [Cursor], least: u64, Buffers { candidates, cursor: room, .. }: &mut Buffers) {
-    for place in 0..cursors.len() {
-        let next = &cursors[place..];
-        if least > 0 && candidates.len() > 0 && next[0].postings() > LEAST_BLOCKS_TO_SPARE * BLOCK {
-            candidates.begin_ceilings(next[0].term.bound + next[0].term.later);
-            for cursor in next.iter().take(LISTS_BOUND_BY_LENGTH) {
-                cursor.lower_ceilings(candidates);
-            }
-            candidates.keep_hopeful(least);
-        }
+    for cursor in cursors {
         if candidates.len() == 0 {
             return;
         }
-        let cursor = &mut cursors[place];
         cursor.look_up(candidates, room);
         if cursor.term.is_required {
             candidates.keep_holders();

@@ -67,10 +67,7 @@ fn check_bounds(corpus: &Corpus, query: &TextQuery, bm25: &Bm25, holds: fn(&u64,
         for index in 0..block.list.blocks() {
             block.load(index);
             let units = block.ordinals().iter().map(|&ordinal| {
-                let (frequency, length) =
-                    (corpus.frequency(ordinal, &text.term), corpus.postings.length(ordinal));
-                assert!(bounds.highest_frequency(length) >= frequency);
-                bm25.units(term, frequency, length)
+                bm25.units(term, corpus.frequency(ordinal, &text.term), corpus.postings.length(ordinal))
             });
             best_of_blocks.push(units.max().unwrap());
             assert!(weight.damped(scale * bounds.damping_of(index)) >= best_of_blocks[index]);
