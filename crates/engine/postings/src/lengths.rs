@@ -78,6 +78,13 @@ impl Lengths {
         }
     }
 
+    /// The lengths from an ordinal on, in sequence. Those above 65,535 are given as that, and sparse ones not at all.
+    #[inline(always)]
+    pub fn at_least_from(&self, ordinal: u32) -> impl Iterator<Item = u16> {
+        let rest = self.short.as_chunks().0.get(ordinal as usize..).unwrap_or_default();
+        rest.iter().map(|&length| u16::from_ne_bytes(length))
+    }
+
     #[cold]
     fn look_up(&self, ordinal: u32) -> u32 {
         self.listed.binary_search_by_key(&ordinal, |pair| pair.0).map_or(0, |place| self.listed[place].1)

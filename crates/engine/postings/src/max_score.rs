@@ -221,7 +221,7 @@ impl<'a> Scorer<'a> {
                 return false;
             }
         }
-        union.keep_promising(candidates, needed);
+        union.keep_promising(candidates, self.postings.lengths(), needed);
         if !is_filtered {
             union.note_kept(candidates.keep_members(part));
         }

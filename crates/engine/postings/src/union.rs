@@ -3,21 +3,26 @@
 //! Most documents hold just one of the terms, once or twice, and can't reach the threshold however short they are.
 //! A first pass finds those out from the frequencies alone, with a *rough sum* of one byte for each document. Only
 //! the others have their lengths read, which is a cache miss each, and are scored exactly.
+//!
+//! A long query has postings for most documents, and every long document holds many of its terms. There a *linear sum*
+//! takes the rough one's place. It too needs no length for a posting, but is then compared with the document's.
 
 use std::ops::Range;
 
 use tideline_kernels::LINE_BYTES;
+use tideline_model::score::UNITS_PER_POINT;
 
 use crate::candidates::Candidates;
 use crate::cursor::RankedTerm;
 use crate::doc_set::set_bits;
 use crate::lengths::Lengths;
 use crate::selecting::{move_ends, places_where};
+use crate::weight::ROUNDING_MARGIN;
 
 /// The rough sum of a document that gets the needed units is at least this.
 const ROUGH_ENOUGH: u8 = 250;
 /// With more than one posting for this many ordinals, lengths are read nearly in sequence. It is then cheapest to
-/// score every posting, and to look at the sum of every ordinal.
+/// look at the sum of every ordinal.
 const ORDINALS_PER_DENSE_POSTING: usize = 4;
 /// This bit is set in the sum of each document that matches, since a match may be worth 0 units.
 const MATCHED: u64 = 1 << 63;
@@ -33,6 +38,8 @@ pub struct Union {
     /// The rough sum for each ordinal of the window, and what each posting adds to one.
     rough: Vec<u8>,
     steps: Vec<u8>,
+    /// The linear sum for each ordinal of a dense window.
+    linear: Vec<f32>,
     /// A bit for each ordinal of the window that has a posting, the indexes of the words that have a bit, and for
     /// each of those words the number of bits before it.
     present: Vec<u64>,
@@ -76,10 +83,55 @@ impl Union {
 
     /// Drops the postings of some documents that get less than `needed` from these lists.
     #[inline(always)]
-    pub fn keep_promising(&mut self, postings: &mut Candidates, needed: u64) {
-        if self.is_dense(postings) || self.lists.iter().all(|(_, term)| term.bound_of_one >= needed) {
+    pub fn keep_promising(&mut self, postings: &mut Candidates, lengths: &Lengths, needed: u64) {
+        if self.lists.iter().all(|(_, term)| term.bound_of_one >= needed) {
             return;
         }
+        if self.is_dense(postings) {
+            self.select_by_linear_sums(postings, lengths, needed);
+        } else {
+            self.select_by_rough_sums(postings, needed);
+        }
+        self.note_kept(postings.keep_selected_postings());
+    }
+
+    /// A term adds `weight * frequency / (frequency + norm)`, which is at most `weight * frequency / (1 + norm)`. So the sum
+    /// of weights times frequencies must reach `needed * (1 + norm)`. A length that is too low only asks for less.
+    ///
+    /// Nothing is subtracted, so each rounding changes either side by a factor of at most 1 + 2^-24. The sum has one for
+    /// each list, and the margin covers the dozen others, of which the score's own are the most.
+    #[inline(always)]
+    fn select_by_linear_sums(&mut self, postings: &mut Candidates, lengths: &Lengths, needed: u64) {
+        self.linear.clear();
+        self.linear.resize(self.window.len(), 0.0);
+        let (sums, first, mut start) = (&mut self.linear[..], self.window.start, 0);
+        for &(end, term) in &self.lists {
+            let weight = term.weight.weight.max(0.0);
+            let mut add =
+                |ordinal: u32, frequency: u32| sums[(ordinal - first) as usize] += weight * frequency as f32;
+            // Eight are loaded before any is stored, for the reason that `set_bits` gives.
+            let (ordinals, last_ordinals) = postings.ordinals[start..end].as_chunks::<8>();
+            let (frequencies, last_frequencies) = postings.frequencies[start..end].as_chunks::<8>();
+            for (&ordinals, &frequencies) in ordinals.iter().zip(frequencies) {
+                for place in 0..8 {
+                    add(ordinals[place], frequencies[place]);
+                }
+            }
+            last_ordinals.iter().zip(last_frequencies).for_each(|(&ordinal, &it)| add(ordinal, it));
+            start = end;
+        }
+        let margin = ROUNDING_MARGIN + self.lists.len() as f32 * f32::EPSILON;
+        let (points, norm) =
+            ((needed as f64 / UNITS_PER_POINT) as f32 * (1.0 - margin), self.lists[0].1.weight.norm);
+        for (sum, length) in sums.iter_mut().zip(lengths.at_least_from(first)) {
+            let is_enough = *sum >= points * (1.0 + norm.damping(1, length.into()));
+            *sum = if is_enough { *sum } else { 0.0 };
+        }
+        postings.select_postings(|ordinal| sums[(ordinal - first) as usize] > 0.0);
+    }
+
+    #[inline(always)]
+    fn select_by_rough_sums(&mut self, postings: &mut Candidates, needed: u64) {
         self.find_steps(&postings.frequencies, needed);
         let start = self.window.start;
         let rough = &mut self.rough[..self.window.len()];
@@ -102,7 +154,6 @@ impl Union {
         } else {
             postings.ordinals.iter().for_each(|ordinal| rough[(ordinal - start) as usize] = 0);
         }
-        self.note_kept(postings.keep_selected_postings());
     }
 
     /// A posting's step is an upper bound on its units, on a scale on which `needed` is [`ROUGH_ENOUGH`], or else

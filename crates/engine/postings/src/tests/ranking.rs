@@ -85,6 +85,8 @@ fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25:
     let share_required = *[0.0, 0.0, 0.2, 0.6].choose(rng).unwrap();
     let required = Vec::from_iter((0..query.terms.len()).filter(|_| rng.random_bool(share_required)));
     let mut everything = score_everything(corpus, query, bm25);
+    let terms = Vec::from_iter(crate::look_up(query.terms.iter().map(|it| (&corpus.postings, &*it.term))));
+    assert!(QueryLists::ceiling(&terms, bm25, &[]) >= everything.iter().map(|hit| hit.units).max());
     check_look_ups(rng, corpus, &open(corpus, query, bm25, &[]), &everything);
     everything
         .retain(|hit| required.iter().all(|&it| corpus.frequency(hit.ordinal, &query.terms[it].term) > 0));
@@ -203,16 +205,40 @@ fn rough_sums_keep_a_document_that_just_reaches_the_threshold() {
     let query = TextQuery::new(&WORDS[..5].join(" "));
     let holding = vec![100, 110, 120, 130, 140];
     let bm25 = Bm25::new(&query, &Statistics { documents: 10_000, tokens: 1 << 50, holding, related: 0 });
-    let (lists, all) = (open(&corpus, &query, &bm25, &[]), DocSet::range(corpus.all()));
+    check_that_each_is_promising(&corpus, &query, &bm25);
+}
+
+/// If no term is repeated in a document, its linear sum gives exactly its score, but for the rounding.
+#[test]
+fn linear_sums_keep_a_document_that_just_reaches_the_threshold() {
+    let rng = &mut seeded(5);
+    for (terms, repeats, mean_length) in [(5, 1, 3), (5, 4, 40), (100, 1, 50), (900, 1, 7)] {
+        let words = Vec::from_iter((0..terms).map(|number| format!("w{number} ")));
+        let mut text = |ordinal: usize| {
+            let held = words.iter().map(|word| word.repeat(rng.random_range(0..=repeats)));
+            held.collect::<String>() + &"other ".repeat(if ordinal == 70 { 70_000 } else { ordinal % 50 })
+        };
+        let (corpus, query) =
+            (Corpus::of((0..150).map(&mut text).collect()), TextQuery::new(&words.concat()));
+        // A guess may have a term in more documents than there are, and its weight is then negative.
+        let holding =
+            (0..terms).map(|place| if place == 0 { 20_000 } else { rng.random_range(1..9000) }).collect();
+        let statistics = Statistics { documents: 10_000, tokens: 10_000 * mean_length, holding, related: 0 };
+        check_that_each_is_promising(&corpus, &query, &Bm25::new(&query, &statistics));
+    }
+}
+
+fn check_that_each_is_promising(corpus: &Corpus, query: &TextQuery, bm25: &Bm25) {
+    let (lists, all) = (open(corpus, query, bm25, &[]), DocSet::range(corpus.all()));
     let (mut union, mut candidates) = (Union::default(), Candidates::default());
-    for hit in score_everything(&corpus, &query, &bm25) {
+    for hit in score_everything(corpus, query, bm25) {
         candidates.clear();
         union.begin(corpus.all());
         for mut cursor in lists.cursors(&corpus.postings).unwrap() {
             cursor.read(&all, 1.0, 0, &mut [], &mut candidates, &mut CursorBuffers::default());
             union.end_list(cursor.term, candidates.len());
         }
-        union.keep_promising(&mut candidates, hit.units);
+        union.keep_promising(&mut candidates, corpus.postings.lengths(), hit.units);
         assert!(candidates.ordinals.contains(&hit.ordinal), "{hit:?}");
     }
 }
