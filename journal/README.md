@@ -59,6 +59,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [What a full shard has left](what-a-full-shard-has-left.md): its last measurement, the profiles of the missed targets, and trials that gained nothing.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
+- [What a segment costs a word](what-a-segment-costs-a-word.md): term counts from the scan, linear sums for long queries, and a fair comparison with tantivy.
 - [Passages](passages.md): hidden inside the block of codes, so that no floor can count them.
 - [The filters `similar` and `_written`](similar.md): proven bounds in the index, and a vector search as the short cut.
 
