@@ -86,3 +86,6 @@ We know why the first prediction failed, and three of its four causes are small 
 | Highest rate, with 78% of the cores in use | 2,400 | 1,850 |
 
 So we expect 1,500 a second to hold while single machines fail, and neither 3,000 nor the loss of a zone at 1,500.
+
+The 214 machines could not be had, and the failed start cost 46 core-hours. So we ask for half: 99 machines with 396 shards and 123 million documents, and six coordinators.
+Each machine holds what it would have held, and returns twice the hits, so we predict a tenth less: 2,150 and 1,650.
