@@ -157,14 +157,16 @@ const canBeMarked = async ({ collection, request: { scope } }, signal) => (await
 // The marks that a node finds on the hits and their relatives, at the result's snapshot and now, in a group for each attribute and verdict.
 // `values` has each with one id that holds it.
 async function marksOf({ collection, withholdings, request: { scope, snapshot } }, hits, signal) {
-  const [groups, own, found] = [new Map(), new Set(hits.map(({ id }) => id)), []];
+  const [groups, own, found] = [new Map(), new Map(hits.map(({ id }, rank) => [id, rank])), []];
   for (let at = 0; at < hits.length; at += PAGE_OF_MARKS) {
     const request = { ids: hits.slice(at, at + PAGE_OF_MARKS).map(({ id }) => id), scope, withheld: withholdings.map(({ filter }) => filter.not) };
     for (const when of [snapshot, undefined]) found.push((await post(collection, "marks", { ...request, snapshot: when }, signal)).marks);
   }
   // The schema is read again, because a colleague may have added an attribute since the page was opened.
   const kinds = (await call(collectionPath(collection), undefined, signal)).attributes;
-  for (const { verdict, attribute: name, value, ids, relatives } of found.flat()) {
+  // Only the first values get buttons, so those are the ones of the first hits.
+  const ranked = found.flat().map((mark) => ({ ...mark, rank: mark.ids.reduce((best, id) => Math.min(best, own.get(id)), hits.length) }));
+  for (const { verdict, attribute: name, value, ids, relatives } of ranked.sort((one, other) => one.rank - other.rank)) {
     const [key, others] = [`${verdict} ${name}`, relatives.filter((id) => !own.has(id))];
     if (ids.length + others.length === 0) continue;
     if (!groups.has(key)) groups.set(key, { field: { name, kind: kinds[name] }, verdict, ids: new Set(), relatives: new Set(), values: new Map() });
