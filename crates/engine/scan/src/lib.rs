@@ -14,6 +14,7 @@
 
 mod engine;
 mod filtering;
+mod gathering;
 mod job;
 mod plan;
 mod settings;
