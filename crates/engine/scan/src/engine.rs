@@ -139,7 +139,7 @@ impl Engine {
             self.scheduler().run_tiny(whole).await;
         } else {
             tideline_runtime::expect_searches();
-            self.turns.begin(Arc::new(job));
+            self.turns.submit(Arc::new(job));
         }
         let abandoned = |_| Error::new(ErrorCode::Incomplete, "the scan was abandoned");
         let Outcome { answers, term_counts, vectors_read } = answer.await.map_err(abandoned)??;

@@ -14,7 +14,6 @@
 
 mod engine;
 mod filtering;
-mod gathering;
 mod job;
 mod plan;
 mod settings;

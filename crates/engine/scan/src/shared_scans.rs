@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::job::{Job, Sweep};
 use crate::plan::ScanPosition;
 use crate::settings::Settings;
-use crate::timetable::{CROWD, Timetable};
+use crate::timetable::Timetable;
 
 /// More searches gain nothing from sharing a sweep, since their queries no longer fit the cache.
 const MAX_QUERIES_PER_SWEEP: usize = 128;
@@ -112,10 +112,6 @@ impl SharedScans {
             held: Vec::new(),
             held_until: now,
         }
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        self.members.len() >= CROWD
     }
 
     /// The job's plan must have at least one slice.

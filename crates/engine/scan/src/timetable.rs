@@ -17,7 +17,7 @@ const FETCH_COST_IN_SEARCHES: f64 = 16.0;
 const FETCH_SHARE: f64 = 1.0 / 4.0;
 /// The longest hold needs this many searches to have been here at once lately. With fewer, a wait would bring little
 /// company, so holds are shorter in proportion.
-pub const CROWD: usize = 32;
+const CROWD: usize = 32;
 /// The most searches that were here at once are remembered for at least this long, and at most twice as long.
 const PEAK_MEMORY: Duration = Duration::from_millis(500);
 

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tideline_kernels::prefetch_to_write;
 use tideline_scheduler::{Lane, RequestContext, Scheduler, Turn};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use crate::gathering::{GATHERING_TIME, MAX_GATHERED, rotate_together};
 use crate::job::{Job, Next, Sweep, Swept};
 use crate::settings::Settings;
 use crate::shared_scans::{Joined, MemberId, SharedScans, SharedSweep};
@@ -22,39 +21,11 @@ const JOBS_AHEAD: usize = 2;
 pub struct Turns {
     pub scheduler: Scheduler,
     shared_scans: Mutex<SharedScans>,
-    /// New jobs that wait to have their queries rotated together.
-    gathered: Mutex<Vec<Arc<Job>>>,
 }
 
 impl Turns {
     pub fn new(scheduler: Scheduler, settings: &Settings) -> Arc<Self> {
-        let shared_scans = Mutex::new(SharedScans::new(settings, Instant::now()));
-        Arc::new(Self { scheduler, shared_scans, gathered: Mutex::default() })
-    }
-
-    /// Like [`Self::submit`], for a job that has had no turn.
-    pub fn begin(self: &Arc<Self>, job: Arc<Job>) {
-        if !(job.has_vector() && job.shards.views.len() > 1 && self.shared_scans.lock().is_crowded()) {
-            return self.submit(job);
-        }
-        let (runtime, mut gathered) = (job.runtime.clone(), self.gathered.lock());
-        gathered.push(job);
-        if gathered.len() == 1 {
-            runtime.spawn(self.clone().begin_gathered());
-        }
-    }
-
-    async fn begin_gathered(self: Arc<Self>) {
-        sleep(GATHERING_TIME).await;
-        let mut all = std::mem::take(&mut *self.gathered.lock());
-        while !all.is_empty() {
-            let (turns, jobs) = (self.clone(), Vec::from_iter(all.drain(..all.len().min(MAX_GATHERED))));
-            self.scheduler.spawn(jobs[0].context.clone(), Lane::Short, move |turn| {
-                _ = catch_unwind(AssertUnwindSafe(|| rotate_together(&jobs)));
-                turn.share_among(jobs.iter().map(|job| &*job.context));
-                jobs.into_iter().for_each(|job| turns.submit(job));
-            });
-        }
+        Arc::new(Self { scheduler, shared_scans: Mutex::new(SharedScans::new(settings, Instant::now())) })
     }
 
     pub fn submit(self: &Arc<Self>, job: Arc<Job>) {

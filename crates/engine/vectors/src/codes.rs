@@ -134,13 +134,6 @@ impl Codes {
         self.block(document / BLOCK_ROWS).has_vector(document % BLOCK_ROWS)
     }
 
-    /// Rotates the query now, if these codes will need that. Its dimensions may not have been checked yet.
-    pub fn rotate(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) {
-        if let Some(basis) = self.basis().filter(|_| query.len() == self.dimensions) {
-            rotated.by(isa, query, basis);
-        }
-    }
-
     /// Whether a sweep for this query may wait for the disk. Others should not share such a sweep.
     pub fn may_stream(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> bool {
         let in_memory = self.planes.in_memory();

@@ -289,7 +289,7 @@ impl Job {
         (self.begun.load(Relaxed) as f64 / self.plan().documents.max(1) as f64) as f32
     }
 
-    pub fn has_vector(&self) -> bool {
+    fn has_vector(&self) -> bool {
         matches!(self.query.ranking, Ranking::Vector(_) | Ranking::Sum { .. })
     }
 
