@@ -48,7 +48,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Deep searches score together](scoring-together.md): shared reads of f32 rows, beside FAISS.
 - [A full shard, measured again](full-shard-measured-again.md): the new codes and format beside 0.6.0, and the targets that they miss.
 - [Scouting](scouting.md): a cutoff before the first sweep, and the profile of a full shard.
-- [The seeded cutoff](seeded-cutoff.md): cells, and what their seeds gain.
+- [The seeded cutoff](seeded-cutoff.md): cells, and why their seeds did not pay.
 - [Weighted cuts](weighted-cuts.md): finer integers for AVX2, a basis for small shards, and reading fewer passages.
 - [Flat deep searches](flat-deep-searches.md): sweeps in parts, the flat part, and the first run with AMX.
 - [Columns by ordinal](columns-by-ordinal.md): a matter pays only for its own values and purges.
@@ -56,6 +56,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Remembered matches](remembered-matches.md): a page evaluates its filter once, later pages name their families, and shards cut the excerpts.
 - [Excerpts of term lists](excerpts-of-term-lists.md): filing phrases by their last word, and finding the passage of a proximity.
 - [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
+- [One core and 1.25 million documents](a-quarter-node.md): the limits of that case, larger files, planes that follow the scans, and what stands in the way.
 - [What a full shard has left](what-a-full-shard-has-left.md): its last measurement, the profiles of the missed targets, and trials that gained nothing.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.

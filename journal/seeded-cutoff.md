@@ -1,7 +1,7 @@
 # The seeded cutoff
 
-A vector search reads a few rows from the cells nearest to its query, and begins with the cutoff that those give. Nodes send these seeds in place of their first report, and the coordinator takes the k-th best of them all.
-The cutoff is then reached by two to four times k rows, but reading the seeds takes back most of what that saves. **A large shard's mix is 2% cheaper, which is within the noise, where the target was 40%.**
+A vector search used to read a few rows from the cells nearest to its query, and begin with the cutoff that those gave. Reading those seeds took back all that they saved, so **the cells are gone**.
+A weighted sum still sends its best texts as seeds in place of its first report, and the coordinator takes the k-th best of them all. The rest of this entry describes the cells as they were.
 
 *Real* is 200,000 mpnet embeddings from `benchmarks/embeddings/make.py` with short texts as queries, and *shape* is the corpus `embedding`. A *rank* is how many rows reach the seeded cutoff, in multiples of k, as a geometric mean.
 
@@ -73,6 +73,22 @@ The shard had three million documents of the shape, loaded by the old program, a
 So streaming still costs 1.26 times the final cutoff, against 1.32, and [weighted cuts](weighted-cuts.md) gain nothing at such cutoffs on this processor. Five million documents were not measured.
 We have no profile of this run. Our guess is that a node's own seeds, at a quota of three, are hundreds of times k, that the pooled cutoff is still several times k, and that the rest of the gap is the reports and the wait for the last cutoff.
 The played shards' seeds have the same share of their best documents as the real shard's. What the cells add to loading and to a start was not timed; by arithmetic it is under 1 µs and about 8 bytes a vector.
+
+## Why the cells were removed
+
+Making them at each start took a cold start's CPU to 1.8 times that of 0.8.0, so they had to be stored or to go. `2c257342` and `3ff141d0` added them, and `3b358073` removed them.
+These are CPU ms with and without them, in three runs each. The first three lines are from the quiet Zen 3 of [another entry](a-quarter-node.md#measurements), with 1.25 million documents and played nodes. The last is from `scan_cost` on a busy Zen 5.
+
+| | with seeds | without |
+|---|---|---|
+| The mix, as one of 200 nodes | 1.51, 1.53, 1.39 | 1.44, 1.29, 1.22 |
+| The mix, as one of 40 | 1.76, 1.63, 1.61 | 1.53, 1.47, 1.70 |
+| An unfiltered top 10, as one of 200 | 2.17, 2.10, 2.13 | 2.08, 1.99, 2.03 |
+| The top 10 of 200,000 real embeddings on a lone node, 96 at a time | 0.49, 0.54, 0.47 | 0.45, 0.44, 0.54 |
+
+In a profile of that node's vector searches, finding the seeds was a tenth of the time. No real cluster was compared.
+
+The same commit went back to fitting a basis from 98,304 vectors. From 24,576, a load of 50,000 documents had taken 1.49 times the CPU, and the top 10 of a small matter 95 µs in place of 57.
 
 ## Planted bugs
 
