@@ -62,7 +62,7 @@ impl Coordinator<'_> {
         let (filter, cluster_by) = (search.filter.as_ref()?, self.collection.schema.cluster_by.as_deref());
         let [Related { by, values: Some(values), .. }] = filter.all_related()[..] else { return None };
         let (log, shards) = (&self.searcher.log, self.collection.shard_count() as usize);
-        let nodes = shards.min(log.router().grid().nodes().len());
+        let nodes = log.cluster_state().nodes().take(shards).count();
         // The later rounds of such a `collapse` reach fewer documents, which have another sum of hashes.
         let narrows_reach = search.collapse.is_some() && search.collapse.as_deref() == cluster_by;
         let is_worth_it = nodes >= LEAST_NODES && nodes * values.len() >= self.searcher.least_dealt_values;
