@@ -54,6 +54,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Columns by ordinal](columns-by-ordinal.md): a matter pays only for its own values and purges.
 - [Patterns in a matter](patterns-in-a-matter.md): zones, signatures and literals for patterns without a prefix.
 - [Remembered matches](remembered-matches.md): a page evaluates its filter once, later pages name their families, and shards cut the excerpts.
+- [Dealing out families](dealing-out-families.md): each shard gets only the values of `related` that it may hold, and what is left of a page.
 - [Excerpts of term lists](excerpts-of-term-lists.md): filing phrases by their last word, and finding the passage of a proximity.
 - [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
 - [One core and 1.25 million documents](a-quarter-node.md): the limits of that case, larger files, planes that follow the scans, and what stands in the way.
@@ -155,7 +156,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Patches](patches.md): tags as changes of their own, columns folded in memory, and salted digests.
 - [Saved logs of patches](saved-patch-logs.md): a start replays only the latest patches, and an old snapshot only what it reads.
 - [Purges](purges.md): erasing a document while hash chains and reruns still hold.
-- [Purges in one matter](purges-in-a-matter.md): what they spoil is recorded by scope, a whole scope is one request, and why files are still rewritten whole.
+- [Purges in one matter](purges-in-a-matter.md): what they spoil is recorded by scope, a whole scope is one request, and a purge sorts the matters apart for the next.
 - [Archives](archives.md): backups of writes, restored under their old numbers.
 - [Keys, walls and the audit log](access.md): revoking at once, filters on writes, and what leaks.
 - [The exit code of `verify`](verdict-exit-codes.md): 0 only against signers that the caller gave.

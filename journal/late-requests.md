@@ -78,3 +78,5 @@ After a purge in the collection, each undated write asks the shards: the upserts
 
 The guess that racing upserts of one id would cost little was wrong. They now commit one at a time, as those of a confined key always have.
 A flag in the commit, that its upserts hold no protecting value, would let such writes pass each other. It was not built.
+On a second look it is not cheap. The flag is true only under the protections of its moment, and a key that is made meanwhile changes those. So the commit, the window of ids and each rival's check
+would all have to name them. It would help only clients that replace one whole document at the same time, of whose writes all but the last are lost anyway.

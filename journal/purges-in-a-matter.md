@@ -1,7 +1,7 @@
 # Purges in one matter
 
 A file records which snapshots showed its erased versions, by scope, so a purge costs other matters' searches nothing. One request purges a whole scope, as ordinary purges of its ids.
-A purge still rewrites every file that has one of its documents: each design that avoids it costs other searches or loads more than a tenth, by our estimates.
+A purge rewrites every file that has one of its documents, and sorts the matters of large files apart as it does, so that later purges find few.
 
 ## Old snapshots
 
@@ -25,7 +25,7 @@ The manifest says how far erasure has got, so a start doesn't look all purges up
 A purge erases every version of an id, and a document can move between scopes. Purging such a one destroys part of another matter, and sparing it leaves part of this one.
 Neither can be a default, so the request is refused until it says which. The commit's check asks again, so a document that moves meanwhile is not lost.
 
-## Rewriting less: not done
+## Rewriting less
 
 A matter of 20 documents rewrote 3,225 MB of a shard's 3,316, since every large file has a slice of every matter. None of these was built, and the figures are estimates.
 
@@ -36,5 +36,16 @@ A matter of 20 documents rewrote 3,225 MB of a shard's 3,316, since every large 
 | Records in files of their own, as vectors are | About half | A new segment format, and the postings are still rewritten. |
 | Overwriting in place | Nearly all | Files are named by their hashes, copied and scrubbed by them, and read without locks. A posting's block can grow when it loses a document. |
 | Letting purges gather | Nothing for one | Purges end later. Those that come during a pass already share the next. |
+
+What was built is a variant of the second. A purge that must rewrite two files of the largest size writes them as their lower and their upper half, in the order of `cluster_by`.
+There are as many files as before and no more is written, so searches without a scope and loads pay nothing. It is one step of a merge sort, taken only where purges go.
+
+With eight files and 500 interleaved matters, successive purges wrote 101, 51, 51, 25, 25, 25 and 26% of the shard, and each of the next 17 wrote 12 or 13%.
+
+That counts bytes. Each half reads the postings of both files, so such a purge takes more CPU than before. That was not timed.
+
+- **The first purge is no smaller,** and a shard with one large file gains nothing. `the_purge_of_a_small_matter_leaves_most_of_the_shard_as_it_is` has one file, and still fails.
+- A file is left out if the purge would pass most of its vectors on uncopied, since regrouping would copy them all. So is a pair for which there is no room.
+- Files of patches are in the order of ids, and are rewritten as before.
 
 A collection for each matter has none of this, and is dropped at once.

@@ -49,3 +49,19 @@ a replica makes before it serves: it hashed every change that it had ever had, s
 
 The old check would also have noticed a merge that lost a row, at the next start. Now each checkpoint, merge and erasure compares a sum over its inputs' digests
 and numbers with one over what it reads back, before the inputs are deleted.
+
+## What a start still paid for history
+
+Ten times the patches still made a start three to four times as dear. The shard opened in a twenty-fifth of that time. The rest had two causes of about the same size.
+
+- **Readiness waits until every file has been hashed,** and a patch takes 60 bytes for good. Not waiting for files of history would have ended the growth. But they can't be made again, and a ready node
+  is the promise that another disk may be lost. They are now read past the page cache, which no search needed them in.
+- **The Raft log** had 5 bytes for each patched id, and a start reads and rewrites it. It is now compacted once it has been quiet for 5 s. A busy log is bounded as before.
+
+Neither was timed by itself, and together they did not end the growth. In one run on a quiet AMD EPYC, a start took 0.05 s of CPU after 300,000 patches, 0.19 s after 3 million and 0.40 s after 10 million.
+What stands in the way is the hashing. A patch's row could lose its digest, which follows from the rest and is over half of it. That needs a new format.
+
+## A fetch that held all amendments
+
+To read a document at a forgotten snapshot, its patches were made into a small log. A list that was amended for years was in memory whole, and unreserved.
+Reserving would have turned that into a refusal. Instead the rows are found newest first, and read again oldest first in batches. With 40 MB of amendments a fetch takes 0.7 MB.
