@@ -1,6 +1,6 @@
 """A client of Tideline. `docs/guides/python.md` shows how to use it."""
 
-from .blocking import Client, Collection
+from .blocking import Client, Collection, Several
 from .client import AsyncClient
 from .collection import AsyncCollection, Edit, Query
 from .errors import (
@@ -44,6 +44,7 @@ from .results import (
     Receipt,
     Uploaded,
 )
+from .several import AsyncSeveral
 
 __version__ = "0.8.0"
 
@@ -52,6 +53,7 @@ __all__ = [
     "AsyncClient",
     "AsyncCollection",
     "AsyncRanking",
+    "AsyncSeveral",
     "BestPassage",
     "Change",
     "Client",
@@ -88,6 +90,7 @@ __all__ = [
     "Ranking",
     "ReadOnly",
     "Receipt",
+    "Several",
     "ShardRejoining",
     "ShardUnavailable",
     "SnapshotPurged",

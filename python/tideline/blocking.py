@@ -11,6 +11,7 @@ from ._transport import Transport
 from .client import Calls
 from .collection import AsyncCollection
 from .ranking import Ranking
+from .several import AsyncSeveral
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -70,6 +71,16 @@ class Collection:
     release_hold = blocking(AsyncCollection.release_hold)
 
 
+class Several:
+    """Made by `Client.several`."""
+
+    def __init__(self, inner: AsyncSeveral) -> None:
+        self._inner = inner
+
+    search = blocking(AsyncSeveral.search)
+    ranking = blocking_into(Ranking, AsyncSeveral.ranking)
+
+
 class Client:
     """Talks to one of `urls`, and moves on to the next when that one fails. Threads may share it.
 
@@ -114,6 +125,10 @@ class Client:
     def collection(self, name: str) -> Collection:
         """Opens a collection. This sends no request, so it doesn't check that the collection exists."""
         return Collection(self._inner.collection(name))
+
+    def several(self, names: Sequence[str], *, open_only: bool = False) -> Several:
+        """Collections to be searched as one, as with `AsyncClient.several`."""
+        return Several(self._inner.several(names, open_only=open_only))
 
     create_collection = blocking_into(Collection, Calls.create_collection)
     collections = blocking(Calls.collections)

@@ -4,6 +4,7 @@ import copy
 import os
 from collections.abc import Mapping, Sequence
 from datetime import datetime
+from functools import partial
 from typing import Any, Literal, Self
 
 from ._paths import named, path_of
@@ -11,6 +12,7 @@ from ._transport import Transport, given
 from .collection import AsyncCollection, AttributeKind
 from .reports import Explanation, TermReport
 from .results import Answer, Receipt
+from .several import AsyncSeveral, describe_all
 
 
 class Calls:
@@ -94,6 +96,13 @@ class Calls:
         """Opens a collection. This sends no request, so it doesn't check that the collection exists."""
         return AsyncCollection(self._transport, name)
 
+    def several(self, names: Sequence[str], *, open_only: bool = False) -> AsyncSeveral:
+        """Collections to be searched as one. A final `*` stands for all with that beginning.
+
+        With `open_only`, closed ones don't make a search fail. Its answer then lists them as `left_out`.
+        """
+        return AsyncSeveral(self._transport, names, open_only)
+
     async def collections(self) -> list[dict[str, Any]]:
         return list((await self._transport.read("GET", path_of("collections")))["collections"])
 
@@ -105,9 +114,10 @@ class Calls:
         """The answer that came with `receipt`, computed again and checked against it."""
         if "kind" in receipt:
             raise TypeError("this is the receipt of a report, which `rerun_report` takes")
-        return Answer.from_json(
-            await self._rerun(receipt, timeout_ms), self.collection(receipt["collection"])._describe_blocking
-        )
+        reply = await self._rerun(receipt, timeout_ms)
+        if "collections" in receipt:
+            return Answer.from_json(reply, partial(describe_all, self._transport, receipt["collections"]))
+        return Answer.from_json(reply, self.collection(receipt["collection"])._describe_blocking)
 
     async def rerun_report(
         self, receipt: Receipt, *, timeout_ms: int | None = None

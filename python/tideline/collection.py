@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import re
 import uuid
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
@@ -71,7 +72,83 @@ class Edit(TypedDict, total=False):
     add: Mapping[str, Sequence[str]]
 
 
-class AsyncCollection:
+class Searchable(ABC):
+    """The searches of one collection, or of several."""
+
+    async def search(
+        self,
+        *,
+        k: int = 10,
+        snapshot: int | None = None,
+        after: Hit | None = None,
+        skip_hidden: bool | None = None,
+        count: bool = False,
+        facets: Mapping[str, Mapping[str, int | str]] | None = None,
+        profile: bool = False,
+        request_id: str | None = None,
+        **query: Unpack[Query],
+    ) -> Answer:
+        """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`.
+
+        With `skip_hidden`, which is the default for a later page, documents that have been hidden from the
+        caller since `snapshot` are left out. Without it, they make the search `Forbidden`.
+        """
+        asked = given(k=k, snapshot=snapshot, after=after, count=count, facets=facets, profile=profile)
+        body = _search_body(asked | given(request_id=request_id, skip_hidden=skip_hidden, **query))
+        return await self._search(body)
+
+    async def ranking(
+        self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
+    ) -> AsyncRanking:
+        """All matches, best first, from one snapshot however long they take to read.
+
+        Rank fusion ranks only the best hits by text and by vector. If that leaves matches out, this raises
+        `ValueError`, unless you have asked for it by naming the `fusion`.
+        """
+        # By the time of later pages, the caller may have changed its objects.
+        vector = None if query.get("vector") is None else np.array(query["vector"])
+        query = json.loads(encoded({**query, "vector": None})) | {"vector": vector}
+        # A model may not give the same vector twice, and all pages must rank by one.
+        if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
+            query["vector"] = await self._embed(sentence)
+        if (filter := query.get("filter")) is not None:
+            query["filter"] = await self._without_sentences(filter)
+        # `k` may not exceed the window, and a wider window would be another ranking.
+        page_size = min(page_size, fusion_window(query) or page_size)
+        search = partial(self.search, **query)
+        ranking = await AsyncRanking.begin(Pager(search, page_size), snapshot)
+        if ranking.cut_by_window and not query.get("fusion"):
+            matches = (await search(fusion=SUM, k=1, count=True, snapshot=ranking.snapshot)).count
+            if matches != ranking.count:
+                raise ValueError(
+                    f"the window of rank fusion holds only {ranking.count} of the {matches} matches. "
+                    f"Give fusion={SUM} for all of them, or fusion={{'rrf': {{}}}} for those in the window"
+                )
+        return ranking
+
+    @abstractmethod
+    async def _search(self, body: dict[str, Any]) -> Answer: ...
+
+    @abstractmethod
+    async def _embed(self, sentence: str) -> NDArray[np.float32]: ...
+
+    async def _without_sentences(self, filter: Mapping[str, Any]) -> Mapping[str, Any]:
+        """The filter, with a vector in place of the sentence of each `similar`."""
+        match filter:
+            case {"similar": {"sentence": str(sentence), **rest}} if "vector" not in rest:
+                return {**filter, "similar": rest | {"vector": packed(await self._embed(sentence))}}
+            case {"not": inner} if isinstance(inner, Mapping):
+                return {**filter, "not": await self._without_sentences(inner)}
+            case {"related": {"to": inner, **rest}} if isinstance(inner, Mapping):
+                return {**filter, "related": rest | {"to": await self._without_sentences(inner)}}
+        lists = [name for name in ("and", "or") if isinstance(filter.get(name), list)]
+        return {
+            **filter,
+            **{name: [await self._without_sentences(it) for it in filter[name]] for name in lists},
+        }
+
+
+class AsyncCollection(Searchable):
     """Made by `AsyncClient.collection` or `AsyncClient.create_collection`."""
 
     def __init__(self, transport: Transport, name: str) -> None:
@@ -250,29 +327,6 @@ class AsyncCollection:
             rows += (await self._transport.read("POST", self._path("embed"), body))["vectors"]
         return np.array([unpacked(row) for row in rows], np.float32)
 
-    async def search(
-        self,
-        *,
-        k: int = 10,
-        snapshot: int | None = None,
-        after: Hit | None = None,
-        skip_hidden: bool | None = None,
-        count: bool = False,
-        facets: Mapping[str, Mapping[str, int | str]] | None = None,
-        profile: bool = False,
-        request_id: str | None = None,
-        **query: Unpack[Query],
-    ) -> Answer:
-        """The best `k` matches. With neither `text` nor `vector`, a listing by id or by `sort`.
-
-        With `skip_hidden`, which is the default for a later page, documents that have been hidden from the
-        caller since `snapshot` are left out. Without it, they make the search `Forbidden`.
-        """
-        asked = given(k=k, snapshot=snapshot, after=after, count=count, facets=facets, profile=profile)
-        body = _search_body(asked | given(request_id=request_id, skip_hidden=skip_hidden, **query))
-        reply = await self._transport.read("POST", self._path("search"), body)
-        return Answer.from_json(reply, self._describe_blocking)
-
     async def search_all(
         self,
         searches: Iterable[Mapping[str, Any]],
@@ -307,35 +361,6 @@ class AsyncCollection:
                 snapshot = reply["snapshot"]
                 answers += [Answer.from_json(it, self._describe_blocking) for it in reply["answers"]]
         return answers
-
-    async def ranking(
-        self, *, snapshot: int | None = None, page_size: int = 10_000, **query: Unpack[Query]
-    ) -> AsyncRanking:
-        """All matches, best first, from one snapshot however long they take to read.
-
-        Rank fusion ranks only the best hits by text and by vector. If that leaves matches out, this raises
-        `ValueError`, unless you have asked for it by naming the `fusion`.
-        """
-        # By the time of later pages, the caller may have changed its objects.
-        vector = None if query.get("vector") is None else np.array(query["vector"])
-        query = json.loads(encoded({**query, "vector": None})) | {"vector": vector}
-        # A model may not give the same vector twice, and all pages must rank by one.
-        if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
-            query["vector"] = (await self.embed([sentence]))[0]
-        if (filter := query.get("filter")) is not None:
-            query["filter"] = await self._without_sentences(filter)
-        # `k` may not exceed the window, and a wider window would be another ranking.
-        page_size = min(page_size, fusion_window(query) or page_size)
-        search = partial(self.search, **query)
-        ranking = await AsyncRanking.begin(Pager(search, page_size), snapshot)
-        if ranking.cut_by_window and not query.get("fusion"):
-            matches = (await search(fusion=SUM, k=1, count=True, snapshot=ranking.snapshot)).count
-            if matches != ranking.count:
-                raise ValueError(
-                    f"the window of rank fusion holds only {ranking.count} of the {matches} matches. "
-                    f"Give fusion={SUM} for all of them, or fusion={{'rrf': {{}}}} for those in the window"
-                )
-        return ranking
 
     async def explain(self, match: str, **options: Unpack[ReportOptions]) -> Explanation:
         """How an expression is read, and which tokens each of its patterns stands for."""
@@ -383,23 +408,15 @@ class AsyncCollection:
     def _hold(self, label: str) -> str:
         return named("label", "collections", self.name, "holds", label)
 
+    async def _search(self, body: dict[str, Any]) -> Answer:
+        reply = await self._transport.read("POST", self._path("search"), body)
+        return Answer.from_json(reply, self._describe_blocking)
+
+    async def _embed(self, sentence: str) -> NDArray[np.float32]:
+        return np.asarray((await self.embed([sentence]))[0])
+
     def _describe_blocking(self) -> Mapping[str, Any]:
         return dict(self._transport.get_blocking(self._path()))
-
-    async def _without_sentences(self, filter: Mapping[str, Any]) -> Mapping[str, Any]:
-        """The filter, with a vector in place of the sentence of each `similar`."""
-        match filter:
-            case {"similar": {"sentence": str(sentence), **rest}} if "vector" not in rest:
-                return {**filter, "similar": rest | {"vector": packed((await self.embed([sentence]))[0])}}
-            case {"not": inner} if isinstance(inner, Mapping):
-                return {**filter, "not": await self._without_sentences(inner)}
-            case {"related": {"to": inner, **rest}} if isinstance(inner, Mapping):
-                return {**filter, "related": rest | {"to": await self._without_sentences(inner)}}
-        lists = [name for name in ("and", "or") if isinstance(filter.get(name), list)]
-        return {
-            **filter,
-            **{name: [await self._without_sentences(it) for it in filter[name]] for name in lists},
-        }
 
     async def _change(self, route: str, body: dict[str, Any], key: str | None) -> Any:
         """Every change gets an idempotency key, so that it is safe to send again."""
@@ -428,7 +445,7 @@ def _search_body(body: dict[str, Any]) -> dict[str, Any]:
         body["collapse"] = {"by": body["collapse"]}
     if after := body.get("after"):
         place = {"sort": after.sort} if "sort" in body else {"score_bits": after.score_bits}
-        body["after"] = place | {"id": after.id}
+        body["after"] = place | given(collection=after.collection, id=after.id)
         body.setdefault("skip_hidden", True)
         if after._fingerprint and "snapshot" in body:
             body["fingerprint"] = after._fingerprint

@@ -134,6 +134,8 @@ class Hit:
     #: All the document's passages, if the search included `vector`.
     passages: list[Passage] | None = None
     excerpt: Excerpt | None = None
+    #: In a search of several collections, the one that has the document.
+    collection: str | None = None
     #: That of its page, for the page after it. It is no field, since it says nothing of the document.
     _fingerprint = None
 
@@ -213,7 +215,7 @@ class Hits(Iterable[Hit]):
         describe = cache(self._describe)
         columns: dict[str, Any] = {"id": [hit.id for hit in hits], "score": [hit.score for hit in hits]}
         fixed = FIXED_COLUMNS + tuple(
-            it for it in ("passage", "excerpt") if any(getattr(hit, it) for hit in hits)
+            it for it in ("passage", "excerpt", "collection") if any(getattr(hit, it) for hit in hits)
         )
         for name in sorted({name for hit in hits for name in hit.attributes or ()}):
             clashes = name in fixed or name.startswith("attributes.")
@@ -223,6 +225,7 @@ class Hits(Iterable[Hit]):
                 values = np.array([value and value.removesuffix("Z") for value in values], "datetime64[ms]")
             columns[f"attributes.{name}" if clashes else name] = values
         content: dict[str, list[Any]] = {
+            "collection": [hit.collection for hit in hits],
             "text": [hit.text for hit in hits],
             "vector": [hit.vector for hit in hits],
             "passage": [hit.passage and hit.passage.text for hit in hits],
@@ -267,6 +270,16 @@ class Answer(Hits):
             body.get("following", False),
             _describe=describe,
         )
+
+    @property
+    def collections(self) -> list[str]:
+        """Those that were searched."""
+        return list(self.receipt.get("collections") or [self.receipt["collection"]])
+
+    @property
+    def left_out(self) -> list[str]:
+        """The closed collections that `open_only` has left out."""
+        return list(self.receipt.get("left_out", ()))
 
     @property
     def cut_by_window(self) -> int | None:

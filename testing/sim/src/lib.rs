@@ -21,6 +21,7 @@ mod port;
 mod replica_growth;
 mod retention;
 mod scope_chains;
+mod several;
 mod shortages;
 mod splits;
 
@@ -43,6 +44,7 @@ use crate::matters::Matters;
 pub use crate::network::NetworkConditions;
 use crate::replica_growth::ReplicaGrowth;
 use crate::retention::RetentionClient;
+use crate::several::SeveralMatters;
 use crate::shortages::Shortages;
 use crate::splits::Splitter;
 
@@ -80,6 +82,8 @@ pub struct Summary {
     pub closings: u64,
     /// How many kinds of race about a matter have come to their end.
     pub races: usize,
+    /// How many searches of several collections were served.
+    pub served_together: u64,
     /// A digest of every packet's delivery and its time. Two runs of one seed must agree on it.
     pub trace: Digest,
 }
@@ -138,6 +142,8 @@ pub enum Scenario {
     SplitsAndOutages,
     /// Like `splits`, but collections split by themselves as they grow, and their replicas move away from busy nodes.
     Growth,
+    /// Several collections are written to and searched as one. In half of the runs they are also split.
+    Several,
 }
 
 /// Simulates one run. The error says which promise was broken, and how to replay the run.
@@ -177,6 +183,9 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
         Scenario::Review => {
             simulate_random_faults(seed, scenario, rng.percent(40).then(|| Splitter::new(rng)))
         }
+        Scenario::Several => {
+            simulate_random_faults(seed, scenario, rng.percent(50).then(|| Splitter::new(rng)))
+        }
         _ => simulate_random_faults(seed, scenario, None),
     }
 }
@@ -211,6 +220,7 @@ struct Extras {
     drops: Option<RefusedDrops>,
     late: Option<LateRequests>,
     matters: Option<Matters>,
+    several: Option<SeveralMatters>,
     splitter: Option<Splitter>,
 }
 
@@ -224,6 +234,7 @@ impl Extras {
             drops: (scenario == Scenario::RefusedDrops).then(|| RefusedDrops::new(rng(16))),
             late: (scenario == Scenario::LateRequests).then(|| LateRequests::new(seed)),
             matters: (scenario == Scenario::Matters).then(|| Matters::new(seed)),
+            several: (scenario == Scenario::Several).then(|| SeveralMatters::new(seed)),
             splitter,
         }
     }
@@ -235,6 +246,7 @@ impl Extras {
         self.drops.iter_mut().for_each(|drops| drops.step(cluster));
         self.late.iter_mut().for_each(|late| late.step(cluster));
         self.matters.iter_mut().for_each(|matters| matters.step(cluster));
+        self.several.iter_mut().for_each(|several| several.step(cluster));
         self.splitter.iter_mut().for_each(|splitter| splitter.step(cluster));
     }
 
@@ -244,6 +256,7 @@ impl Extras {
             .or_else(|| self.growth.as_ref().and_then(|_| ReplicaGrowth::unsettled(cluster)))
             .or_else(|| self.splitter.as_ref().and_then(|_| Splitter::unsettled(cluster)))
             .or_else(|| self.matters.as_ref()?.unsettled(cluster))
+            .or_else(|| self.several.as_ref()?.unsettled())
     }
 }
 
@@ -258,12 +271,8 @@ fn simulate_random_faults(
     if extras.lost_disks.is_some() {
         faults.spare_the_disks();
     }
-    let replicas = cluster.usual_replicas().min(if extras.growth.is_some() {
-        ReplicaGrowth::FIRST_REPLICAS
-    } else {
-        u32::MAX
-    });
-    let mut clients = Clients::new(seed, replicas);
+    let most_replicas = if extras.growth.is_some() { ReplicaGrowth::FIRST_REPLICAS } else { u32::MAX };
+    let mut clients = Clients::new(seed, cluster.usual_replicas().min(most_replicas));
     if scenario == Scenario::Passages {
         clients = clients.with_passages_and_batches();
     }
@@ -284,6 +293,7 @@ fn simulate_random_faults(
         Shortages::heal(&mut cluster);
     }
     clients.wind_down();
+    extras.several.iter_mut().for_each(SeveralMatters::wind_down);
     retention.iter_mut().for_each(RetentionClient::wind_down);
     loop {
         extras.lost_disks.iter_mut().for_each(|lost_disks| lost_disks.operate(&mut cluster));
@@ -293,6 +303,7 @@ fn simulate_random_faults(
         }
         clients.step(&cluster)?;
         retention.iter_mut().try_for_each(|retention| retention.step(&cluster))?;
+        extras.several.iter_mut().for_each(|several| several.step(&cluster));
         cluster.step();
         let unsettled = cluster.unsettled().or_else(|| clients.unsettled());
         let unsettled = unsettled.or_else(|| extras.unsettled(&cluster));
@@ -307,6 +318,7 @@ fn simulate_random_faults(
     extras.drops.iter().try_for_each(|drops| drops.check(&cluster))?;
     extras.late.iter().try_for_each(LateRequests::check)?;
     let races = extras.matters.as_ref().map_or(Ok(0), Matters::check)?;
+    let served_together = extras.several.map_or(Ok(0), |it| it.check())?;
     let record = clients.into_record();
     record.check()?;
     scope_chains::check(&record, &cluster)?;
@@ -317,6 +329,7 @@ fn simulate_random_faults(
         split,
         closings,
         races,
+        served_together,
         ..record.summary()
     })
 }

@@ -48,6 +48,12 @@ fn purges_of_scopes_and_what_is_taken_from_archives_outlast_their_rivals() {
 }
 
 #[test]
+fn matters_that_are_searched_as_one_amid_faults_and_splits_give_exact_answers() {
+    let runs: Vec<_> = (0..20).into_par_iter().map(|seed| run(seed, Scenario::Several).unwrap()).collect();
+    assert!(runs.iter().filter(|summary| summary.served_together > 10).count() > 10);
+}
+
+#[test]
 fn late_requests_undo_nothing() {
     let failures: Vec<String> =
         (0..20).into_par_iter().filter_map(|seed| run(seed, Scenario::LateRequests).err()).collect();

@@ -27,6 +27,12 @@ pub struct SearchResponse {
     pub snapshot: Snapshot,
     /// The hits, best first.
     pub hits: Vec<HitBody>,
+    /// In a search of several collections, those that were searched, in the order of their bytes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub collections: Vec<String>,
+    /// The closed collections that `open_only` has left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
     /// The number of all matches. Present if the request had `count`. Under rank fusion only the
     /// documents in its windows match. If that may leave some out, the header
     /// `Tideline-Cut-By-Window` gives the window.
@@ -54,6 +60,9 @@ pub struct SearchResponse {
 /// One document of an answer. Its content is present only if the request named it in `include`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HitBody {
+    /// Present in a search of several collections.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collection: Option<String>,
     #[schema(value_type = String)]
     pub id: DocId,
     /// The score as a number. It is exactly the value of the f32 in `score_bits`.
@@ -134,11 +143,14 @@ impl SearchResponse {
         let hits_bytes =
             hits.iter().map(|hit| BARE_HIT_BYTES + hit.key.id.as_str().len() + content_bytes(hit));
         let mut json = Vec::with_capacity(RECEIPT_BYTES + receipt.request.len() + hits_bytes.sum::<usize>());
+        let are_joined = receipt.is_of_several();
         append(
             &mut json,
             &Self {
                 snapshot,
                 hits: Vec::new(),
+                collections: receipt.collections.clone(),
+                left_out: receipt.left_out.clone(),
                 count,
                 facets,
                 fingerprint: None,
@@ -148,18 +160,27 @@ impl SearchResponse {
             },
         );
         let end = json.split_off(json.iter().position(|&byte| byte == b']').expect("the hits are a list"));
-        if include == Include::default() && !form.excerpt && sorts.is_empty() {
+        if include == Include::default() && !form.excerpt && sorts.is_empty() && !are_joined {
             append_bare_hits(&mut json, &hits);
         } else {
             let mut sorts = sorts.into_iter().map(|sort| sort.map(Attribute::from));
-            for hit in hits {
-                append_hit(&mut json, hit, sorts.next(), include, form);
+            for mut hit in hits {
+                let collection = are_joined.then(|| take_collection(&mut hit.key.id));
+                append_hit(&mut json, hit, (collection, sorts.next()), include, form);
             }
         }
         json.pop_if(|byte| *byte == b',');
         json.extend(end);
         json
     }
+}
+
+/// Leaves only the document's own id of a joined one.
+fn take_collection(joined: &mut DocId) -> String {
+    let (collection, id) = joined.unjoined();
+    let collection = collection.to_owned();
+    *joined = id.into();
+    collection
 }
 
 fn append(json: &mut Vec<u8>, value: &impl Serialize) {
@@ -171,12 +192,12 @@ fn append(json: &mut Vec<u8>, value: &impl Serialize) {
 fn append_hit(
     json: &mut Vec<u8>,
     mut hit: Hit,
-    sort: Option<Option<Attribute>>,
+    (collection, sort): (Option<String>, Option<Option<Attribute>>),
     include: Include,
     form: &HitForm,
 ) {
     let attributes = hit.document.as_mut().map(|it| std::mem::take(&mut it.attributes)).unwrap_or_default();
-    let mut body = HitBody { sort, attributes: None, ..HitBody::new(hit, include, form) };
+    let mut body = HitBody { collection, sort, attributes: None, ..HitBody::new(hit, include, form) };
     let text = body.text.take();
     let packed = body.vector.take_if(|_| form.packs_vectors);
     append(json, &body);
@@ -284,6 +305,7 @@ impl From<SearchResponse> for Answer {
         Self {
             snapshot,
             chain,
+            chains: receipt.chains.iter().map(|chain| chain.parse().unwrap_or_default()).collect(),
             token_rule,
             hits,
             count,
@@ -299,7 +321,17 @@ impl HitBody {
     /// The `after` with which to request the page that follows this hit.
     pub fn after(&self) -> After {
         let score_bits = self.sort.is_none().then_some(self.score_bits);
-        After { score_bits, sort: self.sort.clone(), id: self.id.clone() }
+        After {
+            score_bits,
+            sort: self.sort.clone(),
+            collection: self.collection.clone(),
+            id: self.id.clone(),
+        }
+    }
+
+    /// The id by which digests know the hit. Outside a search of several collections it is the document's own.
+    pub fn joined_id(&self) -> DocId {
+        self.collection.as_ref().map_or_else(|| self.id.clone(), |it| DocId::joined(it, self.id.as_str()))
     }
 
     pub fn new(hit: Hit, include: Include, form: &HitForm) -> Self {
@@ -312,6 +344,7 @@ impl HitBody {
             text: text[span].to_owned(),
         });
         Self {
+            collection: None,
             id: hit.key.id,
             score: hit.key.score.value().into(),
             score_bits: ScoreBits(hit.key.score),
@@ -329,10 +362,11 @@ impl HitBody {
 
 impl From<HitBody> for Hit {
     fn from(hit: HitBody) -> Self {
-        let HitBody { id, score_bits, text, attributes, vector, passages, passage, highlights, .. } = hit;
+        let key = RankKey { score: hit.score_bits.0, id: hit.joined_id() };
+        let HitBody { id, text, attributes, vector, passages, passage, highlights, .. } = hit;
         let has_content = text.is_some() || attributes.is_some() || vector.is_some() || passages.is_some();
         let document = has_content.then(|| Document {
-            id: id.clone(),
+            id,
             text: text.unwrap_or_default(),
             vector: vector.map(Vec::from),
             attributes: converted(attributes.unwrap_or_default()),
@@ -341,7 +375,7 @@ impl From<HitBody> for Hit {
         });
         let highlights = highlights.into_iter().flatten().map(|span| span.start..span.end).collect();
         Self {
-            key: RankKey { score: score_bits.0, id },
+            key,
             document: document.map(Box::new),
             highlights,
             excerpt: None,
@@ -375,6 +409,8 @@ mod tests {
                 let expected = SearchResponse {
                     snapshot,
                     hits: bodies,
+                    collections: Vec::new(),
+                    left_out: Vec::new(),
                     count,
                     facets: BTreeMap::new(),
                     fingerprint: None,

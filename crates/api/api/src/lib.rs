@@ -43,6 +43,7 @@ mod score_bits;
 mod search;
 mod secret;
 mod sentence;
+mod several;
 mod sign_in;
 mod signers;
 mod sort;
@@ -98,6 +99,7 @@ pub use search::{
 };
 pub use secret::Secret;
 pub use sentence::Sentence;
+pub use several::{Wanted, check_count};
 pub use sign_in::{GROUP_HEADER, GrantList, Identity, ProviderBody, SignIn};
 pub use signers::{Confirmation, HistoryEnd, KeyUse, SignerBody, SignerList};
 pub use sort::{BucketBody, FacetBody, SortBody};

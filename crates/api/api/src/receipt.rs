@@ -42,13 +42,25 @@ pub struct Receipt {
     /// Which kind of report the receipt is for. Absent for a search.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kind: Option<ReceiptKind>,
+    /// A search of several collections has `collections` and `chains` in place of this and `chain`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub collection: String,
+    /// Those that a search of several covered, in the order of their bytes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub collections: Vec<String>,
+    /// The `chain` of each of `collections`. They are masked for a key with a filter.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chains: Vec<String>,
+    /// The closed collections that `open_only` left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
     /// The request, as a string of JSON. Its filter includes the one that the caller's key forces,
     /// if any.
     pub request: String,
     #[schema(value_type = u64)]
     pub snapshot: Snapshot,
     /// The hash chain of all the collection's writes up to the snapshot. In version 2 it is masked.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub chain: String,
     /// Present if the request had a scope whose hash chains cover the snapshot. With it, the receipt can be checked
     /// against a package of that scope alone.
@@ -245,7 +257,7 @@ impl Receipt {
         let signer = tideline_signature::check(self.message(), &self.signer, &self.signature);
         let signer = signer.map_err(|error| error.within("receipt"))?;
         let is_known = self.version == MASKED || self.version == VERSION && self.scope_root.is_none();
-        match (is_known, TokenRule::try_from(self.token_rule()), self.syntax) {
+        match (is_known && self.has_one_form(), TokenRule::try_from(self.token_rule()), self.syntax) {
             (true, Ok(_), None | Some(SYNTAX | SYNTAX_AS_WRITTEN)) => Ok(signer),
             _ => Err(Error::invalid("receipt: it is from a later version of Tideline")),
         }
@@ -339,6 +351,7 @@ impl Receipt {
         let root = self.scope_root.as_ref().map(|it| format!("scope_root={} {}", it.root, it.as_of));
         let hidden = self.hidden.as_ref().map(HiddenBody::signed_field);
         let kind = self.kind.map(|kind| format!("kind={}", kind.name()));
+        let collections = self.signed_collections();
         Digest::of_fields(
             fields
                 .into_iter()
@@ -346,6 +359,7 @@ impl Receipt {
                 .chain(kind.as_deref())
                 .chain(hidden.as_deref())
                 .chain(root.as_deref())
+                .chain(collections.as_deref())
                 .map(str::as_bytes),
         )
     }

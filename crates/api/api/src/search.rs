@@ -22,6 +22,13 @@ const DEFAULT_K: u32 = 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct SearchRequest {
+    /// Only for `/v1/search`: the collections to search as one. A final `*` stands for all with that beginning which
+    /// the key may search.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collections: Option<Vec<String>>,
+    /// With `collections`: leave out those that are closed and list them under `left_out`, instead of refusing the search.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub open_only: bool,
     /// Words to rank by, with BM25. A document matches if it has any of them. For a Boolean search,
     /// use a `match` filter.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -177,6 +184,9 @@ pub struct After {
     #[schema(value_type = Option<Attribute>)]
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub sort: Option<Option<Attribute>>,
+    /// The hit's `collection`. Give this in a search of several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collection: Option<String>,
     #[schema(value_type = String)]
     pub id: DocId,
 }
@@ -186,11 +196,20 @@ impl After {
     fn of(search: &Search) -> Option<Self> {
         let RankKey { score, id } = search.after.clone()?;
         let sort = search.query.sort().map(|_| search.after_sort.clone().map(Attribute::from));
-        Some(Self { score_bits: sort.is_none().then_some(ScoreBits(score)), sort, id })
+        Some(Self { score_bits: sort.is_none().then_some(ScoreBits(score)), sort, collection: None, id })
     }
 
-    fn into_parts(self, sort: Option<&Sort>) -> Result<(RankKey, Option<Value>)> {
-        let key = |score| RankKey { score, id: self.id };
+    fn into_parts(self, sort: Option<&Sort>, is_of_several: bool) -> Result<(RankKey, Option<Value>)> {
+        let id = match self.collection {
+            None if !is_of_several => self.id,
+            Some(name) if is_of_several && !name.contains('\0') => DocId::joined(&name, self.id.as_str()),
+            _ => {
+                return Err(Error::invalid(
+                    "after: it has its hit's `collection` in a search of several, and only then",
+                ));
+            }
+        };
+        let key = |score| RankKey { score, id };
         match (sort, self.score_bits, self.sort) {
             (None, Some(bits), None) => Ok((key(bits.0), None)),
             (None, ..) => Err(Error::invalid("after: without `sort` it is a hit's `score_bits` and `id`")),
@@ -240,6 +259,8 @@ impl SearchRequest {
             }
         };
         Self {
+            collections: None,
+            open_only: false,
             text: search.query.text().map(spelled_out),
             vector: vector.cloned().map(Vector::Packed),
             sentence: None,
@@ -308,8 +329,8 @@ impl SearchRequest {
     /// Converts the request into a search, which is not validated yet, and the options for running
     /// it.
     pub fn into_parts(self) -> Result<(Search, SearchOptions)> {
-        self.filter.iter().try_for_each(|filter| filter.check_bounds("filter"))?;
-        self.into_parts_as(Syntax::Tideline)
+        self.require_one_collection()?;
+        self.into_parts_of_several()
     }
 
     /// Like [`Self::into_parts`], but for a receipt's request, whose `match` is in the given syntax.
@@ -338,7 +359,11 @@ impl SearchRequest {
         let among = self.statistics_of.map(|it| it.into_filter("statistics_of", syntax)).transpose()?;
         let text = self.text.map(|text| TextQuery { among: among.map(Into::into), ..TextQuery::new(&text) });
         let query = sorted(query(text, self.vector.map(Vec::from), self.fusion)?, self.sort)?;
-        let (after, after_sort) = self.after.map(|after| after.into_parts(query.sort())).transpose()?.unzip();
+        let (after, after_sort) = self
+            .after
+            .map(|after| after.into_parts(query.sort(), self.collections.is_some()))
+            .transpose()?
+            .unzip();
         let fingerprint = self.fingerprint.map(|it| it.parse()).transpose();
         let search = Search {
             fingerprint: fingerprint.map_err(|error: Error| error.within("fingerprint"))?,

@@ -282,6 +282,11 @@ impl Client {
         Ok(SearchResponse { fingerprint, ..response.json().await? })
     }
 
+    /// Searches the request's `collections` as one.
+    pub async fn search_several(&self, request: &SearchRequest) -> Result<SearchResponse> {
+        read(self.request(Method::POST, &["v1", "search"]).json(request)).await
+    }
+
     /// Runs several searches at one snapshot.
     pub async fn search_all(&self, collection: &str, request: &BatchRequest) -> Result<BatchResponse> {
         read(self.request(Method::POST, &["v1", "collections", collection, "searches"]).json(request)).await

@@ -33,8 +33,11 @@ impl<'a> Facets<'a> {
         }
     }
 
-    pub fn merge(&mut self, other: Self) {
-        other.counts.into_iter().for_each(|(bucket, count)| *self.counts.entry(bucket).or_default() += count);
+    pub fn merge(&mut self, other: Facets) {
+        for ((name, value), count) in other.counts {
+            let (name, _) = self.wanted.get_key_value(name).expect("both count the same facets");
+            *self.counts.entry((name, value)).or_default() += count;
+        }
     }
 
     pub fn finish(&self) -> BTreeMap<String, Vec<Bucket>> {

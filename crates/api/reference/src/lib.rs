@@ -21,6 +21,7 @@ mod history;
 mod page;
 mod related;
 mod report;
+mod several;
 mod shared;
 mod sort;
 mod vocabulary;
@@ -32,6 +33,7 @@ pub use filter::passes;
 pub use history::History;
 pub use related::RelatedCollector;
 pub use report::{HitFamilies, ReportCounter, report};
+pub use several::search_several;
 pub use shared::{Member, SharedPass};
 use tideline_model::score::{self, Bm25};
 use tideline_model::{

@@ -40,8 +40,13 @@ impl<K: Ord> Page<K> {
     }
 
     pub fn merge(&mut self, other: Self) {
-        other.alone.into_iter().for_each(|key| self.add(key, None));
-        other.firsts.into_iter().for_each(|(group, key)| self.add(key, Some(&group)));
+        self.merge_as(other, |key| key, |group| group);
+    }
+
+    /// Merges in a page whose keys and groups have other names here. Those must keep the keys' order.
+    pub fn merge_as(&mut self, other: Self, key_of: impl Fn(K) -> K, group_of: impl Fn(Value) -> Value) {
+        other.alone.into_iter().for_each(|key| self.add(key_of(key), None));
+        other.firsts.into_iter().for_each(|(group, key)| self.add(key_of(key), Some(&group_of(group))));
     }
 
     pub fn finish(mut self) -> Vec<K> {

@@ -6,6 +6,7 @@ import { openBatch } from "./batch.js";
 import { watchCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { attempt, clearResult, openSearch, showRerun } from "./search.js";
+import { showRerunOfSeveral } from "./several.js";
 import { openTerms, rerunReport } from "./terms.js";
 
 let leaving = new AbortController();
@@ -17,20 +18,20 @@ function reveal(page) {
     byId(name).hidden = name !== page;
   }
   byId("first-steps").hidden = true;
-  byId("where").hidden = page === "cluster";
+  byId("where").hidden = ["cluster", "several"].includes(page);
   leaving.abort();
   leaving = new AbortController();
 }
 
 function followAddress() {
-  const [, page = "search", fields = ""] = /^#(cluster|terms|batch|search)(?:\?(.*))?$/s.exec(location.hash) ?? [];
+  const [, page = "search", fields = ""] = /^#(cluster|terms|batch|several|search)(?:\?(.*))?$/s.exec(location.hash) ?? [];
   // A dialog would act on a result that is no longer behind it.
   for (const dialog of document.querySelectorAll("dialog[open]:not(#key-dialog)")) dialog.close();
   reveal(page);
   if (page === "cluster") watchCluster(leaving.signal);
   else if (page === "terms") openTerms();
   else if (page === "batch") openBatch();
-  else openSearch(new URLSearchParams(fields));
+  else if (page === "search") openSearch(new URLSearchParams(fields));
 }
 
 function turnTo(page) {
@@ -82,7 +83,7 @@ async function rerunSaved(saved, signal) {
   const answer = await call("v1/rerun", { receipt: saved.receipt ?? saved }, signal);
   if (!saved.receipt) return answer;
   const { receipt, profile, timeout_ms, ...said } = saved;
-  if (said.hits) said.hits = said.hits.map(({ id, score, score_bits, sort }) => ({ id, score, score_bits, ...(sort === undefined ? {} : { sort }) }));
+  if (said.hits) said.hits = said.hits.map(({ collection = null, id, score, score_bits, sort }) => ({ collection, id, score, score_bits, ...(sort === undefined ? {} : { sort }) }));
   const lacksFacet = (said.hits || said.facets) && Object.keys(answer.facets ?? {}).some((name) => !said.facets?.[name]);
   if (lacksFacet || !confirms(answer, said)) throw new Error("The hits or figures in this file are not those of their receipt.");
   return answer;
@@ -104,6 +105,10 @@ async function rerun(file, signal) {
   const idsIn = ({ hits = [] }) => hits.map(({ id }) => id);
   const pages = [idsIn(answer)];
   for (const later of saved.slice(1)) pages.push(idsIn(await rerunSaved(later, signal)));
+  if (receipt.collections) {
+    turnTo("several");
+    return showRerunOfSeveral(receipts, answer);
+  }
   if (!receipt.kind) return showRerun(receipts, answer, pages, signal);
   turnTo("terms");
   return rerunReport(receipt, answer);

@@ -118,25 +118,37 @@ impl CheckedArchive<'_> {
     ) -> Result<(Task, Result<KeyTrust, String>)> {
         receipt.check()?;
         receipt.require_chain()?;
+        let task = Task::of(receipt, schema)?;
+        Ok((task, self.admit_history(receipt, trusted)?))
+    }
+
+    /// Checks the receipt's key and hash chain.
+    pub(crate) fn admit_history(
+        &self,
+        receipt: &Receipt,
+        trusted: Option<&SignerList>,
+    ) -> Result<Result<KeyTrust, String>> {
         ensure!(
             self.seal.signers.contains(&receipt.signer),
             "the archive does not know the receipt's key, which may be newer"
         );
-        let (task, snapshot, through) = (Task::of(receipt, schema)?, receipt.snapshot, self.seal.through);
+        let (snapshot, through) = (receipt.snapshot, self.seal.through);
         let is_same = self.past().mask.recognises(&receipt.chain, self.chains[&snapshot]);
         ensure!(
             is_same || snapshot <= through,
             "the archive ends at snapshot {through}, before the receipt's {snapshot}"
         );
         ensure!(is_same, "the archive's hash chain at snapshot {snapshot} is not the receipt's");
-        let keys =
-            trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, self.past()))?;
-        Ok((task, keys))
+        trusted.map_or(Ok(Ok(KeyTrust::Unchecked)), |list| trust_in(list, receipt, self.past()))
     }
 }
 
 /// Fails unless what was recomputed is the answer that the receipt was issued for.
-fn compare(receipt: &Receipt, recomputed: Recomputed, counts: DocumentCounts) -> Result<VerifiedAnswer> {
+pub(crate) fn compare(
+    receipt: &Receipt,
+    recomputed: Recomputed,
+    counts: DocumentCounts,
+) -> Result<VerifiedAnswer> {
     let (purged, snapshot) = (counts.missing, receipt.snapshot);
     let answer = match recomputed {
         Recomputed::Search { has_true_statistics: false, .. } => {
@@ -165,6 +177,6 @@ fn compare(receipt: &Receipt, recomputed: Recomputed, counts: DocumentCounts) ->
     })
 }
 
-fn undecided(reason: String) -> Undecided {
+pub(crate) fn undecided(reason: String) -> Undecided {
     Undecided(format!("the archive gives the receipt's answer, {reason}"))
 }

@@ -10,6 +10,7 @@ mod passes;
 mod production;
 mod rerun;
 mod saved;
+mod several;
 mod trust;
 mod verdict;
 
@@ -17,4 +18,5 @@ pub use archived::CheckedArchive;
 pub use passes::{Source, Version};
 pub use production::Production;
 pub use saved::SavedAnswer;
+pub use several::verify_several;
 pub use verdict::{Undecided, Verdict};

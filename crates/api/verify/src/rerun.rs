@@ -77,6 +77,7 @@ pub(crate) enum Recomputed<'a> {
     Search {
         search: &'a Search,
         hits: Box<HitCollector<'a>>,
+        counted: Statistics,
         /// Whether the receipt's statistics are those of the documents, allowing for the missing ones.
         has_true_statistics: bool,
         /// What is wrong with the content of a saved hit.
@@ -124,9 +125,16 @@ pub(crate) fn rerun_all<T>(
             }
             Task::Search(search) => {
                 let member = members.next().expect("each search is a member");
-                let has_true_statistics = job.statistics_given(member.counted, counts[place]).is_some();
+                let has_true_statistics =
+                    job.statistics_given(member.counted.clone(), counts[place]).is_some();
                 let forgery = all.forgeries.remove(&place);
-                Recomputed::Search { search, hits: member.hits.into(), has_true_statistics, forgery }
+                Recomputed::Search {
+                    search,
+                    hits: member.hits.into(),
+                    counted: member.counted,
+                    has_true_statistics,
+                    forgery,
+                }
             }
         };
         verdicts.push(judge(place, recomputed, counts[place]));
@@ -156,7 +164,7 @@ impl Share<'_> {
 
 impl Job<'_> {
     /// The receipt's statistics, if they are complete, and could be those of some corpus.
-    fn usable_statistics(&self, search: &Search) -> Option<Statistics> {
+    pub fn usable_statistics(&self, search: &Search) -> Option<Statistics> {
         let Some(text) = search.query.text() else { return Some(Statistics::default()) };
         let stated = self.receipt.stated_statistics()?;
         let is_complete = stated.holding.len() == text.terms.len()
@@ -166,7 +174,7 @@ impl Job<'_> {
 
     /// The statistics to score with, unless the receipt's are false. Missing documents can't be counted, so the
     /// receipt's are then used, provided that they are consistent with the rest.
-    fn statistics_given(&self, counted: Statistics, counts: DocumentCounts) -> Option<Statistics> {
+    pub fn statistics_given(&self, counted: Statistics, counts: DocumentCounts) -> Option<Statistics> {
         match self.receipt.stated_statistics() {
             _ if self.task.search()?.query.text().is_none() => Some(counted),
             Some(stated) if !stated.is_consistent_with(&counted, counts.missing) => None,

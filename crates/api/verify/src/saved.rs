@@ -64,7 +64,12 @@ impl SavedAnswer {
             return Ok(receipt.into());
         }
         let reply: SearchResponse = read_reply(&json)?;
-        let SearchResponse { receipt, hits, .. } = reply.clone();
+        let SearchResponse { receipt, hits, collections, left_out, .. } = reply.clone();
+        let is_listed = |hit: &HitBody| {
+            hit.collection.as_ref().map_or(collections.is_empty(), |it| collections.binary_search(it).is_ok())
+        };
+        let has_same_lists = collections == receipt.collections && left_out == receipt.left_out;
+        ensure!(has_same_lists && hits.iter().all(is_listed), "the collections are not those of the receipt");
         ensure!(receipt.is_for_answer(&reply.into()), "the hits are not those of their receipt");
         if let Some(hit) = hits.iter().find(|hit| hit.score as f32 != hit.score_bits.0.value()) {
             bail!("the score of {} is not the one in its score_bits", hit.id);

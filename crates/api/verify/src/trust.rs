@@ -3,8 +3,8 @@
 use anyhow::Result;
 use tideline_api::{ArchivedPast, Confirmation, KeyUse, Receipt, SignerList};
 
-/// What is known of the keys that signed the receipt and the archive.
-#[derive(Clone, Copy)]
+/// What is known of the keys that signed the receipt and the archive. Of the variants after the first, a later one says less.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum KeyTrust {
     Unchecked,
     Listed,

@@ -123,7 +123,7 @@ impl Display for Verdict {
         };
         writeln!(f, "\nThe result")?;
         match &self.outcome {
-            VerifiedAnswer::Hits(hits) => write_hits(f, hits, withheld_hits)?,
+            VerifiedAnswer::Hits(hits) => write_hits(f, hits, withheld_hits, self.receipt.is_of_several())?,
             VerifiedAnswer::Findings(findings) => {
                 findings.lines().iter().try_for_each(|line| writeln!(f, "  {}", line.escape_debug()))?;
             }
@@ -132,15 +132,22 @@ impl Display for Verdict {
     }
 }
 
-fn write_hits(f: &mut Formatter<'_>, hits: &[RankKey], withheld: &BTreeSet<DocId>) -> fmt::Result {
+fn write_hits(
+    f: &mut Formatter<'_>,
+    hits: &[RankKey],
+    withheld: &BTreeSet<DocId>,
+    are_joined: bool,
+) -> fmt::Result {
     writeln!(f, "  {:>6}  {:<8}  {:<14}  document", "rank", "bits", "score")?;
     for (RankKey { score, id }, rank) in hits.iter().zip(1..) {
+        let (collection, own) = id.unjoined();
+        let shown = if are_joined { format!("{collection}/{own}") } else { id.to_string() };
         writeln!(
             f,
             "  {rank:>6}  {:08x}  {:<14}  {}{}",
             score.bits(),
             score.value(),
-            id.as_str().escape_debug(),
+            shown.escape_debug(),
             if withheld.contains(id) { "  (withheld: not checked)" } else { "" }
         )?;
     }
@@ -160,8 +167,15 @@ impl Verdict {
                 "a term report. Counts are hits, with families, and unique".to_owned()
             }
         };
+        let (mut names, mut chains) = (receipt.collection.clone(), receipt.chain.clone());
+        if receipt.is_of_several() {
+            (names, chains) = (receipt.collections.join(", "), receipt.chains.join(", "));
+        }
+        if !receipt.left_out.is_empty() {
+            names += &format!(". NOT SEARCHED, because they were closed: {}", receipt.left_out.join(", "));
+        }
         let facts = [
-            ("Collection", receipt.collection.as_str()),
+            ("Collection", names.as_str()),
             ("Request", &receipt.request),
             ("Asked by", receipt.asked_by.as_deref().unwrap_or("(the cluster had no API keys)")),
             ("Asked at", &receipt.asked_at),
@@ -172,7 +186,7 @@ impl Verdict {
         let key = ("Receipt's key", receipt.signer.clone());
         let more = match &self.evidence {
             Evidence::Archive { sealed_at, signer, .. } => vec![
-                ("Its hash chain", receipt.chain.clone()),
+                ("Its hash chain", chains),
                 key,
                 ("Archive", format!("{}, sealed at {sealed_at}", self.location)),
                 ("Archive's key", signer.clone()),

@@ -22,6 +22,8 @@ const LAST_QUORUM: f64 = 0.9;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct CutoffEstimator {
     shards: u32,
+    /// The shards are of several collections, so those that have been scanned are no sample of the others.
+    are_unlike: bool,
     /// The latest report of each attempt that has not ended. A report that arrives twice therefore counts once.
     reports: BTreeMap<u32, ScanProgress>,
     /// The seeds of each attempt. They may be among its later reports too, so the two are never added up.
@@ -50,6 +52,11 @@ pub(crate) struct Advice {
 impl CutoffEstimator {
     pub fn new(shards: u32) -> Self {
         Self { shards, ..Self::default() }
+    }
+
+    /// If the shards are unlike, it predicts nothing, and each cutoff is the k-th best score so far.
+    pub fn of_unlike_shards(self, are_unlike: bool) -> Self {
+        Self { are_unlike, ..self }
     }
 
     pub fn hear(&mut self, attempt: u32, report: ScanProgress) {
@@ -128,7 +135,8 @@ impl CutoffEstimator {
 
     fn predict(&self, k: u32, ended: impl Iterator<Item = Score>) -> Option<Score> {
         let share = self.scanned as f64 / (f64::from(ScanProgress::ALL) * f64::from(self.shards));
-        let rank = winners_among_scanned(k, share, self.shards / self.most_shards);
+        let rank =
+            if self.are_unlike { k } else { winners_among_scanned(k, share, self.shards / self.most_shards) };
         nth_best(self.reports.values().flat_map(|it| &it.scores).copied().chain(ended), rank)
     }
 }

@@ -49,6 +49,7 @@ pub use collapse::{Among, Collapse, Grouped, PageRequest};
 pub use dispatch::{Dispatch, Round, RoundPlan, ShardTarget, TICK};
 pub use facet::{FacetCount, TallySizes, add_page, first_page};
 pub use frame::batch::ReplyBatch;
+pub use frame::group::{GroupedShard, ShardGroup};
 pub use frame::message::{
     AttemptId, Ending, Guess, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress, Scoring,
     ScoringBasis, ShardRequest, Spent, Task,

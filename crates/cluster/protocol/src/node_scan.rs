@@ -3,6 +3,7 @@
 
 use tideline_model::{Digest, RankKey, Score, ShardHits, ShardId, Statistics};
 
+use crate::frame::group::largest_share;
 use crate::quota::{quota, winners_among_scanned};
 use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis};
 
@@ -33,9 +34,13 @@ impl NodeScan {
             Pruning::Advised { shards: all, .. } => f64::from(shards) / f64::from(all),
             Pruning::Proven(_) => 1.0,
         };
-        let limit = quota(k, share);
+        let of_one_collection = largest_share(&ask.shard_requests).filter(|_| share < 1.0);
+        let limit = quota(k, of_one_collection.unwrap_or(share));
         let scanned = f64::from(ScanProgress::MILESTONES[0]) / f64::from(ScanProgress::ALL);
-        let predicted = || winners_among_scanned(k, scanned, share.recip().round() as u32);
+        let predicted = || match of_one_collection {
+            Some(_) => k,
+            None => winners_among_scanned(k, scanned, share.recip().round() as u32),
+        };
         let could_pay = || f64::from(limit) > LEAST_GAIN * f64::from(predicted()) * share;
         let reports = matches!(ask.pruning, Pruning::Advised { is_streamed: true, .. })
             && (could_pay() || ask.is_watched && limit <= MAX_WATCHED_HITS);

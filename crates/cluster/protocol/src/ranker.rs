@@ -55,8 +55,9 @@ pub struct Ranker {
 impl Ranker {
     pub fn new(plan: RoundPlan, goal: RankingGoal) -> Self {
         let shards = plan.targets.len() as u32;
+        let are_groups = plan.targets.first().is_some_and(|it| !it.request.group.is_empty());
         Self {
-            cutoff_estimator: CutoffEstimator::new(shards),
+            cutoff_estimator: CutoffEstimator::new(shards).of_unlike_shards(are_groups),
             guessing: None,
             results: plan.targets.iter().map(|it| (it.request.shard, ShardResult::default())).collect(),
             dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards, is_streamed: false }),

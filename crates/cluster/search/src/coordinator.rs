@@ -19,6 +19,7 @@ use tideline_state::{ClusterState, Collection};
 use tideline_transport::encode;
 
 use crate::dealing::Dealt;
+use crate::layout::Layout;
 use crate::rota::Work;
 use crate::trace::Trace;
 use crate::turns::decode_answers;
@@ -43,7 +44,9 @@ const AFTER_COPIES: usize = 6;
 pub(crate) struct Coordinator<'a> {
     pub searcher: &'a Searcher,
     pub trace: &'a Trace,
+    /// In a search of several collections this is the first, and stands only for what they must agree in.
     pub collection: Arc<Collection>,
+    pub several: Option<Arc<Layout>>,
     pub snapshot: Snapshot,
     /// Admitted. It applies to every round.
     pub scope: Option<Scope>,
@@ -133,12 +136,22 @@ impl<'a> Coordinator<'a> {
         *trace.position.lock() = cluster_state.position();
         let collection = cluster_state.collection(name)?.clone();
         let snapshot = cluster_state.snapshot_for(&collection, snapshot)?;
+        Ok(Self::new(searcher, trace, collection, snapshot))
+    }
+
+    pub fn new(
+        searcher: &'a Searcher,
+        trace: &'a Trace,
+        collection: Arc<Collection>,
+        snapshot: Snapshot,
+    ) -> Self {
         trace.profile().shards = collection.shard_count();
         let random = searcher.env.random();
-        Ok(Self {
+        Self {
             searcher,
             trace,
             collection,
+            several: None,
             snapshot,
             scope: None,
             random,
@@ -151,7 +164,7 @@ impl<'a> Coordinator<'a> {
             room: searcher.env.memory.room_for_one_search(),
             early_ranking: Mutex::default(),
             dealt: Dealt::new(),
-        })
+        }
     }
 
     /// The same request's coordinator for the whole of the newest snapshot.
@@ -160,6 +173,7 @@ impl<'a> Coordinator<'a> {
         Self {
             snapshot: collection.last_write,
             collection,
+            several: self.several.clone(),
             scope: None,
             salvage: None,
             known_chain: None,
@@ -340,7 +354,7 @@ impl<'a> Coordinator<'a> {
                         statistics: query.ranking.text().map(|_| stated),
                     });
                 }
-                (Ranked::WrongStatistics, _) => self.trace.profile().repairs += self.collection.shard_count(),
+                (Ranked::WrongStatistics, _) => self.trace.profile().repairs += self.shard_count(),
             }
         }
         tracing::error!(collection = %self.collection.name, "replicas disagree on their statistics");
@@ -357,7 +371,7 @@ impl<'a> Coordinator<'a> {
             return Ok((early.ranked?, None));
         }
         let work = self.work_of(query);
-        let mut targets = self.targets(self.every_shard(), work);
+        let mut targets = self.targets(self.every_group(), work);
         if is_first_try {
             match self.guessing_ranker(query, targets) {
                 Ok(ranker) => {
@@ -378,7 +392,7 @@ impl<'a> Coordinator<'a> {
             Some(text) => {
                 let (sums, visible_terms) = Box::pin(self.statistics(text)).await?;
                 // The round may have shown some replicas to be down.
-                targets = self.targets(self.every_shard(), work);
+                targets = self.targets(self.every_group(), work);
                 (Some(sums), visible_terms)
             }
         };
@@ -394,7 +408,8 @@ impl<'a> Coordinator<'a> {
     }
 
     fn work_of(&self, query: &ShardQuery) -> Work {
-        let shard_rows = || self.searcher.worker.shard_rows(self.collection.id);
+        let shard_rows =
+            || self.searcher.worker.shard_rows(self.collection.id).filter(|_| self.several.is_none());
         let shards = u64::from(self.collection.shard_count());
         let nodes = shards.min(self.searcher.log.router().grid().nodes().len() as u64);
         let is_tiny = |rows| rows * shards < nodes * self.searcher.rows_worth_a_request;
@@ -423,7 +438,7 @@ impl<'a> Coordinator<'a> {
             return self.statistics_with_hidden(text).await;
         }
         let (task, mut sums) = (Task::Statistics(text.clone()), Statistics::default());
-        self.gather(&task, self.every_shard()).await?.values().for_each(|share| sums.add(share));
+        self.gather(&task, self.every_group()).await?.values().for_each(|share| sums.add(share));
         Ok((sums, None))
     }
 
@@ -466,7 +481,28 @@ impl<'a> Coordinator<'a> {
     }
 
     pub fn every_shard(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
-        self.collection.shard_ids().map(|shard| (shard, Vec::new()))
+        let first = if self.several.is_some() { 0 } else { self.collection.shard_id(0).0 };
+        without_ids(first..first + self.shard_count())
+    }
+
+    /// Like [`Self::every_shard`], with those of several collections in groups. It is only for scans and statistics.
+    pub fn every_group(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
+        let first = self.collection.shard_id(0).0;
+        without_ids(self.several.as_ref().map_or(first..first + self.shard_count(), |it| it.groups()))
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.several.as_ref().map_or(self.collection.shard_count(), |it| it.shard_count())
+    }
+
+    /// The shard of a hit's id.
+    pub fn shard_of(&self, id: &DocId) -> ShardId {
+        self.several.as_ref().map_or_else(|| self.collection.shard_of(id), |it| it.shard_of(id))
+    }
+
+    /// A hit's id as its shard knows it.
+    pub fn own_id<'i>(&self, id: &'i DocId) -> &'i str {
+        self.several.as_ref().map_or(id.as_str(), |it| it.split(id).1)
     }
 
     pub fn targets(
@@ -475,23 +511,28 @@ impl<'a> Coordinator<'a> {
         work: Work,
     ) -> Vec<ShardTarget> {
         let mut targets = Vec::from_iter(shards.map(|(shard, ids)| self.target(shard, ids)));
-        for node in self.searcher.rounds.prefer_replicas(
-            &self.collection,
-            &mut targets,
-            work,
-            self.trace.tolerates_slow_nodes,
-            self.random,
-        ) {
-            self.check(node);
-        }
+        let (rounds, is_overloaded) = (&self.searcher.rounds, self.trace.tolerates_slow_nodes);
+        let to_check = match self.several {
+            Some(_) => rounds.prefer_replicas_of_several(&mut targets, work, is_overloaded, self.random),
+            None => rounds.prefer_replicas(&self.collection, &mut targets, work, is_overloaded, self.random),
+        };
+        to_check.into_iter().for_each(|node| self.check(node));
         targets
     }
 
     fn target(&self, shard: ShardId, ids: Vec<DocId>) -> ShardTarget {
+        if let Some(layout) = &self.several {
+            return layout.target(shard, &ids, self.snapshot);
+        }
         let placed = self.collection.shard(shard).expect("only the collection's shards are asked");
         let replicas = placed.replicas.iter().map(|replica| replica.node).collect();
         ShardTarget {
-            request: ShardRequest { shard, needs: placed.needed_for(self.snapshot), ids, values: None },
+            request: ShardRequest {
+                shard,
+                needs: placed.needed_for(self.snapshot),
+                ids,
+                ..Default::default()
+            },
             replicas,
         }
     }
@@ -508,7 +549,7 @@ impl<'a> Coordinator<'a> {
         if let Task::Scan(_) | Task::ScanWhole(_) | Task::Tally(_) = task {
             targets.iter_mut().for_each(|it| it.request.values = self.dealt.get(&it.request.shard).cloned());
         }
-        let collection = self.collection.id;
+        let collection = if self.several.is_some() { Default::default() } else { self.collection.id };
         let snapshot = self.snapshot;
         let round = self.searcher.rounds.new_id();
         let lineage = self.searcher.log.lineage();
@@ -523,6 +564,10 @@ impl<'a> Coordinator<'a> {
             targets,
         }
     }
+}
+
+fn without_ids(shards: std::ops::Range<u32>) -> impl Iterator<Item = (ShardId, Vec<DocId>)> {
+    shards.map(|shard| (ShardId(shard), Vec::new()))
 }
 
 fn is_for_one_node(targets: &[ShardTarget]) -> bool {

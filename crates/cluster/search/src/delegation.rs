@@ -25,8 +25,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::coordinator::Coordinator;
 use crate::rota::Work;
+use crate::several::SeveralIds;
 use crate::trace::Trace;
-use crate::{Asker, Searcher};
+use crate::{Asker, Searched, Searcher};
 
 /// A coordinator gives up this long before the deadline, or a sixteenth of the time if that is less. So its error,
 /// which names the shards that it waited for, arrives in time.
@@ -43,17 +44,24 @@ const MAX_NEWS_BYTES: usize = 64 << 10;
 /// The content of a [`Task::Coordinate`].
 #[derive(Serialize, Deserialize)]
 struct Request {
-    collection: String,
+    subject: Subject,
     /// Validated, since only such a search can be encoded whole.
     search: Search,
     form: HitForm,
-    /// See [`rules_of`]. The sender's cluster state may have been out of date.
-    validated_under: Digest,
-    /// The position of that cluster state.
+    /// The position of the sender's cluster state.
     position: Snapshot,
     asker: Asker,
     is_watched: bool,
     tolerates_slow_nodes: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Subject {
+    /// A collection, and the [rules](rules_of) that the search was validated under. The sender's cluster state may have
+    /// been out of date.
+    One(String, Digest),
+    /// The sender has read the log, and chosen the snapshot.
+    Several(SeveralIds),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,20 +86,20 @@ impl Searcher {
     pub(crate) async fn answer_anywhere(
         &self,
         trace: &Trace,
-        name: &str,
+        searched: Searched<'_>,
         search: Search,
         asker: &Asker,
     ) -> Result<Answer> {
         let (mut coordinators, drawn_from) = self.rounds.coordinators(self.env.random());
         if coordinators.is_empty() {
-            return self.answer_here(trace, name, search, asker, None).await;
+            return self.answer_here(trace, searched, search, asker, None).await;
         }
         let (began, before) = (Instant::now(), time_on_shards());
-        let delegated = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
+        let delegated = Box::pin(self.delegate(trace, searched, &search, asker, &coordinators)).await;
         let (first, busy_share, answer) = match delegated {
             Some(outcome) => (outcome.coordinator, outcome.busy_share, outcome.answer),
             None => {
-                let answer = self.answer_here(trace, name, search.clone(), asker, None).await;
+                let answer = self.answer_here(trace, searched, search.clone(), asker, None).await;
                 (self.network.me(), self.busy_share(), answer)
             }
         };
@@ -103,7 +111,7 @@ impl Searcher {
             Err(error) if may_be_for_a_broken_link(&error, first == self.network.me()) && has_time() => {
                 coordinators.retain(|&node| node != first);
                 trace.abandoned.lock().extend(&error.shards);
-                let second = Box::pin(self.delegate(trace, name, &search, asker, &coordinators)).await;
+                let second = Box::pin(self.delegate(trace, searched, &search, asker, &coordinators)).await;
                 second.map_or(Err(error), |outcome| outcome.answer)
             }
             answer => answer,
@@ -114,7 +122,7 @@ impl Searcher {
     async fn delegate(
         &self,
         trace: &Trace,
-        name: &str,
+        searched: Searched<'_>,
         search: &Search,
         asker: &Asker,
         coordinators: &[NodeId],
@@ -123,7 +131,7 @@ impl Searcher {
         let room = self.env.memory.room_for_one_search();
         let _request =
             room.hold(REQUEST_COPIES * search.filter.as_ref().map_or(0, Filter::value_bytes)).ok()?;
-        let plan = self.plan_delegation(trace, name, search, asker, coordinators)?;
+        let plan = self.plan_delegation(trace, searched, search, asker, coordinators)?;
         // This round's shard is none of the collection's, so no error may name it.
         let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
         trace.is_delegated.store(true, Relaxed);
@@ -151,20 +159,25 @@ impl Searcher {
     fn plan_delegation(
         &self,
         trace: &Trace,
-        name: &str,
+        searched: Searched<'_>,
         search: &Search,
         asker: &Asker,
         coordinators: &[NodeId],
     ) -> Option<RoundPlan> {
         let known = self.log.cluster_state();
-        let collection = known.collection(name).ok()?;
-        let search = collection.schema.validate_search(search.clone()).ok()?;
-        trace.profile().shards = collection.shard_count();
+        let (collection, subject, search) = match searched {
+            Searched::One(name) => {
+                let collection = known.collection(name).ok()?;
+                let search = collection.schema.validate_search(search.clone()).ok()?;
+                trace.profile().shards = collection.shard_count();
+                (collection, Subject::One(name.to_owned(), rules_of(collection)), search)
+            }
+            Searched::Several(all) => (&all.collections[0], Subject::Several(all.ids()), search.clone()),
+        };
         let request = Request {
-            collection: name.to_owned(),
+            subject,
             form: search.form.clone(),
             search,
-            validated_under: rules_of(collection),
             position: known.position(),
             asker: asker.clone(),
             is_watched: trace.is_watched,
@@ -218,19 +231,17 @@ impl Searcher {
             return Err(refusal("the coordinator is not ready"));
         }
         let _request = room.hold(REQUEST_COPIES * request.len())?;
-        let Request {
-            collection,
-            search,
-            form,
-            validated_under,
-            position,
-            asker,
-            is_watched,
-            tolerates_slow_nodes,
-        } = decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
+        let Request { subject, search, form, position, asker, is_watched, tolerates_slow_nodes } =
+            decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
         let search = Search { form, ..search };
         let trace = Trace { is_watched, tolerates_slow_nodes, ..Trace::default() };
         let work = async {
+            let (collection, validated_under) = match subject {
+                Subject::One(collection, rules) => (collection, rules),
+                Subject::Several(ids) => {
+                    return Box::pin(self.answer_named(&trace, &ids, search, &asker)).await;
+                }
+            };
             let mut coordinator =
                 Coordinator::begin_for(self, &trace, &collection, &search, &asker, None).await?;
             if rules_of(&coordinator.collection) != validated_under {
@@ -243,6 +254,7 @@ impl Searcher {
         let answer = timeout(left - (left / 16).min(LONGEST_MARGIN), Box::pin(work)).await;
         let answer = answer.unwrap_or_else(|_| Err(self.incomplete("ran past its deadline", &trace)));
         let answer = answer.transpose().ok_or_else(|| refusal("the collection has changed"))?;
+        let answer = answer.map_err(|error| trace.explain(error));
         let bytes = answer.as_ref().map_or(0, answer_bytes);
         let held = room.hold(2 * bytes)?;
         self.log.hear_of_position(peer, position);
@@ -304,5 +316,5 @@ fn answer_bytes(answer: &Answer) -> usize {
     });
     let buckets = answer.details.facets.values().flatten().map(|bucket| &bucket.value);
     let values = answer.details.sorts.iter().flatten().chain(buckets).map(Value::bytes);
-    hits.chain(values).map(|bytes| bytes + ITEM_BYTES).sum()
+    hits.chain(values).map(|bytes| bytes + ITEM_BYTES).sum::<usize>() + ITEM_BYTES * answer.chains.len()
 }

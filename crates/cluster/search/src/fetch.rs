@@ -190,7 +190,7 @@ impl Coordinator<'_> {
         let ids = Vec::from_iter(ids);
         let mut wanted = BTreeMap::<ShardId, Vec<usize>>::new();
         for (place, id) in ids.iter().enumerate() {
-            wanted.entry(self.collection.shard_of(id)).or_default().push(place);
+            wanted.entry(self.shard_of(id)).or_default().push(place);
         }
         let mut documents = Vec::from_iter(ids.iter().map(|_| None));
         while !wanted.is_empty() {
@@ -204,7 +204,10 @@ impl Coordinator<'_> {
                 self.searcher.env.memory.check_room_for_search(0, reservation.bytes_in_crowd())?;
                 let places = wanted.entry(shard).or_default();
                 for (document, place) in page.documents.into_iter().zip(std::iter::from_fn(|| places.pop())) {
-                    if document.as_ref().is_some_and(|document| document.id() != ids[place]) {
+                    if document
+                        .as_ref()
+                        .is_some_and(|document| document.id().as_str() != self.own_id(ids[place]))
+                    {
                         return Err(self.vanished(ids[place]));
                     }
                     documents[place] = document;
@@ -217,7 +220,7 @@ impl Coordinator<'_> {
 
     /// Replicas at one snapshot hold the same documents, so only a bug or damage can cause this.
     pub fn vanished(&self, id: &DocId) -> Error {
-        let shard = self.collection.shard_of(id);
+        let (shard, id) = (self.shard_of(id), self.own_id(id));
         Error::new(ErrorCode::ShardUnavailable, format!("a replica of shard {shard} lacks {id}")).at([shard])
     }
 }

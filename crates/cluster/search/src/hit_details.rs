@@ -41,7 +41,7 @@ impl Coordinator<'_> {
     ) -> Result<(Vec<Option<T>>, Vec<Held>)> {
         let mut wanted = BTreeMap::<ShardId, Vec<usize>>::new();
         for (place, id) in ids.iter().enumerate() {
-            wanted.entry(self.collection.shard_of(id)).or_default().push(place);
+            wanted.entry(self.shard_of(id)).or_default().push(place);
         }
         let (mut details, mut held) = (Vec::from_iter(ids.iter().map(|_| None)), Vec::new());
         while !wanted.is_empty() {

@@ -58,7 +58,11 @@ impl Coordinator<'_> {
     fn key_of(&self, filter: &Filter) -> Option<Digest> {
         let Self { searcher, collection, snapshot, scope, .. } = self;
         let is_upgraded = || searcher.log.cluster_state().version() >= Version::V7;
-        if filter.all_related().is_empty() || self.salvage.is_some() || !is_upgraded() {
+        if filter.all_related().is_empty()
+            || self.salvage.is_some()
+            || self.several.is_some()
+            || !is_upgraded()
+        {
             return None;
         }
         let mut uncollected = filter.clone();

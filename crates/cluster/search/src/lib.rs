@@ -23,6 +23,7 @@ mod hit_details;
 mod large_frames;
 mod last_versions;
 mod later_pages;
+mod layout;
 mod left_out;
 mod lookups;
 mod one_round;
@@ -34,6 +35,7 @@ mod requests;
 mod retry_budget;
 mod rota;
 mod rounds;
+mod several;
 mod shelves;
 mod sorted;
 mod splits;
@@ -49,7 +51,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tideline_consensus::Log;
 use tideline_model::{
@@ -76,6 +78,7 @@ use own_frames::OwnFrames;
 pub use past::Lifetimes;
 use requests::{Call, Registration, Requests};
 use rounds::Rounds;
+pub use several::Several;
 use ticks::{Origin, Replies};
 use trace::Trace;
 use worker::Worker;
@@ -216,6 +219,13 @@ struct Asker {
     is_rerun: bool,
 }
 
+/// What a search is of. One of several collections has been validated, and any other has not.
+#[derive(Clone, Copy)]
+enum Searched<'a> {
+    One(&'a str),
+    Several(&'a Several),
+}
+
 pub struct Searcher {
     env: Env,
     network: Arc<dyn Network>,
@@ -288,7 +298,7 @@ impl Searcher {
     /// `search` is as the client sent it. It is admitted here, under the schema of the collection
     /// that is really searched, since a name can be dropped and used again at any time.
     pub async fn search(&self, collection: &str, search: Search, options: Options) -> Result<Answer> {
-        self.run(collection, search, options, None).await
+        self.run(Searched::One(collection), search, options, None).await
     }
 
     /// Searches what purges have left of a snapshot. This is not that snapshot's answer unless the
@@ -300,12 +310,12 @@ impl Searcher {
         options: Options,
         salvage: &Salvage,
     ) -> Result<Answer> {
-        self.run(collection, search, options, Some(salvage)).await
+        self.run(Searched::One(collection), search, options, Some(salvage)).await
     }
 
     async fn run(
         &self,
-        collection: &str,
+        searched: Searched<'_>,
         search: Search,
         mut options: Options,
         salvage: Option<&Salvage>,
@@ -325,8 +335,8 @@ impl Searcher {
             // The large steps are boxed, since thousands of requests may wait before they come to them.
             let answer = async {
                 match salvage {
-                    None => Box::pin(self.answer_anywhere(&trace, collection, search, &asker)).await,
-                    Some(_) => Box::pin(self.answer_here(&trace, collection, search, &asker, salvage)).await,
+                    None => self.answer_anywhere(&trace, searched, search, &asker).boxed().await,
+                    Some(_) => self.answer_here(&trace, searched, search, &asker, salvage).boxed().await,
                 }
             };
             let answer = tokio::select! {
@@ -336,8 +346,9 @@ impl Searcher {
             };
             answer.inspect(|_| admitted.is_served = true)
         };
-        let work = work.or_else(|error| Box::pin(self.explain_purged(error, collection, asked, began)));
-        let answer = self.supervise(&trace, options, Box::pin(work)).await;
+        let work = work.or_else(|error| Box::pin(self.explain_purged_in(error, searched, asked, began)));
+        let answer =
+            self.supervise(&trace, options, Box::pin(work)).await.map_err(|error| trace.explain(error));
         let profile = trace.into_profile();
         self.totals.add(&profile);
         answer.map(|answer| Answer { profile, ..answer })
@@ -346,11 +357,17 @@ impl Searcher {
     async fn answer_here(
         &self,
         trace: &Trace,
-        collection: &str,
+        searched: Searched<'_>,
         search: Search,
         asker: &Asker,
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
+        let collection = match searched {
+            Searched::One(collection) => collection,
+            Searched::Several(several) => {
+                return Box::pin(self.answer_several(trace, several, search, asker, salvage)).await;
+            }
+        };
         let mut coordinator =
             Coordinator::begin_for(self, trace, collection, &search, asker, salvage).await?;
         Box::pin(coordinator.answer(search)).await

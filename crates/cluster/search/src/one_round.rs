@@ -102,6 +102,8 @@ impl<'a> Coordinator<'a> {
             && filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
             && self.left_out.is_empty()
             && !self.hides_words(text)
+            // A node's shards are a sample of the others only within one collection.
+            && self.several.is_none()
             // A node that scans every shard knows the statistics.
             && nodes > 1
             && *limit as usize <= nodes * self.searcher.guessed_hits_a_node;

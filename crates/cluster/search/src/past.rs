@@ -13,8 +13,8 @@ use tideline_runtime::Env;
 use tideline_scan::Engine;
 use tideline_scheduler::Lane;
 
-use crate::Searcher;
 use crate::coordinator::{Coordinator, Salvage, Winners};
+use crate::{Searched, Searcher};
 
 /// A salvage first asks each shard for this many times its even share of the hits, and some more.
 const SHARE_FACTOR: u32 = 2;
@@ -113,7 +113,7 @@ impl Coordinator<'_> {
         let known = |text| salvage.statistics.clone().filter(|sums| fits(text, sums)).ok_or_else(unscorable);
         let statistics = query.ranking.text().map(known).transpose()?;
         let k = query.limit;
-        let mut limit = k.min(SHARE_FACTOR * k / self.collection.shard_count() + SPARE_HITS);
+        let mut limit = k.min(SHARE_FACTOR * k / self.shard_count() + SPARE_HITS);
         loop {
             let statistics_used = statistics.as_ref().map(StatedStatistics::for_scoring).unwrap_or_default();
             let task = Task::Salvage(ShardQuery { statistics: statistics_used, limit, ..query.clone() });
@@ -198,15 +198,31 @@ impl Searcher {
         asked: Option<Snapshot>,
         began: Snapshot,
     ) -> Result<T> {
+        self.explain_purged_in(error, Searched::One(collection), asked, began).await
+    }
+
+    pub(crate) async fn explain_purged_in<T>(
+        &self,
+        error: Error,
+        searched: Searched<'_>,
+        asked: Option<Snapshot>,
+        began: Snapshot,
+    ) -> Result<T> {
+        let (names, began) = match searched {
+            Searched::One(name) => (vec![name], began),
+            Searched::Several(all) => (all.collections.iter().map(|it| &*it.name).collect(), all.position()),
+        };
         if error.code != ErrorCode::SnapshotPurged || asked.is_some() {
             return Err(error);
         }
         let is_lost = self.log.read_index().await.is_ok_and(|now| {
-            now.collection(collection).is_ok_and(|collection| {
-                // A follower's purges have another site's numbers, which say nothing of when they arrived.
-                collection.followed_through().is_none()
-                    && collection.id.0 <= began.0
-                    && collection.shards.iter().all(|shard| shard.last_purge <= began)
+            names.iter().all(|name| {
+                now.collection(name).is_ok_and(|collection| {
+                    // A follower's purges have another site's numbers, which say nothing of when they arrived.
+                    collection.followed_through().is_none()
+                        && collection.id.0 <= began.0
+                        && collection.shards.iter().all(|shard| shard.last_purge <= began)
+                })
             })
         });
         Err(match is_lost {

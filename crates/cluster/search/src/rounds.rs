@@ -1,5 +1,7 @@
 //! Drives the coordinator's state machines with frames and ticks.
 
+mod without_rota;
+
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::mem::replace;
@@ -160,17 +162,20 @@ impl Rounds {
             self.rotas.plan(collection, work, |node| seems_alive(node) && !self.peers.is_unfit(node));
         revised.into_iter().for_each(|rota| self.send_rota(rota));
         let (healths, to_check) = self.peers.healths(plan.nodes(), seems_alive, is_overloaded);
+        plan.order(targets, work, &healths, self.nearness(random), random);
+        self.probe(&to_check);
+        to_check
+    }
+
+    /// Short work prefers the nodes for which this is greatest.
+    fn nearness(&self, random: u64) -> impl Fn(NodeId) -> u8 {
         // One zone holds every shard, so it makes the smallest cover. A large cluster's coordinators have work enough.
         let grid = self.log.router().grid();
         let near = match grid.nodes() {
             [] => self.me,
             nodes => nodes[(random >> 8) as usize % nodes.len()],
         };
-        let nearness =
-            |node| u8::from(grid.are_in_one_zone([node, near].into_iter())) + u8::from(node == near);
-        plan.order(targets, work, &healths, nearness, random);
-        self.probe(&to_check);
-        to_check
+        move |node| u8::from(grid.are_in_one_zone([node, near].into_iter())) + u8::from(node == near)
     }
 
     /// Sends it to all nodes that may be coordinating.

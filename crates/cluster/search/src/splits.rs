@@ -2,14 +2,16 @@
 //!
 //! The new ones have every snapshot that the old ones had, so the answer is the same.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Error, ErrorCode, Result, ShardId};
+use tideline_model::{Error, ErrorCode, Result, ShardId, Snapshot};
 use tideline_scheduler::RequestContext;
-use tideline_state::ClusterState;
+use tideline_state::{ClusterState, Collection};
 use tokio::time::timeout;
 
 use crate::coordinator::Coordinator;
+use crate::layout::Layout;
 
 /// A failure is held back for at most this long, to learn from the log whether a split or a move has caused it.
 const LONGEST_LOG_READ: Duration = Duration::from_secs(5);
@@ -19,6 +21,9 @@ impl Coordinator<'_> {
     /// new replicas, and the caller repeats the step. Otherwise it returns the failure.
     pub async fn follow_split(&mut self, failure: Error) -> Result<()> {
         use ErrorCode::{Incomplete, ShardRejoining, ShardUnavailable};
+        if self.dissolve_groups(&failure) {
+            return Ok(());
+        }
         if failure.shards.is_empty()
             || !matches!(failure.code, ShardUnavailable | ShardRejoining | Incomplete)
         {
@@ -36,23 +41,47 @@ impl Coordinator<'_> {
         }
     }
 
-    /// Returns whether the same collection has more shards `now`, or a new holder of a `failed` one, and still has the snapshot.
+    /// Returns whether the collection of a `failed` shard has a successor `now`.
     fn turn_to_successors(&mut self, now: &ClusterState, failed: &[ShardId]) -> bool {
-        let Ok(collection) = now.collection(&self.collection.name) else { return false };
-        let has_moved = |&shard: &ShardId| {
-            self.collection.shard(shard).zip(collection.shard(shard)).is_some_and(|(was, is)| {
-                let is_new = |node| was.replicas.iter().all(|old| old.node != node);
-                is.placed_at > was.placed_at && is.replicas.iter().any(|it| is_new(it.node))
-            })
-        };
-        let has_successors = (collection.id, collection.uid) == (self.collection.id, self.collection.uid)
-            && (collection.shard_count() > self.collection.shard_count() || failed.iter().any(has_moved))
-            && now.snapshot_for(collection, Some(self.snapshot)).is_ok();
-        if has_successors {
+        let Some(layout) = &self.several else {
+            let Some(collection) = successor(&self.collection, now, failed, self.snapshot) else {
+                return false;
+            };
             self.collection = collection.clone();
             self.trace.profile().shards = collection.shard_count();
             self.trace.abandoned.lock().clear();
+            return true;
+        };
+        let (mut collections, mut has_turned) = (layout.collections.to_vec(), false);
+        for shard in layout.members(failed) {
+            let own = &mut collections[usize::from(shard.index)];
+            if let Some(collection) = successor(own, now, &[shard.shard], self.snapshot) {
+                (*own, has_turned) = (collection.clone(), true);
+            }
         }
-        has_successors
+        if has_turned {
+            self.lay_out(Layout::without_groups(collections.into()));
+        }
+        has_turned
     }
+}
+
+/// The same collection as it is `now`, if it has more shards or a new holder of a `failed` one, and still has the snapshot.
+fn successor<'a>(
+    before: &Collection,
+    now: &'a ClusterState,
+    failed: &[ShardId],
+    snapshot: Snapshot,
+) -> Option<&'a Arc<Collection>> {
+    let collection = now.collection(&before.name).ok()?;
+    let has_moved = |&shard: &ShardId| {
+        before.shard(shard).zip(collection.shard(shard)).is_some_and(|(was, is)| {
+            let is_new = |node| was.replicas.iter().all(|old| old.node != node);
+            is.placed_at > was.placed_at && is.replicas.iter().any(|it| is_new(it.node))
+        })
+    };
+    let has_successors = (collection.id, collection.uid) == (before.id, before.uid)
+        && (collection.shard_count() > before.shard_count() || failed.iter().any(has_moved))
+        && now.snapshot_for(collection, Some(snapshot)).is_ok();
+    has_successors.then_some(collection)
 }

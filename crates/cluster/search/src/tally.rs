@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tideline_index::View;
 use tideline_model::{
-    Bucket, Counts, Error, ErrorCode, Facet, Filter, Held, Query, Related, Result, Room, Search, Tally,
-    TallyColumn, TallyQuery, TallySource, Value,
+    Bucket, Counts, DocId, Error, ErrorCode, Facet, Filter, Held, Query, Related, Result, Room, Search,
+    ShardId, Tally, TallyColumn, TallyQuery, TallySelection, TallySource, Value,
 };
 use tideline_postings::Pacer;
 use tideline_protocol::{FacetCount, TallySizes, Task, add_page, first_page};
@@ -38,29 +38,32 @@ impl Coordinator<'_> {
         let mut held = self.room.held();
         let mut room = RelatedBudget { values: Related::MAX_VALUES, bytes: Related::MAX_BYTES };
         while let Some(related) = filter.next_uncollected() {
-            let values = Box::pin(self.values_of(related, room, &mut held)).await?;
-            room = room.after(&values)?;
-            reservation.take(COPIES * (values.key_bytes() + ENTRY_BYTES * values.len()))?;
-            related.values = Some(Arc::new(values));
+            if self.several.is_some() {
+                let values = Box::pin(self.values_by_collection(related, &mut room, &mut held)).await?;
+                related.by_collection = Some(values.into());
+            } else {
+                let shards = Vec::from_iter(self.every_shard());
+                let values = Box::pin(self.values_of(related, &shards, room, &mut held)).await?;
+                room = room.after(&values)?;
+                related.values = Some(Arc::new(values));
+            }
+            reservation.take(COPIES * related.value_bytes())?;
         }
         Ok(Some((reservation, held)))
     }
 
-    async fn values_of(&self, related: &Related, room: RelatedBudget, held: &mut Held) -> Result<Counts> {
+    pub async fn values_of(
+        &self,
+        related: &Related,
+        shards: &[(ShardId, Vec<DocId>)],
+        room: RelatedBudget,
+        held: &mut Held,
+    ) -> Result<Counts> {
         let mut values = Counts::default();
         let mut next = Some(first_page(self.tally_sizes().page));
         while let Some(selection) = next {
-            let column = TallyColumn {
-                source: TallySource::Attribute(related.by.clone()),
-                period: None,
-                selection: selection.clone(),
-            };
-            let query = TallyQuery {
-                filter: Some(related.to.clone()),
-                columns: vec![column],
-                ..TallyQuery::default()
-            };
-            let (mut columns, page) = self.tallies(query).await?;
+            let query = query_for_values(related, &selection);
+            let (mut columns, page) = self.tallies(query, shards.iter().cloned()).await?;
             let tallies = columns.swap_remove(0);
             let bytes_before = values.bytes();
             // The values are copied when they outgrow their buffers.
@@ -102,7 +105,8 @@ impl Coordinator<'_> {
         let mut held = self.room.held();
         while !open.is_empty() {
             let columns = open.iter().map(|(place, count)| column(&facets[*place], count)).collect();
-            let (answers, _held) = self.tallies(TallyQuery { columns, ..query.clone() }).await?;
+            let (answers, _held) =
+                self.tallies(TallyQuery { columns, ..query.clone() }, self.every_shard()).await?;
             for ((place, mut count), tallies) in std::mem::take(&mut open).into_iter().zip(answers) {
                 let bytes_before = count.key_bytes();
                 let take = move |tallies: &[Tally]| {
@@ -129,10 +133,14 @@ impl Coordinator<'_> {
 
     /// For each of the query's columns, the tally of every shard. Their memory is reserved twice
     /// over, so that they can be added up.
-    async fn tallies(&self, query: TallyQuery) -> Result<(Vec<Vec<Tally>>, Held)> {
+    pub async fn tallies(
+        &self,
+        query: TallyQuery,
+        shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
+    ) -> Result<(Vec<Vec<Tally>>, Held)> {
         let mut columns = vec![Vec::new(); query.columns.len()];
         let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query.clone() });
-        let (answers, mut held) = self.gather_held::<Vec<Tally>>(&task, self.every_shard()).await?;
+        let (answers, mut held) = self.gather_held::<Vec<Tally>>(&task, shards).await?;
         for tallies in answers.into_values() {
             held.add(COPIES * ENTRY_BYTES * tallies.iter().map(|tally| tally.counts.len()).sum::<usize>())?;
             let fits = |(tally, column): (&Tally, &TallyColumn)| tally.makes_progress(&column.selection);
@@ -144,7 +152,7 @@ impl Coordinator<'_> {
         Ok((columns, held))
     }
 
-    async fn add_up<T: Send + 'static>(
+    pub async fn add_up<T: Send + 'static>(
         &self,
         tallies: Vec<Tally>,
         add: impl FnOnce(&[Tally]) -> T + Send + 'static,
@@ -156,21 +164,21 @@ impl Coordinator<'_> {
     }
 
     /// The shards divide a page's size among them, so a round's answers are bounded however many shards there are.
-    fn tally_sizes(&self) -> TallySizes {
+    pub fn tally_sizes(&self) -> TallySizes {
         let TallySizes { commonest, page } = self.searcher.tally_sizes;
-        TallySizes { commonest, page: commonest.max(page / self.collection.shard_count()) }
+        TallySizes { commonest, page: commonest.max(page / self.shard_count()) }
     }
 }
 
 /// What is left for the values of a filter's `related`.
 #[derive(Clone, Copy)]
-struct RelatedBudget {
+pub(crate) struct RelatedBudget {
     values: usize,
     bytes: usize,
 }
 
 impl RelatedBudget {
-    fn after(self, values: &Counts) -> Result<Self> {
+    pub fn after(self, values: &Counts) -> Result<Self> {
         match (self.values.checked_sub(values.len()), self.bytes.checked_sub(values.key_bytes())) {
             (Some(values), Some(bytes)) => Ok(Self { values, bytes }),
             _ => {
@@ -183,6 +191,12 @@ impl RelatedBudget {
             }
         }
     }
+}
+
+pub(crate) fn query_for_values(related: &Related, selection: &TallySelection) -> TallyQuery {
+    let source = TallySource::Attribute(related.by.clone());
+    let columns = vec![TallyColumn { source, period: None, selection: selection.clone() }];
+    TallyQuery { filter: Some(related.to.clone()), columns, ..TallyQuery::default() }
 }
 
 fn column((source, facet): &(TallySource, Facet), count: &FacetCount) -> TallyColumn {

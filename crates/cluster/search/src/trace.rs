@@ -1,12 +1,15 @@
 //! What all the rounds of one search share: how they should behave, and what they have cost.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tideline_model::{Held, Profile, ShardId, Snapshot};
+use tideline_model::{Error, Held, Profile, ShardId, Snapshot};
 use tokio::time::Instant;
+
+use crate::layout::Layout;
 
 /// Rounds add to it even when they are dropped halfway, so a failed search has its costs too.
 pub(crate) struct Trace {
@@ -23,6 +26,8 @@ pub(crate) struct Trace {
     pub lost_to_faults: Mutex<Duration>,
     pub profile: Mutex<Profile>,
     pub abandoned: Mutex<BTreeSet<ShardId>>,
+    /// What the numbers of the shards stand for, if they are of several collections.
+    pub layout: Mutex<Option<Arc<Layout>>>,
     /// The memory of the hits and buckets that have been found, which last as long as the search.
     pub held: Mutex<Vec<Held>>,
 }
@@ -38,6 +43,7 @@ impl Default for Trace {
             lost_to_faults: Mutex::default(),
             profile: Mutex::default(),
             abandoned: Mutex::default(),
+            layout: Mutex::default(),
             held: Mutex::default(),
         }
     }
@@ -50,6 +56,11 @@ impl Trace {
 
     pub fn into_profile(self) -> Profile {
         self.profile.into_inner()
+    }
+
+    /// The error as its client should get it.
+    pub fn explain(&self, error: Error) -> Error {
+        self.layout.lock().iter().fold(error, |error, layout| layout.explain(error))
     }
 
     /// The shards that had yet to answer when their round was dropped.

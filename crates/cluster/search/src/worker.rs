@@ -2,6 +2,7 @@
 //! many shards it is for.
 
 mod answers;
+mod groups;
 mod pasts;
 
 use std::mem::take;
@@ -16,8 +17,8 @@ use parking_lot::Mutex;
 use tideline_consensus::Log;
 use tideline_index::View;
 use tideline_model::{
-    CollectionId, Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardQuery, Statistics,
-    TextQuery,
+    CollectionId, Error, ErrorCode, Filter, Held, Pacer, RankKey, Result, Room, ShardId, ShardQuery,
+    Snapshot, Statistics, TextQuery,
 };
 use tideline_protocol::{
     AttemptId, Frame, Guess, NodeRequest, NodeScan, Order, Reply, RunningTask, Scoring, ScoringBasis,
@@ -287,11 +288,7 @@ impl LeafTask {
         let (task, _held) = match task.and_then(take_dealt) {
             Ok(task) => task,
             Err(error) => {
-                return self
-                    .ask
-                    .shard_requests
-                    .iter()
-                    .for_each(|part| self.refuse(self.key(part), error.clone()));
+                return self.ask.shard_requests.iter().for_each(|part| self.refuse_part(part, error.clone()));
             }
         };
         if let Origin { node, relay: Some(relay), .. } = self.channel.coordinator {
@@ -300,6 +297,9 @@ impl LeafTask {
         }
         let all_parts = || self.ask.shard_requests.iter().collect();
         match task {
+            Task::Scan(query) if self.has_groups() => Box::pin(self.scan_groups(query, false)).await,
+            Task::ScanWhole(query) if self.has_groups() => Box::pin(self.scan_groups(query, true)).await,
+            Task::Statistics(ref text) if self.has_groups() => Box::pin(self.sum_groups(text)).await,
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
             Task::ScanWhole(mut query) => {
                 let members = self.members(&query).await;
@@ -347,7 +347,7 @@ impl LeafTask {
             }
             match answer {
                 Ok((answer, _held)) => self.channel.send(Reply::Answer(part.shard, answer)),
-                Err(error) => self.refuse(self.key(part), error),
+                Err(error) => self.refuse_part(part, error),
             }
         };
         join_all(parts.into_iter().map(answer)).await;
@@ -472,16 +472,7 @@ impl LeafTask {
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
         let is_guessed =
             matches!(self.ask.scoring, Some(Scoring::Guessed(_) | Scoring::GuessedWithin { .. }));
-        let reports =
-            (self.ask.is_watched || rows >= settings.reporting_rows) && self.channel.scan.lock().reports();
-        let advisor = Arc::new(ScanAdvisor {
-            channel: self.channel.clone(),
-            reports,
-            least_work_left: if self.ask.is_watched { Duration::ZERO } else { settings.reporting_work },
-            has_reported: AtomicBool::new(false),
-            began: self.began,
-            context: RequestContext::current(),
-        });
+        let advisor = self.advisor(rows);
         let engine = engine.clone().within(self.room.clone());
         let (results, counts) = engine.search_counting(views, query.clone(), advisor, is_guessed).await?;
         let guess = |counts| Guess { statistics: query.statistics.clone(), counts };
@@ -508,17 +499,44 @@ impl LeafTask {
         Ok(())
     }
 
+    /// For a scan of so many rows.
+    fn advisor(&self, rows: u64) -> Arc<ScanAdvisor> {
+        let settings = &self.worker.settings;
+        let reports =
+            (self.ask.is_watched || rows >= settings.reporting_rows) && self.channel.scan.lock().reports();
+        Arc::new(ScanAdvisor {
+            channel: self.channel.clone(),
+            reports,
+            least_work_left: if self.ask.is_watched { Duration::ZERO } else { settings.reporting_work },
+            has_reported: AtomicBool::new(false),
+            began: self.began,
+            context: RequestContext::current(),
+        })
+    }
+
     /// A view for work that goes through all of its segments.
     async fn view_to_scan(&self, part: &ShardRequest) -> Result<View> {
-        let view = self.view(part).await?;
+        self.with_history(self.view(part).await?).await
+    }
+
+    async fn with_history(&self, view: View) -> Result<View> {
         self.history.lock().extend(view.keep_history());
         self.worker.shelves.load_history(&view).await?;
         Ok(view)
     }
 
     async fn view(&self, part: &ShardRequest) -> Result<View> {
+        match part.group.iter().next() {
+            Some(only) => {
+                Ok(self.view_of(groups::key_of(only), only.needs).await?.qualified(only.qualifier()))
+            }
+            None => self.view_of(self.key(part), part.needs).await,
+        }
+    }
+
+    async fn view_of(&self, key: ShardRef, needs: Snapshot) -> Result<View> {
         let coordinator = self.channel.coordinator.node;
-        let view = self.worker.replication.view(self.key(part), part.needs, self.ask.snapshot, coordinator);
+        let view = self.worker.replication.view(key, needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.
         let is_timed = !self.has_waited.swap(true, Ordering::Relaxed);
         let view = if is_timed { timed(Phase::CatchUp, view).await? } else { view.await? };
@@ -546,12 +564,24 @@ impl LeafTask {
         ShardRef { collection: self.ask.collection, shard: part.shard }
     }
 
+    fn refuse_part(&self, part: &ShardRequest, error: Error) {
+        match part.group.iter().next() {
+            Some(first) => self.refuse_group(part, (first, error)),
+            None => self.refuse(self.key(part), error),
+        }
+    }
+
     fn refuse(&self, key: ShardRef, error: Error) {
+        self.refuse_as(key.shard, key, error);
+    }
+
+    /// `asked` is the number by which the request named the shard.
+    fn refuse_as(&self, asked: ShardId, key: ShardRef, error: Error) {
         if error.code == ErrorCode::CorruptData {
             tracing::warn!(%error, "a search found {key} damaged");
             self.worker.replication.report_damage(key);
         }
-        self.channel.send(Reply::Refused(key.shard, error.for_coordinator()));
+        self.channel.send(Reply::Refused(asked, error.for_coordinator()));
     }
 }
 

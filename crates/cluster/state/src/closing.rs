@@ -92,6 +92,18 @@ impl ClusterState {
         self.names.values().map(|id| self.collections.get(id).unwrap_or_else(|| &self.closed[id]))
     }
 
+    /// Those of [`Self::all_collections`] whose names begin so.
+    pub fn collections_beginning<'a>(&'a self, beginning: &str) -> impl Iterator<Item = &'a Arc<Collection>> {
+        starting_with(&self.names, beginning)
+            .map(|(_, id)| self.collections.get(id).unwrap_or_else(|| &self.closed[id]))
+    }
+
+    /// The names that begin so, and that may have had a collection at the snapshot but have none now.
+    pub fn dropped_since<'a>(&'a self, beginning: &str, snapshot: Snapshot) -> impl Iterator<Item = &'a str> {
+        let dropped = starting_with(&self.dropped, beginning).filter(move |it| *it.1 > snapshot);
+        dropped.map(|it| it.0.as_str()).filter(|name| !self.names.contains_key(*name))
+    }
+
     /// It is `Outdated` if the collection has been given another id, so that the sender looks again.
     pub(crate) fn any_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>, Refusal> {
         match self.closed.get(&id) {
@@ -203,4 +215,11 @@ impl ClusterState {
         self.end_intake_if_whole(at, id);
         Ok(at)
     }
+}
+
+fn starting_with<'a, T>(
+    by_name: &'a std::collections::BTreeMap<String, T>,
+    beginning: &str,
+) -> impl Iterator<Item = (&'a String, &'a T)> {
+    by_name.range(beginning.to_owned()..).take_while(move |(name, _)| name.starts_with(beginning))
 }

@@ -243,6 +243,9 @@ pub struct Answer {
     pub snapshot: Snapshot,
     /// The hash chain of the collection's writes up to the snapshot.
     pub chain: Digest,
+    /// In a search of several collections, that of each, in the order of their names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chains: Vec<Digest>,
     /// The rule of the collection that was searched.
     pub token_rule: TokenRule,
     pub hits: Vec<Hit>,

@@ -53,7 +53,7 @@ pub struct AuditEntry {
     pub path: String,
 }
 
-/// The collection and snapshot that a request read or wrote.
+/// The collection and snapshot that a request read or wrote. A search of several has their names, with commas between.
 #[derive(Clone, Debug, Serialize)]
 pub struct AccessedSnapshot {
     pub collection: String,

@@ -19,7 +19,7 @@ pub enum Permission {
 /// Whether the route is read-only and brings the cluster state up to date itself. The key of such a
 /// request is confirmed after the handler, not before.
 pub fn is_search(route: &str) -> bool {
-    route == "/v1/rerun"
+    matches!(route, "/v1/rerun" | "/v1/search")
         || matches!(
             route.strip_prefix("/v1/collections/{name}/"),
             Some("search" | "searches" | "explain" | "terms" | "embed")
@@ -42,9 +42,8 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => {
             Permission::AnyKey
         }
-        ("GET", "/v1/signers" | "/v1/backup/dropped") | ("POST", "/v1/rerun" | "/v1/backup/renew") => {
-            Permission::AnyKey
-        }
+        ("GET", "/v1/signers" | "/v1/backup/dropped")
+        | ("POST", "/v1/rerun" | "/v1/search" | "/v1/backup/renew") => Permission::AnyKey,
         ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/v1/cluster/usage" | "/metrics") => {
             Permission::Overview
         }

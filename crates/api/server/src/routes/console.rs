@@ -42,6 +42,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/console/rights.js", SCRIPT, include_str!("../../console/rights.js")),
     ("/console/saving.js", SCRIPT, include_str!("../../console/saving.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
+    ("/console/several.js", SCRIPT, include_str!("../../console/several.js")),
     ("/console/sign-in.js", SCRIPT, include_str!("../../console/sign-in.js")),
     ("/console/table.js", SCRIPT, include_str!("../../console/table.js")),
     ("/console/tagging.js", SCRIPT, include_str!("../../console/tagging.js")),

@@ -28,6 +28,7 @@ mod scopes;
 mod seals;
 mod search;
 mod second_snapshot;
+mod several;
 mod splits;
 mod states;
 mod steps;
@@ -91,6 +92,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(revisions::read_by_query))
         .routes(routes!(versions::list))
         .routes(routes!(search::search))
+        .routes(routes!(several::search_several))
         .routes(routes!(batch::search_all))
         .routes(routes!(embed::embed))
         .routes(routes!(report::explain))

@@ -7,11 +7,15 @@ use tideline_node::Node;
 use crate::auth::Caller;
 
 /// Adds `following` to the JSON of an answer, if its collection follows another site.
-pub(super) fn marked_if_following(node: &Node, collection: &str, mut json: Vec<u8>) -> Vec<u8> {
-    if node.log.cluster_state().any_collection(collection).is_ok_and(|it| it.life.follows.is_some()) {
-        assert_eq!(json.pop(), Some(b'}'), "an answer is an object");
-        json.extend_from_slice(br#","following":true}"#);
-    }
+pub(super) fn marked_if_following(node: &Node, collection: &str, json: Vec<u8>) -> Vec<u8> {
+    let follows =
+        node.log.cluster_state().any_collection(collection).is_ok_and(|it| it.life.follows.is_some());
+    if follows { marked_as_following(json) } else { json }
+}
+
+pub(super) fn marked_as_following(mut json: Vec<u8>) -> Vec<u8> {
+    assert_eq!(json.pop(), Some(b'}'), "an answer is an object");
+    json.extend_from_slice(br#","following":true}"#);
     json
 }
 

@@ -13,7 +13,7 @@ use tideline_api::{
 use tideline_model::scope_chain::ChainMask;
 use tideline_model::{
     AccessRole, Answer, CollectionId, Digest, Error, ErrorCode, Grant, LeftOut, Query, Report, Result, Scope,
-    Search,
+    Search, Snapshot,
 };
 use tideline_node::Node;
 use tideline_search::{Options, Salvage};
@@ -104,10 +104,18 @@ pub async fn rerun(
     let deadline = waited.deadline(check_timeout(timeout_ms)?);
     let cluster_state = deadline.cover(app.node.log.read_index()).await?;
     caller.is_valid_in(&app, &cluster_state)?;
+    let asked = match asked {
+        OriginalRequest::Search(search) if receipt.is_of_several() => {
+            let again =
+                super::several::rerun(&app, &caller, &cluster_state, (receipt, signer, *search), deadline);
+            return Box::pin(again).await;
+        }
+        asked => asked,
+    };
     let caller = caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
     let caller = caller.narrowed(|grant| check_confinement(grant, &asked))?;
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
-        return Err(Error::invalid("receipt: it was signed by a key that this cluster does not know").into());
+        return Err(unknown_signer().into());
     }
     let second = SecondSnapshot { app: &app, caller: &caller, collection: &receipt.collection, deadline };
     let (left_out, by_receipt) =
@@ -136,7 +144,7 @@ fn check_confinement(grant: &Grant, asked: &OriginalRequest) -> Result<()> {
         OriginalRequest::Report(asked) => access_filter.is_enforced_in_report(&asked.1),
     });
     if !is_bound {
-        return Err(Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter"));
+        return Err(not_under_filter());
     }
     grant.check_scope(asked.scope())
 }
@@ -203,7 +211,7 @@ async fn findings_again(
 
 /// Makes the `first` attempt, and if that meets a purge, `salvage` in the time that is left. With the
 /// result comes the error to give if it isn't the receipt's.
-async fn or_salvaged<T, First, Second>(
+pub(super) async fn or_salvaged<T, First, Second>(
     (options, hides_any): RerunOptions,
     first: impl FnOnce(Options) -> First,
     salvage: impl FnOnce(Options) -> Second,
@@ -222,6 +230,14 @@ where
     }
 }
 
+pub(super) fn unknown_signer() -> Error {
+    Error::invalid("receipt: it was signed by a key that this cluster does not know")
+}
+
+pub(super) fn not_under_filter() -> Error {
+    Error::new(ErrorCode::Forbidden, "the receipt was not issued under this key's filter")
+}
+
 fn hidden_since() -> Error {
     Error::new(
         ErrorCode::Forbidden,
@@ -238,9 +254,18 @@ fn check_chain(
     Receipt { collection, snapshot, chain, .. }: &Receipt,
     found: Digest,
 ) -> Result<()> {
-    if !node.log.cluster_state().collection(collection)?.chain_mask().recognises(chain, found) {
-        let message =
-            format!("snapshot {snapshot} of {collection} has another history here than in the receipt");
+    check_chain_of(node.log.cluster_state().collection(collection)?, *snapshot, chain, found)
+}
+
+pub(super) fn check_chain_of(
+    collection: &Collection,
+    snapshot: Snapshot,
+    stated: &str,
+    found: Digest,
+) -> Result<()> {
+    if !collection.chain_mask().recognises(stated, found) {
+        let name = &collection.name;
+        let message = format!("snapshot {snapshot} of {name} has another history here than in the receipt");
         return Err(Error::new(ErrorCode::Conflict, message));
     }
     Ok(())

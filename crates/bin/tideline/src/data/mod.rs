@@ -12,6 +12,7 @@ mod import;
 mod patch;
 mod query;
 mod search;
+mod several;
 mod term_list;
 mod terms;
 mod values;
@@ -74,6 +75,14 @@ struct Remote {
     nodes: Failover,
     name: String,
     schema: Schema,
+    /// With this, its searches are of all those collections.
+    several: Option<several::Several>,
+}
+
+fn schema_of(collection: CollectionBody) -> (String, Schema) {
+    let CollectionBody { name, dimensions, metric, attributes, cluster_by, model, token_rule, .. } =
+        collection;
+    (name, Schema { dimensions, metric, attributes, cluster_by, model, token_rule })
 }
 
 impl Remote {
@@ -89,13 +98,8 @@ impl Remote {
         if found.as_ref().is_err_and(|failure| failure.code() == Some(ErrorCode::NotFound)) {
             return Ok(None);
         }
-        let CollectionBody { name, dimensions, metric, attributes, cluster_by, model, token_rule, .. } =
-            found?;
-        Ok(Some(Self {
-            nodes,
-            name,
-            schema: Schema { dimensions, metric, attributes, cluster_by, model, token_rule },
-        }))
+        let (name, schema) = schema_of(found?);
+        Ok(Some(Self { nodes, name, schema, several: None }))
     }
 
     /// The collection as it is now.
@@ -159,6 +163,9 @@ impl Remote {
     }
 
     async fn search_as_asked(&self, request: &SearchRequest) -> tideline_client::Result<SearchResponse> {
+        if let Some(request) = &self.several.as_ref().map(|several| several.request(request)) {
+            return self.nodes.with_retries(|node| async move { node.search_several(request).await }).await;
+        }
         self.nodes
             .with_retries(|node| async move { node.search_with_receipt(&self.name, request).await })
             .await

@@ -145,6 +145,7 @@ impl FilterArguments {
         }
         parts.extend(self.filter);
         if let Some(id) = &self.conversation {
+            values.remote.require_one("--conversation")?;
             parts.push(conversation_of(id, values).await.with_context(|| format!("--conversation {id}"))?);
         }
         if let Some((sentence, gte)) = self.similar.zip(self.at_least) {
@@ -170,7 +171,11 @@ impl FilterArguments {
         }
         if let Some(path) = &self.term_list {
             let terms = term_list::read(path, self.encoding.as_deref(), syntax, &values.remote.schema)?;
-            term_list::check_hits(path, &terms, values).await?;
+            // A term report is of one collection.
+            if values.absent != Absent::Allow || values.remote.several.is_none() {
+                values.remote.require_one("without --allow-absent-values, --term-list")?;
+                term_list::check_hits(path, &terms, values).await?;
+            }
             parts.push(FilterBody::Or(
                 terms.iter().map(|it| FilterBody::Match(it.expression.to_string())).collect(),
             ));
@@ -196,6 +201,7 @@ impl QueryArguments {
                 Some(read().with_context(|| format!("can't read a JSON array from {}", path.display()))?);
         }
         if let Some(id) = self.like {
+            remote.require_one("--like")?;
             let id = &DocId::from(id);
             let at = request.snapshot;
             let like =

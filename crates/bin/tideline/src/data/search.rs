@@ -14,6 +14,7 @@ use super::batch::{self, Line};
 use super::collection::spelled;
 use super::condition::shown;
 use super::query::QueryArguments;
+use super::several::Several;
 use super::values::Absent;
 use super::window::Cut;
 use crate::connection::ConnectionArguments;
@@ -26,8 +27,12 @@ const BYTES_BEFORE_HIGHLIGHT: usize = 25;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The collection's name
+    /// The collection's name. To search several as one, put commas between their names. A final * stands for all
+    /// with that beginning, as in 'acme,bolt-*'
     collection: String,
+    /// Leave out those of several collections that are closed, and name them, instead of failing
+    #[arg(long)]
+    open_only: bool,
     #[command(flatten)]
     query: QueryArguments,
     /// How many hits to show
@@ -51,9 +56,12 @@ pub struct Arguments {
 }
 
 pub async fn run(
-    Arguments { collection, query, k, batch, facets, receipt, json, connection }: Arguments,
+    Arguments { collection, open_only, query, k, batch, facets, receipt, json, connection }: Arguments,
 ) -> Result<()> {
-    let remote = Remote::open(&connection, &collection).await?;
+    let remote = match Several::parse(&collection, open_only) {
+        Some(several) => several.open(&connection).await?,
+        None => Remote::open(&connection, &collection).await?,
+    };
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let (encoding, syntax) = (query.scope.encoding.clone(), query.scope.syntax());
     let mut request = query.prepare(&remote, Absent::Tell).await?.request;
@@ -61,6 +69,7 @@ pub async fn run(
     cut.as_ref().inspect(|cut| eprintln!("note: {cut}"));
     let mut request = SearchRequest { k: Some(k), facets, ..request };
     if let Some(path) = batch {
+        remote.require_one("--batch")?;
         let mut lines =
             batch::read(&path, encoding.as_deref(), syntax.into(), remote.schema.token_rule, &request)?;
         for line in lines.iter_mut().filter(|_| !json) {
@@ -75,8 +84,15 @@ pub async fn run(
         request.include.extend(request.vector.is_some().then_some(Included::Passage));
     } else {
         include_for_table(&mut request, &remote.schema);
+        // Naming the subject would refuse collections that differ in its type.
+        if request.attributes.take_if(|_| remote.several.is_some()).is_some() {
+            request.include.push(Included::Attributes);
+        }
     }
     let answer = remote.search(&request).await?;
+    if !answer.left_out.is_empty() {
+        eprintln!("note: left out because they are closed: {}", answer.left_out.join(", "));
+    }
     save_receipts(receipt, std::slice::from_ref(&answer))?;
     if json { Ok(print_json(&answer)?) } else { print_answer(&answer, cut.map(|cut| cut.matches)) }
 }
@@ -118,7 +134,8 @@ fn print_answer(answer: &SearchResponse, matches: Option<u64>) -> Result<()> {
             Some(value) => value.as_ref().map(shown).unwrap_or_default(),
             None => format!("{:.5}", hit.score),
         };
-        [rank.to_string(), hit.id.to_string(), order, line_of(hit)]
+        let id = hit.collection.as_ref().map_or_else(|| hit.id.to_string(), |it| format!("{it}/{}", hit.id));
+        [rank.to_string(), id, order, line_of(hit)]
     };
     let order = if answer.hits.iter().any(|hit| hit.sort.is_some()) { "SORT" } else { "SCORE" };
     print_table(["RANK", "ID", order, "TEXT"], answer.hits.iter().zip(1..).map(row))?;

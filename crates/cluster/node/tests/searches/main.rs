@@ -19,6 +19,7 @@ mod patches;
 mod predictions;
 mod reports;
 mod review;
+mod several;
 mod splits;
 mod stopping;
 mod tampering;

@@ -10,6 +10,8 @@ use tideline_model::{
     Statistics, TallyQuery, TextQuery,
 };
 
+use super::group::ShardGroup;
+
 /// Identifies a round. An id is never used twice, not even by a coordinator that restarts with an empty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId {
@@ -214,6 +216,10 @@ pub struct ShardRequest {
     /// [`Counts`](tideline_model::Counts). It needs version 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub values: Option<Bytes>,
+    /// In a search of several collections, the shards that `shard` stands for. Only scans and statistics may have more
+    /// than one. It needs version 7.
+    #[serde(default, skip_serializing_if = "ShardGroup::is_empty")]
+    pub group: ShardGroup,
 }
 
 /// What a scan may withhold.

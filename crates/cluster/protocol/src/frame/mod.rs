@@ -7,6 +7,7 @@
 //! Only coordinators of release 0.8.0 use relays and multicasts. See `from_version_6` in `tideline-search`.
 
 pub mod batch;
+pub mod group;
 pub mod message;
 pub mod multicast;
 

@@ -1,6 +1,7 @@
 //! Tests the protocol's state machines against a sorted list: over a seeded hostile channel, in particular
 //! scenarios, and in a model check.
 
+mod collections;
 mod endings;
 mod groups;
 mod hostile;

@@ -67,6 +67,8 @@ struct Protocol {
     faults: u32,
     without: Option<Rule>,
     sends_backups: bool,
+    /// See [`World::of_collections`].
+    shards_each: Option<u16>,
 }
 
 impl Protocol {
@@ -86,6 +88,7 @@ impl Protocol {
             faults,
             without,
             sends_backups: false,
+            shards_each: None,
         }
     }
 
@@ -187,7 +190,7 @@ impl Model for Protocol {
 
     fn init_states(&self) -> Vec<State> {
         let start = |sums, faults_left| State {
-            world: World::new(self.corpus.clone(), ROUND, sums),
+            world: World::of_collections(self.corpus.clone(), ROUND, sums, self.shards_each),
             faults_left,
             may_send_backups: self.sends_backups,
         };
@@ -324,6 +327,12 @@ fn no_fault_changes_an_answer_while_a_scan_awaits_its_last_cutoff() {
 #[test]
 fn no_fault_changes_an_answer_whose_cutoff_was_predicted_too_high() {
     check(Protocol::new(1, 1, None).with_estimates(2));
+}
+
+#[test]
+fn no_fault_changes_the_answer_of_several_collections() {
+    check(Protocol { shards_each: Some(1), ..Protocol::new(2, 1, None) });
+    check(Protocol { shards_each: Some(1), ..Protocol::new(1, 1, None).with_estimates(2) });
 }
 
 #[test]

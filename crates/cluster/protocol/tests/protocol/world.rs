@@ -9,8 +9,9 @@ use tideline_model::{
     Statistics,
 };
 use tideline_protocol::{
-    AttemptId, Frame, NodeRequest, NodeScan, Order, Pruning, Ranked, Ranker, RankingGoal, Reply, Round,
-    RoundId, RoundPlan, RunningTask, ScoringBasis, ShardRequest, ShardTarget, TaskTable,
+    AttemptId, Frame, GroupedShard, NodeRequest, NodeScan, Order, Pruning, Ranked, Ranker, RankingGoal,
+    Reply, Round, RoundId, RoundPlan, RunningTask, ScoringBasis, ShardGroup, ShardRequest, ShardTarget,
+    TaskTable,
 };
 
 pub const COORDINATOR: NodeId = NodeId(100);
@@ -173,8 +174,21 @@ pub struct World {
 
 impl World {
     pub fn new(corpus: Arc<Corpus>, round: RoundId, sums: Option<Statistics>) -> Self {
+        Self::of_collections(corpus, round, sums, None)
+    }
+
+    /// With `shards_each`, the shards are those of several collections, which have so many each.
+    pub fn of_collections(
+        corpus: Arc<Corpus>,
+        round: RoundId,
+        sums: Option<Statistics>,
+        shards_each: Option<u16>,
+    ) -> Self {
+        let grouped =
+            |shard: u32, of| GroupedShard { index: shard as u16 / of, of, ..GroupedShard::default() };
+        let group = |shard| ShardGroup::new(shards_each.map(|of| grouped(shard, of)).as_slice());
         let target = |shard| ShardTarget {
-            request: ShardRequest { shard: ShardId(shard), ..ShardRequest::default() },
+            request: ShardRequest { shard: ShardId(shard), group: group(shard), ..ShardRequest::default() },
             replicas: (0..corpus.replicas)
                 .map(|replica| {
                     NodeId((if corpus.is_gathered { replica } else { shard + replica }) % corpus.nodes)

@@ -9,6 +9,7 @@ mod edit;
 mod filter;
 mod passages;
 mod report;
+mod several;
 mod tokens;
 
 use std::collections::BTreeSet;

@@ -79,8 +79,12 @@ pub async fn pages_passing(
         for _ in 0..pages {
             let page = remote.search(&request).await?.hits;
             let last = page.last().filter(|_| page.len() == HITS_A_PAGE as usize);
-            request.after =
-                last.map(|it| After { score_bits: Some(it.score_bits), sort: None, id: it.id.clone() });
+            request.after = last.map(|it| After {
+                collection: None,
+                score_bits: Some(it.score_bits),
+                sort: None,
+                id: it.id.clone(),
+            });
             hits.extend(page);
             if request.after.is_none() {
                 break;

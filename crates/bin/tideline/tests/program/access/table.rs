@@ -80,6 +80,8 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 3yy 3yy 3y 3 3 yy", "POST /v1/collections/{name}/patch"),
     ("111 yy yyy yyy yy y y yy", "DELETE /v1/searches/{request_id}"),
     ("111 yy yyy yyy yy y y yy", "DELETE /v1/searches?request_id=a/b"),
+    // The body names the collections. `tests/test_several.py` tests which of those a key may search.
+    ("111 yy yyy yyy yy y y yy", "POST /v1/search"),
     // `access_filter.rs` tests which receipts a key may rerun.
     ("111 yy yyy yyy yy y y yy", "POST /v1/rerun"),
     ("111 yy yyy yyy yy y y yy", "GET /v1/signers"),
