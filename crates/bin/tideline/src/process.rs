@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tideline_node::Node;
-use tideline_runtime::{Memory, free_recycled_blocks, joined, stop_recycling};
+use tideline_runtime::{Memory, free_recycled_blocks, joined, prefer_huge_pages_for_heap, stop_recycling};
 use tokio::runtime::Runtime;
 
 /// The blocking pool has more threads than all of a node's bounded kinds of heavy work can use
@@ -20,6 +20,10 @@ const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
 const RETURN_SHORT_MEMORY_EVERY: Duration = Duration::from_millis(100);
 /// Up to this limit, what a node frees within a second can be more than all that it keeps in reserve.
 const SMALL_LIMIT_BYTES: u64 = 256 << 20;
+/// Under a limit of at least the first, the heap has huge pages for this fraction of the limit, and at most the second.
+const HUGE_HEAP_DIVISOR: u64 = 32;
+const LEAST_LIMIT_FOR_HUGE_HEAP_BYTES: u64 = 2 << 30;
+const MOST_HUGE_HEAP_BYTES: u64 = 256 << 20;
 
 /// Like [`block_on`], for a node. If its limit is small, the allocator returns each page as soon as it is free.
 /// It would otherwise keep the page for a second, and no reservation covers that.
@@ -35,6 +39,9 @@ pub fn block_on_within(
         release_free_pages_now();
         // SAFETY: no other thread may use the allocator meanwhile, and none has been started yet.
         unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) }
+    }
+    if limit_bytes >= LEAST_LIMIT_FOR_HUGE_HEAP_BYTES {
+        prefer_huge_pages_for_heap((limit_bytes / HUGE_HEAP_DIVISOR).min(MOST_HUGE_HEAP_BYTES) as usize);
     }
     // The scheduler's threads use the runtime's timers until the process ends, and one that is shut down panics.
     // What is still in progress then is abandoned as safely as in a crash.

@@ -34,7 +34,7 @@ pub use failures::Failures;
 pub use maps::{Maps, SMALL_FILE_BYTES};
 pub use memory::{Memory, available_memory_bytes};
 pub use memory_disk::{DiskFault, MemoryDisk};
-pub use pages::{aligned_bytes, prefer_huge_pages};
+pub use pages::{aligned_bytes, prefer_huge_pages, prefer_huge_pages_for_heap};
 pub use pools::Purpose;
 pub use reading::{
     DiskReads, FileRange, OpenFile, SimulatedCache, read_in_passing, read_many, read_many_here,

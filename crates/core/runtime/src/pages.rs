@@ -78,11 +78,24 @@ pub fn aligned_bytes<E>(length: usize, fill: impl FnOnce(&mut [u8]) -> Result<()
 
 /// Asks for huge pages for a large buffer that is about to be filled, and will then be read for a long time.
 pub fn prefer_huge_pages<T>(buffer: &[T]) {
-    if size_of_val(buffer) >= HUGE_PAGE_BYTES {
+    prefer_huge_pages_at(buffer.as_ptr().cast(), size_of_val(buffer));
+}
+
+/// Asks for huge pages for the first `bytes` of the heap. Call it early, while the allocator is still at their start.
+///
+/// A request touches a few bytes on each of thousands of pages, and finding those pages takes a twelfth of its time. A
+/// huge page stays whole while any of it is in use, so `bytes` is also the most memory that this can waste.
+pub fn prefer_huge_pages_for_heap(bytes: usize) {
+    let first = std::hint::black_box(Box::new(0u8));
+    prefer_huge_pages_at(&raw const *first, bytes);
+}
+
+fn prefer_huge_pages_at(start: *const u8, bytes: usize) {
+    if bytes >= HUGE_PAGE_BYTES {
         #[cfg(target_os = "linux")]
         {
             allow_advised_huge_pages();
-            _ = advise(buffer, Advice::LinuxHugepage);
+            _ = advise(std::ptr::slice_from_raw_parts(start, bytes), Advice::LinuxHugepage);
         }
     }
 }
@@ -107,12 +120,12 @@ fn allow_advised_huge_pages() {
 }
 
 #[allow(unsafe_code)]
-fn advise<T>(memory: &[T], advice: Advice) -> Result<(), Errno> {
-    let lead = memory.as_ptr().addr() % rustix::param::page_size();
-    let page = memory.as_ptr().wrapping_byte_sub(lead).cast_mut().cast();
+fn advise(memory: *const [u8], advice: Advice) -> Result<(), Errno> {
+    let lead = memory.addr() % rustix::param::page_size();
+    let page = memory.wrapping_byte_sub(lead).cast_mut().cast();
     // SAFETY: this is called only with advice to read pages or to make them huge. That changes no byte and no
     // mapping, whatever the range.
-    unsafe { madvise(page, lead + size_of_val(memory), advice) }
+    unsafe { madvise(page, lead + memory.len(), advice) }
 }
 
 #[cfg(all(test, target_os = "linux"))]
