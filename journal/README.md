@@ -106,6 +106,8 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Cheap searches](cheap-searches.md): refusing until the async threads have caught up, and where the fixed cost of a search goes.
 - [Small collections beside the last release](small-collections.md): the huge pages that the allocator had turned off, and what small writes now cost.
 - [Around the scan](around-the-scan.md): recycled blocks, merges that searches pay for, phrases by the batch, and a weak basis that lost.
+- [A whole request](a-whole-request.md): where its time goes on three nodes, scans that stay on one node, huge pages, and a profile-guided build.
+- [Admission at the coordinator](admission-at-the-coordinator.md): a few nodes that see many searches, in place of many that see few.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.
 - [Why hyper's limits don't replace the listener's](the-listeners-limits.md): ours bound all connections together.

@@ -1,17 +1,18 @@
 //! What a node reports about its replicas, to operators and to its peers.
 
 use serde::{Deserialize, Serialize};
+use tideline_index::View;
 use tideline_model::{CollectionId, Error, NodeId, ShardId, Snapshot};
 use tideline_state::{Backlog, Incarnation, ShardRef};
 
 use crate::Replication;
 
 impl Replication {
-    /// The rows of this node's first replica of the collection. Ids are hashed, so every shard has about as many.
-    pub fn rows_of_any_shard(&self, collection: CollectionId) -> Option<u64> {
+    /// This node's first replica of the collection, as far as it has got. It is good only for estimates.
+    pub fn any_shard(&self, collection: CollectionId) -> Option<View> {
         let [first, last] = [0, u32::MAX].map(|shard| ShardRef { collection, shard: ShardId(shard) });
         let index = self.replica_table.borrow().replicas.range(first..=last).next()?.1.serving_index()?;
-        Some(index.view(index.applied()).rows())
+        Some(index.view(index.applied()))
     }
 }
 

@@ -3,24 +3,53 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tideline_model::{ErrorCode, Result};
 use tideline_protocol::{Requester, Spent};
-use tideline_scheduler::{Account, Permit, Phase, RequestContext};
+use tideline_scheduler::{Account, Admission, Demand, Permit, Phase, RequestContext};
 use tokio::time::Instant;
 
 use crate::trace::Trace;
 
+/// Runs a search that this node coordinates, once there is room for it.
+pub(crate) async fn admitted<T>(
+    admission: &Arc<Admission>,
+    trace: &Trace,
+    search: impl Future<Output = Result<T>> + Unpin,
+) -> Result<T> {
+    let admitted = Admitted::new(admission.admit(Demand::Read).await?, trace);
+    let answer = tokio::select! {
+        biased;
+        answer = search => answer,
+        refusal = admitted.permit.recalled() => Err(refusal),
+    };
+    admitted.end(answer)
+}
+
 /// A search that has been admitted. However it ends, admission learns how long it had to wait.
 pub(crate) struct Admitted<'a> {
-    pub permit: Permit,
+    permit: Permit,
     trace: &'a Trace,
     context: Arc<RequestContext>,
     began: Instant,
-    pub is_served: bool,
+    is_served: bool,
+    /// Set if another node did not admit it after all.
+    was_turned_away: bool,
 }
 
 impl<'a> Admitted<'a> {
     pub fn new(permit: Permit, trace: &'a Trace) -> Self {
-        Self { permit, trace, context: RequestContext::current(), began: Instant::now(), is_served: false }
+        let (context, began) = (RequestContext::current(), Instant::now());
+        Self { permit, trace, context, began, is_served: false, was_turned_away: false }
+    }
+
+    fn end<T>(mut self, answer: Result<T>) -> Result<T> {
+        answer.inspect(|_| self.is_served = true)
+    }
+
+    /// For a search that was [watched](Admission::watch).
+    pub fn end_elsewhere<T>(mut self, answer: Result<T>) -> Result<T> {
+        self.was_turned_away = is_refusal(&answer);
+        self.end(answer)
     }
 }
 
@@ -28,11 +57,15 @@ impl Drop for Admitted<'_> {
     fn drop(&mut self) {
         // A search that failed after failovers probably waited for a lost shard. That wait says nothing
         // about the load, and must not lower the limit for other searches.
-        if self.is_served || self.trace.profile().failovers == 0 {
+        if self.is_served || !self.was_turned_away && self.trace.profile().failovers == 0 {
             let took = self.began.elapsed().saturating_sub(*self.trace.lost_to_faults.lock());
             self.permit.report(&self.context, took, self.is_served);
         }
     }
+}
+
+pub(crate) fn is_refusal<T>(answer: &Result<T>) -> bool {
+    answer.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
 }
 
 /// What a node is told with each attempt. Times are relative, so clocks need not agree.

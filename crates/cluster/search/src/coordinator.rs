@@ -35,9 +35,6 @@ const STATISTICS_TRIES: u32 = 4;
 /// Fusing up to this many hits takes a fraction of a millisecond, so it needs no turn of the scheduler.
 const QUICK_FUSION_HITS: usize = 2048;
 
-/// From this size, a vector scan of a twentieth of a shard saves more by sharing a pass than its extra frames cost.
-const LARGE_SHARD_ROWS: u64 = 1 << 18;
-
 /// The sort value of `after` is held in hex: in the query, in the query of a page, and in its task.
 const AFTER_COPIES: usize = 6;
 
@@ -405,18 +402,6 @@ impl<'a> Coordinator<'a> {
         let _encoded = self.room.hold(task.value_bytes())?;
         let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
         Ok((self.scan(ranker, work, pending()).await?, visible_terms))
-    }
-
-    fn work_of(&self, query: &ShardQuery) -> Work {
-        let shard_rows =
-            || self.searcher.worker.shard_rows(self.collection.id).filter(|_| self.several.is_none());
-        let shards = u64::from(self.collection.shard_count());
-        let nodes = shards.min(self.searcher.log.router().grid().nodes().len() as u64);
-        let is_tiny = |rows| rows * shards < nodes * self.searcher.rows_worth_a_request;
-        let is_long = |rows| !is_tiny(rows) && (query.filter.is_none() || rows >= LARGE_SHARD_ROWS);
-        let has_vector = matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. });
-        // Only a large cluster has nodes that hold none of the shards.
-        if has_vector && shard_rows().is_none_or(is_long) { Work::Long } else { Work::Short }
     }
 
     /// Only a ranker that begins early waits for the `confirmation`.

@@ -4,8 +4,8 @@
 //! given up for another and told to stop just as a replica is. It reads the log itself, after the search has reached
 //! it, so the snapshot has every write that was acknowledged before the client asked.
 //!
-//! The node that the client asked still admits the search, and keeps its deadline and its name. It coordinates the
-//! search itself if no other node does.
+//! The coordinator admits the search. The node that the client asked keeps its deadline and its name, and coordinates
+//! it itself if no other node does.
 
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +23,7 @@ use tideline_state::Collection;
 use tideline_transport::{decode, encode};
 use tokio::time::{Instant, timeout};
 
+use crate::accounting::{Admitted, admitted, is_refusal};
 use crate::coordinator::Coordinator;
 use crate::rota::Work;
 use crate::several::SeveralIds;
@@ -53,6 +54,10 @@ struct Request {
     asker: Asker,
     is_watched: bool,
     tolerates_slow_nodes: bool,
+    /// How many coordinators the sender drew from.
+    coordinators: usize,
+    /// The search is part of a write that has been admitted.
+    is_write: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,11 +96,13 @@ impl Searcher {
         asker: &Asker,
     ) -> Result<Answer> {
         let (mut coordinators, drawn_from) = self.rounds.coordinators(self.env.random());
+        self.tell_admission(coordinators.first().copied(), drawn_from);
         if coordinators.is_empty() {
             return self.answer_here(trace, searched, search, asker, None).await;
         }
         let (began, before) = (Instant::now(), time_on_shards());
-        let delegated = Box::pin(self.delegate(trace, searched, &search, asker, &coordinators)).await;
+        let delegated =
+            Box::pin(self.delegate(trace, searched, &search, asker, &coordinators, drawn_from)).await;
         let (first, busy_share, answer) = match delegated {
             Some(outcome) => (outcome.coordinator, outcome.busy_share, outcome.answer),
             None => {
@@ -103,19 +110,39 @@ impl Searcher {
                 (self.network.me(), self.busy_share(), answer)
             }
         };
-        let wait = began.elapsed().saturating_sub(time_on_shards() - before);
+        let is_turned_away = is_refusal(&answer) && first != self.network.me();
+        // A refusal is quick, and must not draw more searches to its coordinator.
+        let wait = match is_turned_away {
+            true => self.admission.latency_goal(),
+            false => began.elapsed().saturating_sub(time_on_shards() - before),
+        };
         self.rounds.rotas.paces.lock().note_wait(coordinators[0], Work::Coordination, wait, Instant::now());
         self.rounds.traffic.note(busy_share, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
-        match answer {
-            Err(error) if may_be_for_a_broken_link(&error, first == self.network.me()) && has_time() => {
+        // One coordinator that refuses may just be slow. Once a second has, this node takes the cluster to be full.
+        let may_be_slow = is_turned_away && !self.admission.is_shedding();
+        let is_own = first == self.network.me();
+        let answer = match answer {
+            Err(error) if (may_be_slow || may_be_for_a_broken_link(&error, is_own)) && has_time() => {
                 coordinators.retain(|&node| node != first);
                 trace.abandoned.lock().extend(&error.shards);
-                let second = Box::pin(self.delegate(trace, searched, &search, asker, &coordinators)).await;
+                let second =
+                    Box::pin(self.delegate(trace, searched, &search, asker, &coordinators, drawn_from)).await;
                 second.map_or(Err(error), |outcome| outcome.answer)
             }
             answer => answer,
+        };
+        if is_turned_away && is_refusal(&answer) {
+            self.admission.note_refused();
         }
+        answer
+    }
+
+    /// `first` is the best of so many coordinators, if only some nodes coordinate.
+    fn tell_admission(&self, first: Option<NodeId>, drawn_from: usize) {
+        let is_large = !self.log.router().grid().nodes().is_empty();
+        let count = if first.is_some() { drawn_from } else { self.log.cluster_state().nodes().len() };
+        self.admission.set_coordinators(count, is_large, first.is_some_and(|it| it != self.network.me()));
     }
 
     /// Adds the costs of the outcome to the request's. Returns `None` if this node comes first or no coordinator takes the search.
@@ -126,15 +153,17 @@ impl Searcher {
         search: &Search,
         asker: &Asker,
         coordinators: &[NodeId],
+        drawn_from: usize,
     ) -> Option<Outcome> {
         coordinators.first().filter(|&&first| first != self.network.me())?;
         let room = self.env.memory.room_for_one_search();
         let _request =
             room.hold(REQUEST_COPIES * search.filter.as_ref().map_or(0, Filter::value_bytes)).ok()?;
-        let plan = self.plan_delegation(trace, searched, search, asker, coordinators)?;
+        let plan = self.plan_delegation(trace, searched, search, asker, coordinators, drawn_from)?;
         // This round's shard is none of the collection's, so no error may name it.
         let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
         trace.is_delegated.store(true, Relaxed);
+        let watched = Admitted::new(self.admission.watch(), trace);
         let mut gather = Gather::new(plan);
         gather.dispatch().give_one_turn();
         let round = self.rounds.run(&own, &room, gather, Work::Coordination).await;
@@ -152,7 +181,7 @@ impl Searcher {
         context.add_disk_reads(outcome.disk_reads);
         outcome.news.take().inspect(|news| self.log.take_news(news));
         let reached = timed(Phase::Snapshot, self.reach(outcome.position, outcome.coordinator)).await;
-        Some(Outcome { answer: reached.and(outcome.answer), ..outcome })
+        Some(Outcome { answer: watched.end_elsewhere(reached.and(outcome.answer)), ..outcome })
     }
 
     /// `None` if the search is invalid as far as this node knows. Only a read of the log can tell whether it is.
@@ -163,6 +192,7 @@ impl Searcher {
         search: &Search,
         asker: &Asker,
         coordinators: &[NodeId],
+        drawn_from: usize,
     ) -> Option<RoundPlan> {
         let known = self.log.cluster_state();
         let (collection, subject, search) = match searched {
@@ -182,6 +212,8 @@ impl Searcher {
             asker: asker.clone(),
             is_watched: trace.is_watched,
             tolerates_slow_nodes: trace.tolerates_slow_nodes,
+            coordinators: drawn_from,
+            is_write: RequestContext::current().is_write(),
         };
         let encoded = encode(&request);
         debug_assert!(
@@ -231,8 +263,17 @@ impl Searcher {
             return Err(refusal("the coordinator is not ready"));
         }
         let _request = room.hold(REQUEST_COPIES * request.len())?;
-        let Request { subject, search, form, position, asker, is_watched, tolerates_slow_nodes } =
-            decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
+        let Request {
+            subject,
+            search,
+            form,
+            position,
+            asker,
+            is_watched,
+            tolerates_slow_nodes,
+            coordinators,
+            is_write,
+        } = decode(request).ok_or_else(|| refusal("the coordinator can't read the search"))?;
         let search = Search { form, ..search };
         let trace = Trace { is_watched, tolerates_slow_nodes, ..Trace::default() };
         let work = async {
@@ -250,8 +291,11 @@ impl Searcher {
             Box::pin(coordinator.answer_validated(search)).await.map(Some)
         };
         let context = RequestContext::current();
+        context.set_is_write(is_write);
+        self.tell_admission(Some(self.network.me()), coordinators);
+        let work = admitted(&self.admission, &trace, Box::pin(work));
         let left = context.time_left().unwrap_or(Duration::MAX);
-        let answer = timeout(left - (left / 16).min(LONGEST_MARGIN), Box::pin(work)).await;
+        let answer = timeout(left - (left / 16).min(LONGEST_MARGIN), work).await;
         let answer = answer.unwrap_or_else(|_| Err(self.incomplete("ran past its deadline", &trace)));
         let answer = answer.transpose().ok_or_else(|| refusal("the collection has changed"))?;
         let answer = answer.map_err(|error| trace.explain(error));

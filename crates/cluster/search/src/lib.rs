@@ -39,6 +39,7 @@ mod several;
 mod shelves;
 mod sorted;
 mod splits;
+mod spreading;
 mod stragglers;
 mod tally;
 mod ticks;
@@ -65,7 +66,7 @@ use tideline_scan::Engine;
 use tideline_scheduler::{Admission, Demand, RequestContext};
 use tideline_transport::{Network, decode, encode};
 
-use accounting::Admitted;
+use accounting::admitted;
 pub use batch::BatchedSearch;
 use coordinator::Coordinator;
 pub use coordinator::Salvage;
@@ -111,6 +112,9 @@ pub struct Settings {
     /// In a large cluster, a vector scan that would give each node fewer rows than this asks as few nodes as
     /// it can. Sharing a pass over so few rows saves less than the requests to the other nodes cost.
     pub rows_worth_a_request: u64,
+    /// A node that holds every shard does a vector scan by itself if that has fewer rows than so many of the engine's
+    /// slices. A slice takes about a turn, so this bounds the time that the other nodes could have saved the search.
+    pub slices_scanned_alone: u64,
     /// In a large cluster whose searches overlap, an order waits at most this long for others to share its packet.
     pub longest_tick: Duration,
     /// Whether a node's frames to itself skip the network. Tests that lose or change frames there turn this off.
@@ -140,6 +144,7 @@ impl Default for Settings {
             reporting_work: Duration::from_micros(500),
             guessed_hits_a_node: 128,
             rows_worth_a_request: 8192,
+            slices_scanned_alone: 8,
             longest_tick: Duration::from_millis(40),
             hands_over_own_frames: true,
             loses_cutoffs: false,
@@ -170,6 +175,7 @@ impl Settings {
             reporting_work: Duration::ZERO,
             guessed_hits_a_node: 16,
             rows_worth_a_request: 0,
+            slices_scanned_alone: 0,
             hands_over_own_frames: false,
             tally_sizes: TallySizes { commonest: 2, page: 8 },
             least_dealt_values: 8,
@@ -241,6 +247,7 @@ pub struct Searcher {
     totals: Totals,
     guessed_hits_a_node: usize,
     rows_worth_a_request: u64,
+    rows_scanned_alone: u64,
     tally_sizes: TallySizes,
     least_dealt_values: usize,
     report_bytes: usize,
@@ -255,6 +262,7 @@ impl Searcher {
         engine: Engine,
         settings: Settings,
     ) -> Arc<Self> {
+        let rows_scanned_alone = settings.slices_scanned_alone * u64::from(engine.slice_rows());
         Arc::new_cyclic(|searcher| {
             let own = OwnFrames(settings.hands_over_own_frames.then(|| (network.me(), searcher.clone())));
             let replies = Replies::new(network.clone(), own.clone());
@@ -286,6 +294,7 @@ impl Searcher {
                 totals: Totals::default(),
                 guessed_hits_a_node: settings.guessed_hits_a_node,
                 rows_worth_a_request: settings.rows_worth_a_request,
+                rows_scanned_alone,
                 tally_sizes: settings.tally_sizes,
                 least_dealt_values: settings.least_dealt_values,
                 report_bytes: settings.report_bytes,
@@ -329,22 +338,11 @@ impl Searcher {
         };
         let (asked, began) = (search.snapshot, self.log.cluster_state().position());
         let work = async {
-            let is_large = !self.log.router().grid().nodes().is_empty();
-            self.admission.set_cluster_size(self.log.cluster_state().nodes().len(), is_large);
-            let mut admitted = Admitted::new(self.admission.admit(Demand::Read).await?, &trace);
             // The large steps are boxed, since thousands of requests may wait before they come to them.
-            let answer = async {
-                match salvage {
-                    None => self.answer_anywhere(&trace, searched, search, &asker).boxed().await,
-                    Some(_) => self.answer_here(&trace, searched, search, &asker, salvage).boxed().await,
-                }
-            };
-            let answer = tokio::select! {
-                biased;
-                answer = answer => answer,
-                refusal = admitted.permit.recalled() => Err(refusal),
-            };
-            answer.inspect(|_| admitted.is_served = true)
+            match salvage {
+                None => self.answer_anywhere(&trace, searched, search, &asker).boxed().await,
+                Some(_) => self.answer_here(&trace, searched, search, &asker, salvage).boxed().await,
+            }
         };
         let work = work.or_else(|error| Box::pin(self.explain_purged_in(error, searched, asked, began)));
         let answer =
@@ -362,15 +360,18 @@ impl Searcher {
         asker: &Asker,
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
-        let collection = match searched {
-            Searched::One(collection) => collection,
-            Searched::Several(several) => {
-                return Box::pin(self.answer_several(trace, several, search, asker, salvage)).await;
-            }
+        let answer = async {
+            let collection = match searched {
+                Searched::One(collection) => collection,
+                Searched::Several(several) => {
+                    return Box::pin(self.answer_several(trace, several, search, asker, salvage)).await;
+                }
+            };
+            let mut coordinator =
+                Coordinator::begin_for(self, trace, collection, &search, asker, salvage).await?;
+            Box::pin(coordinator.answer(search)).await
         };
-        let mut coordinator =
-            Coordinator::begin_for(self, trace, collection, &search, asker, salvage).await?;
-        Box::pin(coordinator.answer(search)).await
+        admitted(&self.admission, trace, std::pin::pin!(answer)).await
     }
 
     /// The exact figures, or an error. `report` is as the client sent it, and is admitted here.

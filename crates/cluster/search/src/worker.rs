@@ -134,9 +134,9 @@ impl Worker {
         self.running.load(Ordering::Relaxed)
     }
 
-    /// About how many rows each of the collection's shards has, if this node holds one of them.
-    pub fn shard_rows(&self, collection: CollectionId) -> Option<u64> {
-        self.replication.rows_of_any_shard(collection)
+    /// One of the collection's shards, if this node holds any.
+    pub fn any_shard(&self, collection: CollectionId) -> Option<View> {
+        self.replication.any_shard(collection)
     }
 
     pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, mut order: Order) {

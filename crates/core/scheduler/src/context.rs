@@ -100,6 +100,16 @@ impl RequestContext {
         CURRENT.sync_scope(self, work)
     }
 
+    /// Whether the request has been admitted as a write.
+    pub fn is_write(&self) -> bool {
+        self.is_write.load(Relaxed)
+    }
+
+    /// For work on behalf of a request that another node has admitted as a write.
+    pub fn set_is_write(&self, is_write: bool) {
+        self.is_write.store(is_write, Relaxed);
+    }
+
     /// Sets the deadline. A request that makes several searches sets it anew for each.
     pub fn set_timeout(&self, timeout: Duration) {
         *self.deadline.lock() = Instant::now().checked_add(timeout);

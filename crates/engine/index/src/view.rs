@@ -268,6 +268,12 @@ impl View {
         self.0.segments.iter().map(|segment| u64::from(segment.rows.documents())).sum()
     }
 
+    /// How many of [`Self::rows`] the segments' tables place in the cluster. It reads no file, and so leaves out the
+    /// segments that have yet to be searched by `cluster_by`.
+    pub fn known_rows_in(&self, cluster: &crate::Cluster) -> u64 {
+        self.0.segments.iter().filter_map(|it| it.known_run_of(cluster)).map(|run| run.len() as u64).sum()
+    }
+
     /// Whether [`Self::segments`] can answer without reading a file, provided that the shard
     /// doesn't change first.
     pub fn is_in_memory(&self) -> bool {

@@ -62,6 +62,10 @@ impl Engine {
         Self { room, ..self }
     }
 
+    pub fn slice_rows(&self) -> u32 {
+        self.settings.slice_rows
+    }
+
     /// All of a node's other CPU work runs on it too.
     pub fn scheduler(&self) -> &Scheduler {
         &self.turns.scheduler

@@ -178,11 +178,24 @@ impl Cluster {
     }
 
     pub async fn in_zones(zone_of: ZoneOf, shards: u32, nodes: u32, seed: u64, replicas: u32) -> Self {
+        Self::with_settings(tideline_search::Settings::small(), zone_of, shards, nodes, seed, replicas).await
+    }
+
+    pub async fn with_settings(
+        search: tideline_search::Settings,
+        zone_of: ZoneOf,
+        shards: u32,
+        nodes: u32,
+        seed: u64,
+        replicas: u32,
+    ) -> Self {
         let tamper = Arc::new(Mutex::new(Box::new(Packet::pass) as Tamper));
         let delivery_rule: DeliveryRule = Arc::new(Mutex::new(Box::new(|_| Delivery::Arrives)));
         let hub = LocalHub::default();
         let (nodes, largest_frames): (Vec<_>, _) = (1..=nodes)
-            .map(|id| start_node(NodeId(id), zone_of, &hub, tamper.clone(), delivery_rule.clone()))
+            .map(|id| {
+                start_node(NodeId(id), search.clone(), zone_of, &hub, tamper.clone(), delivery_rule.clone())
+            })
             .collect();
         while !nodes.iter().all(|node| node.is_ready()) {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -268,6 +281,7 @@ impl Cluster {
 
 fn start_node(
     id: NodeId,
+    search: tideline_search::Settings,
     zone_of: ZoneOf,
     hub: &LocalHub,
     tamper: Arc<Mutex<Tamper>>,
@@ -291,7 +305,7 @@ fn start_node(
         cluster_record: None,
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         engine: Engine::inline(),
-        settings: Settings { log, search: tideline_search::Settings::small(), ..Settings::default() },
+        settings: Settings { log, search, ..Settings::default() },
     };
     let network = hub.join(id).intercepted(move |plain, to, frame| send_tampered(&tamper, plain, to, &frame));
     let env = Env::simulated(Arc::new(MemoryDisk::default()), id.0.into());

@@ -21,6 +21,7 @@ mod reports;
 mod review;
 mod several;
 mod splits;
+mod spreading;
 mod stopping;
 mod tampering;
 mod ticks;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{ErrorCode, Search};
+use tideline_model::{ErrorCode, NodeId, Search};
 use tideline_protocol::{Frame, Order};
 use tideline_search::{Options, Searcher};
 use tokio::time::{Instant, sleep};
@@ -11,6 +11,8 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{CASES, Cluster, Packet};
 
 const NODES: usize = 12;
+/// The last three nodes coordinate, and so searches wait there.
+const A_COORDINATOR: usize = NODES - 1;
 /// All orders share one simulated link, and each search occupies it for this long.
 const SERVICE: Duration = Duration::from_millis(20);
 const GOAL: Duration = Duration::from_secs(1);
@@ -100,7 +102,7 @@ async fn a_node_that_falls_silent_in_an_overload_holds_up_few_searches() {
 async fn a_search_that_waits_for_room_can_be_cancelled() {
     let mut cluster = narrow_cluster().await;
     let search = cluster.vector_search();
-    let searcher = &cluster.nodes[0].searcher;
+    let searcher = &cluster.nodes[A_COORDINATOR].searcher;
     let waiting = || searcher.counters().waiting_searches;
     let cancelled = async {
         await_queue(searcher).await;
@@ -122,7 +124,7 @@ async fn a_search_that_waits_for_room_can_be_cancelled() {
 async fn a_deadline_runs_while_a_search_waits_for_room() {
     let mut cluster = narrow_cluster().await;
     let search = cluster.vector_search();
-    let searcher = &cluster.nodes[0].searcher;
+    let searcher = &cluster.nodes[A_COORDINATOR].searcher;
     let waiting = || searcher.counters().waiting_searches;
     let hasty = async {
         await_queue(searcher).await;
@@ -134,4 +136,33 @@ async fn a_deadline_runs_while_a_search_waits_for_room() {
         assert_eq!((answer.unwrap_err().code, began.elapsed()), (ErrorCode::Incomplete, timeout));
     };
     futures::join!(flood(&cluster, &search, 600), tokio::time::timeout(4 * GOAL, hasty)).1.unwrap();
+}
+
+/// The link from one coordinator to the shards carries four searches a second, of the seventeen that are its share.
+#[tokio::test(start_paused = true)]
+async fn one_slow_coordinator_gets_no_search_refused() {
+    let mut cluster = Cluster::of(NODES as u32, 1, 3).await;
+    let (search, slow) = (cluster.vector_search(), NodeId(NODES as u32));
+    let expected = &cluster.check(0, &search).await.hits;
+    let (mut free_at, mut charged) = (Instant::now(), Vec::new());
+    cluster.tamper(move |packet| {
+        let Frame::Order(attempt, order) = packet.content() else { return packet.pass() };
+        if packet.from != slow {
+            return packet.pass();
+        }
+        if matches!(order, Order::Ask(_)) && !charged.contains(&attempt.round) {
+            charged.push(attempt.round);
+            free_at = free_at.max(Instant::now()) + GOAL / 4;
+        }
+        packet.after(free_at - Instant::now())
+    });
+    let one = async |number: u32| {
+        sleep(SERVICE * number).await;
+        let began = Instant::now();
+        assert_eq!(&cluster.search(number as usize % (NODES - 3), &search).await.unwrap().hits, expected);
+        began.elapsed()
+    };
+    let late = join_all((0..1000).map(one)).await.into_iter().filter(|&took| took > GOAL).count();
+    println!("{late} late");
+    assert!(late < 100, "{late} of 1,000 were late");
 }

@@ -1,5 +1,8 @@
 //! The admission queue of a coordinator. It keeps no more requests running than can end in time.
 //! The others wait here, or are refused before they have cost any shard anything.
+//!
+//! A search is admitted by the node that coordinates it. In a large cluster those are few, and so each sees enough
+//! searches to tell an overload from chance. A node that hands a search over only [watches](Admission::watch) it.
 
 #[cfg(test)]
 mod clients;
@@ -65,9 +68,11 @@ impl Admission {
         self.goal
     }
 
-    pub fn set_cluster_size(&self, nodes: usize, is_large: bool) {
+    /// Says how many nodes coordinate searches, and whether this one hands its own over to them.
+    pub fn set_coordinators(&self, count: usize, is_cluster_large: bool, hands_over: bool) {
         let mut policy = self.policy.lock();
-        (policy.nodes, policy.coordinators) = (nodes, if is_large { nodes.max(1) } else { 1 });
+        (policy.nodes, policy.coordinators) = (count, if is_cluster_large { count.max(1) } else { 1 });
+        policy.hands_over = hands_over;
     }
 
     /// Call for each write that finds others waiting while a split is under way.
@@ -101,8 +106,7 @@ impl Admission {
             Request { account: context.account, demand, number: self.requests.fetch_add(1, Relaxed) };
         // A request that has been admitted as a write needs no second place for what it does on the way.
         if context.is_write.fetch_or(demand != Demand::Read, Relaxed) {
-            self.policy.lock().begin(request, Instant::now());
-            return Ok(Permit { admission: self.clone(), request, waits_at: None });
+            return Ok(self.begin(request));
         }
         let (waker, mut admitted) = oneshot::channel();
         let mut permit = self.enter(request, waker).ok_or_else(|| self.refuse(request))?;
@@ -120,6 +124,22 @@ impl Admission {
             permit.waits_at = None;
         }
         Ok(permit)
+    }
+
+    /// A permit for a search that another node will admit. This node's writes and long work still give way to it.
+    pub fn watch(self: &Arc<Self>) -> Permit {
+        let (account, number) = (RequestContext::current().account, self.requests.fetch_add(1, Relaxed));
+        self.begin(Request { account, demand: Demand::Read, number })
+    }
+
+    /// Call if the current search was [watched](Self::watch), and was refused elsewhere.
+    pub fn note_refused(&self) {
+        self.policy.lock().note_refused(RequestContext::current().account, Instant::now());
+    }
+
+    /// Whether searches such as the current one have been refused lately.
+    pub fn is_shedding(&self) -> bool {
+        self.policy.lock().is_shedding(RequestContext::current().account, Instant::now())
     }
 
     /// How long to hold a refusal back, if at all. A client that sends again as soon as it is refused
@@ -141,6 +161,11 @@ impl Admission {
     /// The mean wait of the searches that have ended lately.
     pub fn mean_wait(&self) -> Duration {
         self.policy.lock().load.mean_wait(Instant::now())
+    }
+
+    fn begin(self: &Arc<Self>, request: Request) -> Permit {
+        self.policy.lock().begin(request, Instant::now());
+        Permit { admission: self.clone(), request, waits_at: None }
     }
 
     fn enter(self: &Arc<Self>, request: Request, waker: oneshot::Sender<()>) -> Option<Permit> {

@@ -126,8 +126,10 @@ pub(super) struct Policy<W> {
     pub small_writes: SmallWrites,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
-    /// How many nodes the cluster has. Those of a small one share only [`LEAST_SEARCHES`].
+    /// How many nodes coordinate. Those of a small cluster share only [`LEAST_SEARCHES`].
     pub nodes: usize,
+    /// Whether other nodes admit the searches that arrive here.
+    pub hands_over: bool,
     goal: Duration,
     lateness: Lateness,
     reads: Queue<W>,
@@ -221,6 +223,7 @@ impl<W> Policy<W> {
             small_writes: SmallWrites::new(goal, now),
             coordinators: 1,
             nodes: 1,
+            hands_over: false,
             goal,
             lateness: Lateness::new(goal, now),
             reads: queue(),
@@ -243,7 +246,7 @@ impl<W> Policy<W> {
         if is_overloaded && !self.reads.running.has_room(request.account, LEAST_SEARCHES as f64) {
             return Decision::Refuse;
         }
-        self.decide(request, now)
+        if self.hands_over { Decision::Run } else { self.decide(request, now) }
     }
 
     pub fn decide(&self, request: Request, now: Instant) -> Decision {
@@ -343,7 +346,7 @@ impl<W> Policy<W> {
         of_ordinary.into_iter().chain([&mut self.of_all])
     }
 
-    fn is_shedding(&self, account: Account, now: Instant) -> bool {
+    pub fn is_shedding(&self, account: Account, now: Instant) -> bool {
         now < self.pressure_on(account, now).shedding_until
     }
 

@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use tideline_model::Filter;
+use tideline_model::{Filter, Scope};
 
 use super::column::Column;
 
@@ -35,6 +35,11 @@ pub struct Cluster {
 impl Cluster {
     pub(crate) fn new(attribute: &str, key: &[u8]) -> Option<Self> {
         Some(Self { attribute: inline(attribute.as_bytes())?, key: inline(key)? })
+    }
+
+    /// If the scope's value is short. The scope must be validated.
+    pub fn of_scope(scope: &Scope) -> Option<Self> {
+        Self::new(&scope.attribute, &scope.value.key())
     }
 
     /// If the filter asks for nothing but one short value.
