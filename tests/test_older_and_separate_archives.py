@@ -139,10 +139,11 @@ def test_a_follower_is_promoted_although_its_archive_is_lost_in_the_middle_of_a_
         matter.purge("e")
     matter.ok("PUT", "/holds/case-2")
     sites.first.run("backup", *ALL)
-    ends, is_over = [], threading.Event()
+    ends, is_held, is_over = [], threading.Event(), threading.Event()
 
     def lose_all_but_the_first(path, batch):
         if path.endswith("/restore/blocks") and batch_end("after", batch) != whole:
+            is_held.set()
             is_over.wait()
 
     def note(path, batch):
@@ -153,6 +154,7 @@ def test_a_follower_is_promoted_although_its_archive_is_lost_in_the_middle_of_a_
         try:
             with sites.following("--url", url):
                 [last] = eventually("the first batch", lambda: ends)
+                eventually("a later batch", is_held.is_set)
             shutil.rmtree("archive")
             sites.second.run("collection", "promote", "--all", "--without-archive")
         finally:
