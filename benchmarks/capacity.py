@@ -1,34 +1,44 @@
 #!/usr/bin/env python3
-"""What a corpus needs to serve the default mix of `tideline bench`, with three replicas of each shard.
+"""What a corpus needs to serve a mix of ranked searches, with three replicas of each shard.
 
     benchmarks/capacity.py                                  2 billion documents on 400 nodes, 1,500 searches a second
-    benchmarks/capacity.py --documents 2.5e8 --nodes 200 --shards 400 --memory-gib 16
     benchmarks/capacity.py --documents 2.5e8 --passages 7   mail that is cut into passages
+    benchmarks/capacity.py --kinds text=9,vector=1 --k 50=1 --in-one-matter 99 --matter-documents 1e5
 
-Documents are like those of the shape `embedding`: 200 words, and vectors of 768 dimensions.
-docs/explanation/scale.md says where each number comes from, and how well the model has predicted.
+Documents are like those of the shape `embedding`: 200 words, and vectors of 768 dimensions. The mix is written as for
+`tideline bench`. docs/explanation/scale.md says where each number comes from, and how well the model has predicted.
 """
 
 import argparse
 from dataclasses import dataclass
-from itertools import pairwise
 
-# Documents in one shard of 400, and the CPU of a search on it with cutoffs. The last is from a shard by itself, and
-# the others from clusters. Straight lines join them.
-SCAN_MS = [(0, 0.07), (300_000, 0.35), (625_000, 0.72), (5_000_000, 3.29)]
-# The share of that time which each further vector of a document takes again.
+# A node's CPU for a search, before it scans anything.
+FIXED_MS = 0.15
+# Its CPU for the top 10 of a million documents, when passes are full.
+TEXT_MS = 0.105
+VECTOR_MS = 1.25
+# Beside a search by vector everywhere: one that a filter keeps to a matter, and a weighted sum.
+FILTERED = 0.42
+SUMMED = 1.82
+# The share of a vector search's time which each further vector of a document takes again.
 SWEEP_SHARE = 0.56
-# What a search costs each node in messages, and in its share of the coordination.
-FAN_OUT_MS = 0.17
-# How often a search reads a shard's files if they don't fit in memory, and the CPU of each read.
-READS = 1.5
-READ_MS = 0.026
-# The nodes' share of their machines at the highest rate. Bursts, the network and the slowest machine take the rest.
-USABLE = 0.45
-# The share of the highest rate to plan for, which leaves room for a machine to fail.
-PLANNED = 0.7
+# Returning vector hits costs a node this much for the first, and grows with this power of their number.
+HIT_MS = 0.26
+HIT_POWER = 0.63
+FUSION_WINDOW = 1000
+# The CPU of all nodes for one small write, and of a coordinator for each shard that a search asks.
+WRITE_MS = 40
+COORDINATOR_MS = 0.0125
+
+# A saturated machine's time that goes to the network outside the node, and to waiting for slower machines.
+NETWORK_SHARE = 0.04
+WAITING_SHARE = 0.11
+# One second in five has this many times the mean rate. Its backlog may delay searches by so long.
+BURST = 1.5
+BACKLOG_SECONDS = 0.2
 
 REPLICAS = 3
+SHARDS_A_NODE = 4
 # For each document of a replica: its files, and the least memory that it is served with, page cache included.
 FILE_BYTES = 5_170
 LEAST_MEMORY_BYTES = 1_074
@@ -40,60 +50,80 @@ DISK_HEADROOM = 1.5
 GIB = 1 << 30
 
 
-def scan_ms(documents: float) -> float:
-    lines = list(pairwise(SCAN_MS))
-    (small, small_ms), (large, large_ms) = next((line for line in lines if documents <= line[1][0]), lines[-1])
-    return small_ms + (documents - small) * (large_ms - small_ms) / (large - small)
+def shares(text: str) -> dict[str, float]:
+    weights = {name: float(weight) for name, weight in (part.split("=") for part in text.split(","))}
+    return {name: weight / sum(weights.values()) for name, weight in weights.items()}
 
 
 @dataclass
-class Node:
-    """One node's share of the shards that each search scans. It holds REPLICAS times as much."""
-
-    documents: float
-    shards: float
-    memory_gib: float
+class Mix:
+    kinds: dict[str, float]
+    k: dict[str, float]
     passages: float
 
-    def held_gib(self, document_bytes: int, passage_bytes: int) -> float:
-        return self.documents * REPLICAS * (document_bytes + (self.passages - 1) * passage_bytes) / GIB
+    def node_ms(self, documents: float, nodes: float, is_filtered: bool) -> float:
+        """The mean CPU on each of the nodes that scan those documents between them."""
+        millions = documents / nodes / 1e6
+        text = TEXT_MS * millions
+        vector = VECTOR_MS * millions * (FILTERED if is_filtered else 1) * (1 + (self.passages - 1) * SWEEP_SHARE)
 
-    def files_gib(self) -> float:
-        return self.held_gib(FILE_BYTES, PASSAGE_FILE_BYTES)
+        def hits_ms(least: int) -> float:
+            return float(sum(it * HIT_MS * (max(int(k), least) / nodes) ** HIT_POWER for k, it in self.k.items()))
 
-    def least_memory_gib(self) -> float:
-        return self.held_gib(LEAST_MEMORY_BYTES, PASSAGE_MEMORY_BYTES)
+        costs = {
+            "text": text,
+            "vector": vector + hits_ms(1),
+            "sum": SUMMED * vector + hits_ms(1),
+            "rrf": text + vector + hits_ms(FUSION_WINDOW),
+        }
+        return FIXED_MS + sum(share * costs[kind] for kind, share in self.kinds.items())
 
-    def reads(self) -> float:
-        is_cached = self.memory_gib >= self.files_gib() + self.least_memory_gib()
-        return 0 if is_cached else self.shards * READS
 
-    def search_ms(self) -> float:
-        shard_ms = scan_ms(self.documents / self.shards) * (1 + (self.passages - 1) * SWEEP_SHARE)
-        return FAN_OUT_MS + self.shards * shard_ms + self.reads() * READ_MS
-
-    def highest_rate_per_core(self) -> float:
-        return 1000 * USABLE / self.search_ms()
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--documents", type=float, default=2e9)
+    parser.add_argument("--nodes", type=int, default=400, help="with replicas; coordinators come on top")
+    parser.add_argument("--passages", type=float, default=1, help="vectors a document; mail has about 7")
+    parser.add_argument("--rate", type=float, default=1500, help="searches a second")
+    parser.add_argument("--writes", type=float, default=200, help="small ones a second")
+    parser.add_argument("--kinds", type=shares, default="text=50,vector=30,sum=10,rrf=10")
+    parser.add_argument("--k", type=shares, default="10=80,100=15,1000=3,10000=2")
+    parser.add_argument("--in-one-matter", type=float, default=50, help="percent of the searches")
+    parser.add_argument(
+        "--matter-documents",
+        type=float,
+        help="of a searched matter, if each has a collection; by default they share one",
+    )
+    parser.add_argument("--stolen", type=float, default=6, help="percent of the cores that virtual machines lose")
+    parser.add_argument("--lost-nodes", type=int, default=1, help="that may fail at this rate; a zone has a third")
+    return parser.parse_args()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--documents", type=float, default=2e9)
-    parser.add_argument("--nodes", type=int, default=400, help="with replicas; five voters come on top")
-    parser.add_argument("--shards", type=int, help="by default one for each node")
-    parser.add_argument("--memory-gib", type=float, default=16, help="of a node")
-    parser.add_argument("--passages", type=float, default=1, help="vectors a document; mail has about 7")
-    parser.add_argument("--rate", type=float, default=1500, help="searches a second")
-    options = parser.parse_args()
-    nodes, rate = options.nodes, options.rate
-    node = Node(options.documents / nodes, (options.shards or nodes) / nodes, options.memory_gib, options.passages)
-    per_core = node.highest_rate_per_core()
-    print(f"A search takes {node.search_ms():.2f} ms of each node. The highest rate is {per_core:.0f} times its cores.")
-    print(f"Each of {nodes} nodes needs, for {rate:,.0f} searches a second:")
-    print(f"  cores   {rate / PLANNED / per_core:.1f}")
-    print(f"  memory  at least {node.least_memory_gib():.1f} GiB")
-    print(f"  disk    {node.files_gib() * DISK_HEADROOM:.0f} GiB")
-    print(f"  reads   {rate * node.reads():,.0f} a second, once its cache is warm")
+    options = parse_options()
+    mix, nodes = Mix(options.kinds, options.k, options.passages), options.nodes
+    in_matter, shards = options.in_one_matter / 100, nodes * SHARDS_A_NODE
+    if options.matter_documents:
+        matter_nodes = max(1, nodes * options.matter_documents / options.documents)
+        matter_ms = matter_nodes * mix.node_ms(options.matter_documents, matter_nodes, is_filtered=False)
+        shards = (1 - in_matter) * shards + in_matter * matter_nodes * SHARDS_A_NODE
+    else:
+        matter_ms = nodes * mix.node_ms(options.documents, nodes, is_filtered=True)
+    search_ms = in_matter * matter_ms + (1 - in_matter) * nodes * mix.node_ms(options.documents, nodes, False)
+
+    peak_rate = options.rate * BURST / (1 + BACKLOG_SECONDS)
+    working_cores = (peak_rate * search_ms + options.writes * WRITE_MS) / 1000
+    usable = 1 - NETWORK_SHARE - WAITING_SHARE - options.stolen / 100
+
+    def held_gib(document_bytes: int, passage_bytes: int) -> float:
+        return float(options.documents * REPLICAS * (document_bytes + (mix.passages - 1) * passage_bytes) / nodes / GIB)
+
+    print(f"A search takes {search_ms / nodes:.2f} ms of each node.")
+    print(f"For {options.rate:,.0f} searches a second, each of {nodes} nodes needs:")
+    print(f"  cores   {working_cores / usable / (nodes - options.lost_nodes):.1f}")
+    print(f"  memory  at least {held_gib(LEAST_MEMORY_BYTES, PASSAGE_MEMORY_BYTES):.1f} GiB")
+    print(f"  disk    {held_gib(FILE_BYTES, PASSAGE_FILE_BYTES) * DISK_HEADROOM:.0f} GiB")
+    print(f"The coordinators need {options.rate * BURST * shards * COORDINATOR_MS / 1000 / usable:.0f} cores in all.")
 
 
 if __name__ == "__main__":
