@@ -1,7 +1,7 @@
 # A million documents a core
 
-The target is 1,500 searches a second on 1.25 million documents a core, and no cluster has had more than 310,000.
-These runs ask what such a core does, and whether 200 machines still use their cores.
+The target is 1,500 searches a second on 1.25 million documents a core. Cores with a million each served 110 to 145 of the default mix, and 400 with only the target's share of the hits.
+With 310,000 a core, 99 machines served 2,100 a second, where 0.7.0 had served 974 on 200. The 200 machines could not be had, and both targets are missed.
 
 ## The questions
 
@@ -89,3 +89,25 @@ So we expect 1,500 a second to hold while single machines fail, and neither 3,00
 
 The 214 machines could not be had, and the failed start cost 46 core-hours. So we ask for half: 99 machines with 396 shards and 123 million documents, and six coordinators.
 Each machine holds what it would have held, and returns twice the hits, so we predict a tenth less: 2,150 and 1,650.
+
+## What 99 machines showed
+
+The program was 2e39a1d8 with f77b2d88, so it lacked admission at the coordinators and the last changes to keywords. We took the machines for Zen 5 by their instruction sets. [Scale](../docs/explanation/scale.md) has the results,
+and [another entry](where-the-time-goes.md) the profile.
+
+| | 0.7.0, on 200 | target, on 200 | measured, on 99 | |
+|---|---|---|---|---|
+| Highest rate, with 310,000 documents a core | 974 | 3,000 | 2,100 held and 2,400 did not; we had predicted 2,150 and 1,650 | **missed** |
+| Cores in use at that rate | 41% | 80% | 77%, and the hosts took 4% more | nearly |
+| A machine with shards fails in five ways | | under 0.1% missed; p99 under 1 s | at most 0.013%; 624 ms | met |
+| A coordinator does | | the same | 0.30% when killed, and else under 0.09%; 897 ms | **missed once** |
+| The leader does | | the same | 0.10% when killed, 0.17% when cut off, and 2.0% and 1,272 ms when slowed | **missed three times** |
+| A zone is cut off, after 3 s | 3.8%, on half the documents | under 0.5% | 1.15% | **missed** |
+| A zone is restarted | | under 0.1% | 0.013% | met |
+
+The faults that cost searches are those of the six coordinators, which were 59% busy at 2,100 a second. One of them also leads the log, which every search must read. We did not trace those misses.
+The next things to try are voters that don't coordinate, and replacing a slowed leader sooner.
+
+At 2,100 a second four searches ran into their deadline with no fault, and at 2,400 one. Four of the five named eight or ten shards of one set, which is about what one node holds. We don't know why no other replica was asked in time.
+
+Review's mix and a collection for each matter were not run, and the 30 machines were not run again with larger segments. All runs together took 293 core-hours.

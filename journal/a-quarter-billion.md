@@ -1,9 +1,9 @@
 # A quarter of a billion documents
 
 On 200 machines of four cores, 400 shards held 1,500 searches a second on 120 million documents, which is twice the last run's corpus. On 250 million they served 974, where the target was 1,500 and we had predicted 1,680.
-The model was near on CPU and wrong about how much of it a cluster can use, so it now plans 17 cores a node for 2 billion documents.
+The model was near on CPU and wrong about how much of it a cluster can use, so it then planned 17 cores a node for 2 billion documents.
 
-[Scale](../docs/explanation/scale.md) has the results. Each figure is from one run.
+The results are [below](#the-results-400-shards-on-200-machines), and `benchmarks/results/120-million` has their tables. Each figure is from one run.
 
 | | before | target | measured | |
 |---|---|---|---|---|
@@ -115,3 +115,71 @@ It switched threads 50,000 times a second, and 31% of its time was the kernel's.
 - 1,000 processes on one machine were to come first. We gave those runs too little time, so they left no figure before the machines started. One run of c46ee1a4 passed afterwards.
 - The 40 s after the restart without cutoffs had cold nodes, and 3% missed. The table's row is from 20 s that we added afterwards, whose answers were not sampled.
 - We ended the first timetable before its faults, to run them once with the newer program. So the five minutes and the zone were not repeated with it.
+
+## The results: 400 shards on 200 machines
+
+Each virtual machine had 4 cores (AMD Zen 5), 16 GiB and one node. Each shard had three replicas, one in each of three zones. Five voters and the
+load generator had machines of their own. The load was [the default mix](../docs/guides/bench.md) from 6,000 users, with 200 writes a second, over HTTPS and with one API key.
+The documents' vectors imitate real embeddings.
+
+Each figure is from one run, of a build shortly before this one. The machines' hosts took 4% of their cores' time, and over 40% of a few. Their network was a tunnel that used their own cores,
+with a round trip of 2 ms, also between zones. Processors of one kind differed by nearly a factor of two. A search *misses* if it is refused, fails, or takes a second or more.
+
+| documents | files on a machine | highest rate with under 1% missed | CPU of a search on each node |
+|---|---|---|---|
+| 120 million | 9 GB | 2,087 a second | 0.87 ms |
+| 250 million | 19 GB | 974 a second | 1.69 ms |
+
+![Searches, their latency and the machines' cores, by the second](plots/120-million.png)
+
+| 120 million documents, at 1,500 searches a second | searches | missed | median | p99 of the worst 10 s |
+|---|---|---|---|---|
+| Five minutes with no fault | 450,492 | 298 | 240 ms | 861 ms |
+| A machine is killed | 30,072 | 2 | 220 ms | 692 ms |
+| A machine is paused | 30,154 | 9 | 234 ms | 747 ms |
+| A machine is cut off | 29,890 | 33 | 233 ms | 776 ms |
+| A machine's node runs for a quarter of the time | 29,938 | 8 | 213 ms | 750 ms |
+| The leader is killed | 29,757 | 1 | 194 ms | 649 ms |
+| The leader is paused | 29,916 | 11 | 228 ms | 735 ms |
+| The leader is cut off | 29,942 | 3 | 220 ms | 691 ms |
+| The leader runs for a quarter of the time | 30,151 | 1 | 197 ms | 724 ms |
+| A machine comes back with an empty disk | 120,017 | 18 | 195 ms | 792 ms |
+| A whole zone is cut off for 30 s | 45,200 | 1,725 | 380 ms | over 1.8 s |
+| Every [cutoff](../docs/explanation/cutoffs.md) is lost | 30,190 | 399 | 310 ms | over 1 s |
+
+A single machine's fault lasted 10 s, and its row includes the time after it. Clients sent requests to the failing machines too, and tried another after 400 ms of silence.
+
+- **The answers were right.** 867 of them were held against the reference, from every phase and both sizes. All had the same ids, order and score bits.
+- **No write was lost.** Each of the 176,189 writes that clients saw acknowledged was read back afterwards.
+- **After a power cut** on all machines, two stayed down. The cluster served again 20 s after the others had started, of which 15 s were a fixed wait in place of [the operator's command](../docs/guides/runbook.md#a-node-is-missing-after-a-restart). The voters lost what they had
+  not synced. The other nodes did so only in the same test on 27 machines, which lost no write either.
+- **To outlast a zone, plan for less.** 1,500 a second is more than two thirds of the highest rate, so two zones can't carry it. On 27 machines at 62% of their highest rate, 0.3% missed while a zone was away.
+- **Without cutoffs** a search took 10% more CPU, and the coordinator received 44% more hits.
+- **Starting and loading.** The cluster formed in 2 s, and loaded 120 million documents in 219 s. The emptied machine was ready 30 s after its start.
+
+### The next bottleneck
+
+The limit is waiting, and not CPU. At the highest rate, the nodes used 45% of their machines' cores. A round ends with the slowest node, and in this run all its frames passed through
+15 [hubs](hubs-and-epochs.md). [Ticks](../docs/explanation/rounds.md#how-searches-share-packets) have replaced those, and have not been measured at this size.
+
+The median keyword search took 82 ms. All but 1.4% of them needed a single round.
+
+| phase of a keyword search | mean, ms |
+|---|---|
+| Reading the newest snapshot from the log | 13 |
+| The round of scans | 102 |
+| Of that, in links, hubs and async threads | 86 |
+| Of that, work on the node that answered last | 1 |
+
+## The results: files larger than memory
+
+27 such machines held 54 shards, under the same mix. One shard of 54 returns more hits than one of 400, and so reads about five times as many vectors.
+
+| documents in a shard | files on a machine | its memory | highest rate | CPU of a search on each node |
+|---|---|---|---|---|
+| 100,000 | 3 GB | 16 GiB | 4,444 | 0.61 ms |
+| 300,000 | 9 GB | 16 GiB | 2,410 | 1.01 ms |
+| 625,000 | 19 GB | 16 GiB | 1,027 | 2.11 ms |
+| 625,000 | 19 GB | 5 GiB | 726 | 2.98 ms |
+
+Their disks were fast. Each gave 45 MB a second for the third row and 200 for the last, in small reads.
