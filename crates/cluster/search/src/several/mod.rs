@@ -29,11 +29,13 @@ pub struct Several {
     pub snapshot: Snapshot,
     /// That of the cluster state which they are from.
     position: Snapshot,
+    /// The snapshot had every write when the search began. Whatever has been hidden since was hidden during the search.
+    is_newest: bool,
 }
 
 /// How a [`Several`] is named to the node that coordinates its search.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SeveralIds(Vec<CollectionId>, Snapshot);
+pub(crate) struct SeveralIds(Vec<CollectionId>, Snapshot, bool);
 
 impl Several {
     /// Without a snapshot, it chooses one that has every write of `cluster_state`. A refusal names its collection.
@@ -63,7 +65,7 @@ impl Several {
                 check(Some(reached)).map(|()| reached)?
             }
         };
-        Ok(Self { collections, snapshot, position })
+        Ok(Self { collections, snapshot, position, is_newest: snapshot >= newest })
     }
 
     /// See [`Schema::validate_search_of_several`].
@@ -73,14 +75,17 @@ impl Several {
     }
 
     pub(crate) fn ids(&self) -> SeveralIds {
-        SeveralIds(self.collections.iter().map(|it| it.id).collect(), self.snapshot)
+        SeveralIds(self.collections.iter().map(|it| it.id).collect(), self.snapshot, self.is_newest)
     }
 
     /// `None` if one of the collections has been dropped or closed meanwhile.
-    fn of_ids(cluster_state: &ClusterState, SeveralIds(ids, snapshot): &SeveralIds) -> Option<Self> {
+    fn of_ids(
+        cluster_state: &ClusterState,
+        &SeveralIds(ref ids, snapshot, is_newest): &SeveralIds,
+    ) -> Option<Self> {
         let collections = ids.iter().map(|&id| cluster_state.collection_by_id(id).ok().cloned());
         let collections = collections.collect::<Option<Arc<[_]>>>().filter(|it| !it.is_empty())?;
-        Some(Self { collections, snapshot: *snapshot, position: cluster_state.position() })
+        Some(Self { collections, snapshot, position: cluster_state.position(), is_newest })
     }
 
     pub(crate) fn position(&self) -> Snapshot {
@@ -137,7 +142,7 @@ impl Searcher {
         (coordinator.salvage, coordinator.is_rerun) = (salvage, asker.is_rerun);
         coordinator.check_each(several, search.filter.as_ref()).await?;
         let chains = loop {
-            match coordinator.refuse_hidden_then_find_chains().await {
+            match coordinator.refuse_hidden_then_find_chains(several.is_newest).await {
                 Ok(chains) => break chains,
                 Err(failure) => coordinator.follow_split(failure).await?,
             }
@@ -181,7 +186,7 @@ impl Coordinator<'_> {
     }
 
     /// Does [`Self::check_snapshot`] and [`Self::chain`] for each collection.
-    async fn refuse_hidden_then_find_chains(&self) -> Result<Vec<Digest>> {
+    async fn refuse_hidden_then_find_chains(&self, was_newest: bool) -> Result<Vec<Digest>> {
         let layout = self.layout();
         let written = Vec::from_iter(
             (0..layout.collections.len()).filter(|&it| layout.collections[it].last_write > self.snapshot),
@@ -192,7 +197,7 @@ impl Coordinator<'_> {
         };
         let shards =
             || written.iter().flat_map(|&index| layout.shards_of(index)).map(|shard| (shard, Vec::new()));
-        if let Some(access_filter) = self.access_filter {
+        if let Some(access_filter) = self.access_filter.filter(|_| !was_newest) {
             let mut now = self.at_newest();
             now.snapshot = newest;
             let task =
