@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_model::{Answer, DocId, Error, ErrorCode, NodeId, Ranking, Result, Search, Snapshot};
+use tideline_model::{
+    AccessFilter, Answer, AttributeKind, Change, DocId, Document, Error, ErrorCode, Filter, Grant, NodeId,
+    Ranking, Result, Schema, Search, Snapshot, Value, Write,
+};
 use tideline_protocol::{Frame, Order, Reply};
 use tideline_reference::{History, search_several};
 use tideline_search::{Options, Several};
@@ -148,6 +151,38 @@ async fn a_large_cluster_leaves_it_to_its_coordinators() {
         packet.pass()
     });
     firm.check_many(ASKED, 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_is_hidden_on_the_way_to_the_coordinator_refuses_only_later_searches() {
+    let cluster = Cluster::of(NODES, 1, 3).await;
+    let node = &cluster.nodes[ASKED];
+    let schema =
+        Schema { attributes: [("open".to_owned(), AttributeKind::Keyword)].into(), ..Schema::default() };
+    node.create_collection(CollectionSpec { name: "mail".into(), schema, ..CollectionSpec::default() })
+        .await
+        .unwrap();
+    let write = async |attributes| {
+        let upsert = Change::Upsert(Document { id: "a".into(), attributes, ..Document::default() });
+        node.replication.write("mail", Write::new(vec![upsert]), None).await.unwrap()
+    };
+    let choose = async |snapshot| {
+        let cluster_state = node.log.read_index().await.unwrap();
+        Several::new(&cluster_state, cluster_state.collections_beginning("mail").cloned().collect(), snapshot)
+            .unwrap()
+    };
+    let shown = write([("open".to_owned(), Value::Keyword("yes".into()))].into()).await;
+    let before = choose(None).await;
+    write(BTreeMap::new()).await;
+    let after = choose(Some(shown)).await;
+    for (several, expected) in [(before, Ok(Some(1))), (after, Err(ErrorCode::Forbidden))] {
+        let filter = Filter::Exists("open".into());
+        let grant = Grant { access_filter: AccessFilter::new(filter.clone()).ok(), ..Grant::EVERYTHING };
+        let options = Options { grant: Some(grant), ..Options::default() };
+        let search = several.validate(Search { filter: Some(filter), ..listing() }).unwrap();
+        let answer = node.searcher.search_several(&several, search, options, None).await;
+        assert_eq!(answer.map(|it| it.count).map_err(|error| error.code), expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
