@@ -4,7 +4,7 @@
 //! record what the configuration said. So a node can tell a hash that an operator has changed, which replaces the key in
 //! the whole cluster, from one that came with an old configuration, which counts for nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub struct RootKeys {
     has_read_log: AtomicBool,
     /// The configured hashes that the other nodes have vouched for.
     vouched_for: Mutex<Vec<Digest>>,
+    /// The hashes that another node has called replaced. They stay refused when it no longer answers.
+    heard_replaced: Mutex<BTreeSet<Digest>>,
     /// The hashes that `cluster add` has copied from a folder, which may have been out of date.
     copied: Vec<Digest>,
 }
@@ -54,6 +56,7 @@ impl RootKeys {
             records: Mutex::new(saved.unwrap_or_else(|| unchanged.into())),
             has_read_log: false.into(),
             vouched_for: Mutex::default(),
+            heard_replaced: Mutex::default(),
             copied: String::from_utf8_lossy(&copied.unwrap_or_default())
                 .lines()
                 .flat_map(str::parse)
@@ -79,6 +82,9 @@ impl RootKeys {
             match self.succession(key, &cluster_state).current() {
                 Some(current) if current == hash => {
                     if Box::pin(node.log.has_missed_replacement(hash, ASK_WITHIN)).await {
+                        self.heard_replaced.lock().insert(hash);
+                    }
+                    if self.heard_replaced.lock().contains(&hash) {
                         return Err(Error::new(ErrorCode::Unauthorized, "this key has been replaced"));
                     }
                     return Ok(Some(key));
