@@ -47,3 +47,17 @@ This deleted the flags of visible terms from guesses, batches of endings and the
 | **What was visible at the first page, on showing a voucher** | Chosen. The voucher is a keyed hash of the words, the filter and the two snapshots. It rides in `fingerprint`, which the clients of 0.8.0 already send back. |
 
 The price is that a later page without a voucher is refused once a document has been hidden: one that is written by hand, or follows a batch or a rerun.
+
+## Measured
+
+One release build served one shard of 320,000 documents of 60 words, drawn by Zipf's law from 200,000, on a very busy AMD Zen 5. Each query of three words went twice over HTTP, in random order, with the same filter, once with `statistics_of`
+and once without. A document was marked after every twelfth query. The figures are the node's CPU in µs for the best 20, in three runs of 500 queries. The side without also lacks the old search for visible terms, so a key's own search lost less than this.
+
+| hidden | the words | without | with | ratio |
+|---|---|---|---|---|
+| 5% | All but the 50 commonest | 1,841 to 2,062 | 1,975 to 2,272 | 1.07 to 1.10 |
+| 5% | All | 1,569 to 1,658 | 1,679 to 1,798 | 1.07 to 1.11 |
+| 50% | All but the 50 commonest | 2,141 to 2,661 | 2,201 to 2,716 | 1.02 to 1.05 |
+
+That is within the bound of 15%. But much of each figure is HTTP and waking threads, so the share would be larger on a saturated node, which was not measured. Nor were a larger shard and the first use of a filter.
+Timing the two sides in separate blocks gave ratios from 0.83 to 1.30, which was the machine's noise.
