@@ -5,7 +5,7 @@ import { call, collectionPath, fromJson, pageAfter, post, toJson } from "./api.j
 import { button, byId, download, element, number, plural } from "./dom.js";
 import { withheldBy } from "./filters.js";
 import { caption, display, valueOf } from "./layout.js";
-import { countsByPresence, isMetadata, keyOfMarks, readMarks } from "./privilege.js";
+import { countsByPresence, hasTrait, isMetadata, keyOfMarks, readMarks } from "./privilege.js";
 import { PAGE_OF_IDS } from "./query.js";
 import { fetchAll, hiddenSince, idsThatPass, isFiltered } from "./reread.js";
 import { changesEnded, requireAllSaved } from "./saving.js";
@@ -134,7 +134,12 @@ function warningOfNegation({ filter }, ids, consent) {
 }
 
 // A ranking's receipts hold what may be a withheld document's words or vector, and statistics that count it.
-const tellsOfOthers = ({ request: { text, vector, filter } }) => (text !== undefined || vector !== undefined) && withheldBy(filter).length > 0;
+const tellsOfOthers = ({ request: { text, vector, filter } }) => (text !== undefined || vector !== undefined) && (withheldBy(filter).length > 0 || testsPrivilege(filter));
+
+// "Privileged: no" keeps documents back as surely as a negation does.
+function testsPrivilege({ and = [], or = [], related, eq, in: among, like, range } = {}) {
+  return Object.keys({ ...eq, ...among, ...like, ...range }).some((name) => hasTrait(name, "privilege")) || [...and, ...or, related?.to ?? []].flat().some((part) => testsPrivilege(part));
+}
 
 // A search for documents like an example has that one's words or vector, and so do its receipts.
 const exportsExample = ({ like }, hits, hasText) => hasText && hits.some(({ id }) => id === like);

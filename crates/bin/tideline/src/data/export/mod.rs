@@ -128,7 +128,10 @@ pub async fn run(
     cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
 
     let is_ranked = request.text.is_some() || request.vector.is_some();
-    let tells_of_others = is_ranked && excludes_any(request.filter.clone(), &remote.schema)?;
+    // `privileged=false` keeps documents back as surely as a negation does.
+    let tests_privilege = conditions.iter().any(|it| super::vocabulary::mentions_privilege(&it.name));
+    let tells_of_others =
+        is_ranked && (tests_privilege || excludes_any(request.filter.clone(), &remote.schema)?);
     ensure!(options.receipts.is_some() || !tells_of_others, RECEIPTS_TELL);
     let columns = content.columns(attributes, is_ranked);
     request.include = content.included();
