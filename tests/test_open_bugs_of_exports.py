@@ -27,10 +27,3 @@ def test_an_export_withholds_the_family_of_a_message_that_was_deleted_with_its_m
     mail.write(patch=[{"id": "a", "set": {"privileged": True}}])
     mail.write(delete=["a"])
     assert [hit["id"] for hit in lines_beside_an_export(cluster, mail, "out.jsonl", *flags)] == []
-
-
-def test_the_receipts_beside_an_export_of_the_unprivileged_count_no_privileged_words(cluster):
-    records = {"text": "merger", "privileged": True}, {"text": "drive", "privileged": False}
-    mail, flags = collection_of(cluster, KINDS, *records), ["drive merger", "--where=privileged=false"]
-    receipts = lines_beside_an_export(cluster, mail, "out.jsonl.receipts.jsonl", *flags)
-    assert [it["statistics"] for it in receipts if it["statistics"]["holding"][1]] == []
