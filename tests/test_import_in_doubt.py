@@ -48,7 +48,9 @@ def test_a_mailbox_that_was_purged_as_one_document_stays_out_however_it_has_chan
     Path("box/new/U.S. v. Lay").write_bytes(start + messages(range(4)))
     command = ["import", cases.name, "box", *flags, "--batch-size=2", "--rejects=rejects.jsonl"]
     cluster.run(*command)
-    assert not texts(cases) and sum("--bring-back purged" in it["reason"] for it in rejects()) == 4
+    assert not texts(cases) and sum("--bring-back-untraceable" in it["reason"] for it in rejects()) == 4
+    cluster.run(*command, "--new-mail")
+    assert not texts(cases)
     cluster.run(*command, "--bring-back=purged")
     assert len(texts(cases)) == 4
 
