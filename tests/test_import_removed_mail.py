@@ -172,7 +172,8 @@ def test_a_removed_mailbox_stays_out_although_an_earlier_copy_of_it_is_left(clus
     Path("box/new/U.S. v. Lay").write_bytes(messages(range(4)))
     command = ["import", cases.name, "box", LAY, "--rejects=rejects.jsonl"]
     cluster.run(*command)
-    assert texts(cases).keys() == {earlier} and f"--bring-back {removal}" in rejects()[-1]["reason"]
+    flag = {"deleted": "--bring-back deleted", "purged": "--bring-back-untraceable"}[removal]
+    assert texts(cases).keys() == {earlier} and flag in rejects()[-1]["reason"]
     cluster.run(*command, "--bring-back", removal)
     assert len(texts(cases)) == 4
 
