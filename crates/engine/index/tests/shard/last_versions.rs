@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tideline_index::View;
 use tideline_model::{
-    AccessFilter, Change, DocId, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Past,
-    PastQuery, Patches, Snapshot, Standing, Write,
+    AccessFilter, Change, DocId, Document, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion,
+    Past, PastQuery, Patches, Snapshot, Standing, Write,
 };
 use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::MemoryDisk;
@@ -30,7 +30,8 @@ fn walk(world: &World) -> BTreeMap<DocId, (LastVersion, Snapshot)> {
                     earlier
                         .push(EarlierVersion { upserted: kept.upserted.attributes, patched: kept.patched });
                 }
-                let (upserted, patched) = (document.clone(), Patches::default());
+                // No fetch gives the salt away.
+                let (upserted, patched) = (Document { salt: None, ..document.clone() }, Patches::default());
                 LastVersion::Kept(Box::new(KeptVersion {
                     upserted,
                     patched,
