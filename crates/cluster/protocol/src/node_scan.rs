@@ -3,9 +3,8 @@
 
 use tideline_model::{Digest, RankKey, Score, ShardHits, ShardId, Statistics};
 
-use crate::frame::group::largest_share;
 use crate::quota::{quota, winners_among_scanned};
-use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis};
+use crate::{AttemptId, Ending, NodeRequest, Pruning, Reply, ScanProgress, ScoringBasis, ShardRequest};
 
 /// Progress is reported only if the scan's own cutoff would let this many times as many documents through as a
 /// predicted one. That isn't so if there are few nodes and k is large.
@@ -176,4 +175,17 @@ impl NodeScan {
 
 fn is_within(key: &RankKey, bound: Option<&RankKey>) -> bool {
     bound.is_none_or(|bound| key <= bound)
+}
+
+/// The largest share of any one collection that these requests cover, if they are for groups.
+///
+/// Winners are dealt at random only among the shards of one collection, and any collection may have them all.
+fn largest_share(requests: &[ShardRequest]) -> Option<f64> {
+    let shards = || requests.iter().flat_map(|request| request.group.iter());
+    if shards().any(|shard| shard.of == 1) {
+        return Some(1.0);
+    }
+    let mut collections = Vec::from_iter(shards().map(|shard| (shard.index, shard.of)));
+    collections.sort_unstable();
+    collections.chunk_by(|a, b| a == b).map(|same| same.len() as f64 / f64::from(same[0].1)).reduce(f64::max)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::{
@@ -18,12 +19,14 @@ use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection};
 use tideline_transport::encode;
 
-use crate::dealing::Dealt;
 use crate::layout::Layout;
 use crate::rota::Work;
 use crate::trace::Trace;
 use crate::turns::decode_answers;
 use crate::{Asker, Searcher};
+
+/// Each shard's encoded values of a `related`.
+pub(crate) type Dealt = BTreeMap<ShardId, Bytes>;
 
 /// Lists of versions take at most about this many times the bytes of their message.
 const LIFETIMES_GROWTH: usize = 8;

@@ -15,7 +15,7 @@ use tideline_model::{Answer, Counts, CountsSummary, Held, Pacer, Related, Result
 use tideline_protocol::{ShardRequest, Task};
 use tideline_transport::{decode, encode};
 
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Dealt};
 use crate::turns::in_turns;
 
 /// Fewer nodes have too large a share of the values each.
@@ -27,9 +27,6 @@ const HASH_EFFORT: usize = 10;
 const VALUE_EFFORT: usize = 40;
 /// What the table of hashes takes for each value.
 const TABLE_BYTES: usize = 24;
-
-/// Each shard's encoded values.
-pub(crate) type Dealt = BTreeMap<ShardId, Bytes>;
 
 impl Coordinator<'_> {
     /// The outcome of a search whose `related` has its values, if those were worth dealing out.

@@ -12,7 +12,7 @@ use serde_bytes::ByteArray;
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 
 use crate::commit::shorten;
-use crate::lineage::is_among;
+use crate::origin::is_among;
 use crate::tickets::TicketTable;
 use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, LifeStep, Outcome, Ticket};
 

@@ -13,6 +13,7 @@ use tideline_signature::PublicKey;
 
 use crate::collection::{Namesakes, PurgedIds};
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
+use crate::origin::is_among;
 use crate::{
     Ancestor, ClusterState, Collection, Commit, IdHashes, IdempotencyHash, Origin, Outcome, SnapshotRange,
 };
@@ -265,10 +266,6 @@ fn shorten(purges: &mut Vec<PurgedIds>) {
         let ids = IdHashes::union(purges[oldest.clone()].iter().flat_map(|it| &it.ids));
         purges.splice(oldest, [PurgedIds::new(purges[PURGES / 2].number, Some(ids))]);
     }
-}
-
-pub(crate) fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
-    ranges.iter().any(|&(first, last)| (first..=last).contains(&number))
 }
 
 impl PurgedIds {

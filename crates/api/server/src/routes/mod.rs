@@ -22,6 +22,7 @@ mod production;
 mod receipts;
 mod report;
 mod rerun;
+mod rerun_checks;
 mod retention;
 mod revisions;
 mod scopes;

@@ -8,8 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Qualifier, ShardId, Snapshot};
 
-use crate::ShardRequest;
-
 const BYTES: usize = 24;
 
 /// One shard of a group.
@@ -17,7 +15,7 @@ const BYTES: usize = 24;
 pub struct GroupedShard {
     pub collection: CollectionId,
     pub shard: ShardId,
-    /// See [`ShardRequest::needs`].
+    /// See [`crate::ShardRequest::needs`].
     pub needs: Snapshot,
     /// Its collection's index among those of the search.
     pub index: u16,
@@ -59,19 +57,6 @@ impl ShardGroup {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = GroupedShard> + Clone {
         self.0.as_chunks().0.iter().map(GroupedShard::from_bytes)
     }
-}
-
-/// The largest share of any one collection that these requests cover, if they are for groups.
-///
-/// Winners are dealt at random only among the shards of one collection, and any collection may have them all.
-pub(crate) fn largest_share(requests: &[ShardRequest]) -> Option<f64> {
-    let shards = || requests.iter().flat_map(|request| request.group.iter());
-    if shards().any(|shard| shard.of == 1) {
-        return Some(1.0);
-    }
-    let mut collections = Vec::from_iter(shards().map(|shard| (shard.index, shard.of)));
-    collections.sort_unstable();
-    collections.chunk_by(|a, b| a == b).map(|same| same.len() as f64 / f64::from(same[0].1)).reduce(f64::max)
 }
 
 #[cfg(test)]

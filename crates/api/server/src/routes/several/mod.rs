@@ -18,7 +18,7 @@ use tideline_state::{ClusterState, Collection};
 use super::Shared;
 use super::embed::embed_sentences;
 use super::receipts::marked_as_following;
-use super::rerun::{check_chain_of, not_under_filter, or_salvaged, unknown_signer};
+use super::rerun_checks::{check_chain_of, not_under_filter, or_salvaged, unknown_signer};
 use super::search::{confined, with_window};
 use crate::App;
 use crate::auth::{Caller, Deadline, KeyWait};
