@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use tideline_model::{Digest, Edit, Operation, Result, Snapshot, Value};
+use tideline_model::{Digest, Edit, ErrorCode, Operation, Result, Snapshot, Value};
 
 use super::NO_ATTRIBUTE;
 use crate::segment::rows::RowReader;
@@ -73,7 +73,7 @@ impl<'a> PatchReader<'a> {
         operations: &mut Vec<Arc<Operation>>,
     ) -> Result<usize> {
         let mut found = Vec::new();
-        let (replaced, effort) = self.walk(ordinal, &[name], |row, edit| {
+        let walked = self.walk(ordinal, &[name], |row, edit| {
             let Some(operation) = operation_in(edit, name) else { return Ok(()) };
             let first_copy = || {
                 shared.heap_bytes += size_of::<Digest>() + operation.bytes();
@@ -81,10 +81,28 @@ impl<'a> PatchReader<'a> {
             };
             found.push((row.number, shared.by_edit.entry(edit.digest()).or_insert_with(first_copy).clone()));
             reserve(shared.heap_bytes)
-        })?;
+        });
+        if walked.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            // Only the whole need shows whether another try could succeed.
+            reserve(shared.heap_bytes + self.bytes_missing_from(shared, ordinal, name)?)?;
+        }
+        let (replaced, effort) = walked?;
         found.sort_unstable_by_key(|it| it.0);
         operations.extend(found.into_iter().filter(|it| replaced[0] < it.0).map(|it| it.1));
         Ok(effort)
+    }
+
+    /// The size of the document's operations on an attribute that `shared` lacks. It keeps none of them.
+    fn bytes_missing_from(&mut self, shared: &SharedOperations, ordinal: u32, name: &str) -> Result<usize> {
+        let mut bytes = 0;
+        self.is_for_one_document = true;
+        self.walk(ordinal, &[name], |_, edit| {
+            if !shared.by_edit.contains_key(&edit.digest()) {
+                bytes += operation_in(edit, name).map_or(0, |operation| operation.bytes());
+            }
+            Ok(())
+        })?;
+        Ok(bytes)
     }
 
     /// Visits at least those of the document's patches that decide these attributes, in no particular order. Returns
