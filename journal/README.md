@@ -229,6 +229,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Simulating the cluster](simulation.md): real nodes on one thread, replayed from a seed.
 - [Fault runs](fault-runs.md): real processes and machines, failing under load.
 - [Checks of the promises](checks-of-the-promises.md): the runs behind each verdict, with their seeds.
+- [The fixed list of promises](the-fixed-list-of-promises.md): the numbered promises that each release is checked against, and their latest verdicts.
 - [The faults of recovery](faults-of-recovery.md): what the simulation finds when each cure is taken out.
 - [Planted pruning bugs](planted-pruning-bugs.md): other engines' bugs, put into ours to try the tests.
 - [Mutation testing](mutation-testing.md): over a thousand small breakages, a majority that was only ever of three, a flood that was none, and constructors that the tool skipped.

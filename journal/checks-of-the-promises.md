@@ -1,6 +1,6 @@
 # Checks of the promises
 
-The promises are checked from outside, by someone who wrote none of the code. [The list of promises](../docs/reference/promises.md#the-fixed-list-and-its-latest-verdicts) keeps only the latest verdicts.
+The promises are checked from outside, by someone who wrote none of the code. [The list of promises](the-fixed-list-of-promises.md) keeps only the latest verdicts.
 This entry keeps the runs behind them. The latest come first.
 
 ## The check of `e54f176a`
