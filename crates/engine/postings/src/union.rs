@@ -24,6 +24,10 @@ const ROUGH_ENOUGH: u8 = 250;
 /// With more than one posting for this many ordinals, lengths are read nearly in sequence. It is then cheapest to
 /// look at the sum of every ordinal.
 const ORDINALS_PER_DENSE_POSTING: usize = 4;
+const MOST_LINEAR_SUMS: usize = 1 << u16::BITS;
+/// A linear sum is closest for a document with this norm, which has between two and three times the mean length. A larger
+/// one would overrate repeated words, and a smaller one long documents.
+const LONG_NORM: f32 = 2.5;
 /// This bit is set in the sum of each document that matches, since a match may be worth 0 units.
 const MATCHED: u64 = 1 << 63;
 /// Adding this to a small f32 leaves its nearest integer in the low bits.
@@ -38,8 +42,7 @@ pub struct Union {
     /// The rough sum for each ordinal of the window, and what each posting adds to one.
     rough: Vec<u8>,
     steps: Vec<u8>,
-    /// The linear sum for each ordinal of a dense window.
-    linear: Vec<f32>,
+    linear: LinearSums,
     /// A bit for each ordinal of the window that has a posting, the indexes of the words that have a bit, and for
     /// each of those words the number of bits before it.
     present: Vec<u64>,
@@ -48,6 +51,20 @@ pub struct Union {
     documents: Candidates,
     /// The exact sum for each ordinal of a dense window.
     sums: Vec<u64>,
+}
+
+struct LinearSums {
+    /// What each posting of one list adds.
+    parts: Vec<f32>,
+    /// For each ordinal of the window. Any 16 bits are an index, so the loops check no bounds.
+    sums: Box<[f32; MOST_LINEAR_SUMS]>,
+    is_enough: Box<[bool; MOST_LINEAR_SUMS]>,
+}
+
+impl Default for LinearSums {
+    fn default() -> Self {
+        Self { parts: Vec::new(), sums: zeroed(), is_enough: zeroed() }
+    }
 }
 
 impl Union {
@@ -87,7 +104,7 @@ impl Union {
         if self.lists.iter().all(|(_, term)| term.bound_of_one >= needed) {
             return;
         }
-        if self.is_dense(postings) {
+        if self.is_dense(postings) && self.window.len() <= MOST_LINEAR_SUMS {
             self.select_by_linear_sums(postings, lengths, needed);
         } else {
             self.select_by_rough_sums(postings, needed);
@@ -95,39 +112,38 @@ impl Union {
         self.note_kept(postings.keep_selected_postings());
     }
 
-    /// A term adds `weight * frequency / (frequency + norm)`, which is at most `weight * frequency / (1 + norm)`. So the sum
-    /// of weights times frequencies must reach `needed * (1 + norm)`. A length that is too low only asks for less.
+    /// A term adds `weight * frequency / (frequency + norm)`. With [`LONG_NORM`] that is its part of the linear sum, and
+    /// with a larger norm it is less. A smaller one multiplies it by `(frequency + LONG_NORM) / (frequency + norm)`, which is
+    /// largest for a frequency of 1. So the sum must reach `needed * (1 + norm) / (1 + LONG_NORM)`, or else `needed` itself.
+    /// A length that is too low only asks for less.
     ///
     /// Nothing is subtracted, so each rounding changes either side by a factor of at most 1 + 2^-24. The sum has one for
-    /// each list, and the margin covers the dozen others, of which the score's own are the most.
+    /// each list, and the margin covers the twenty others.
     #[inline(always)]
     fn select_by_linear_sums(&mut self, postings: &mut Candidates, lengths: &Lengths, needed: u64) {
-        self.linear.clear();
-        self.linear.resize(self.window.len(), 0.0);
-        let (sums, first, mut start) = (&mut self.linear[..], self.window.start, 0);
-        for &(end, term) in &self.lists {
+        let Self { window, lists, linear: LinearSums { parts, sums, is_enough }, .. } = self;
+        let (sums, is_enough, first) = (&mut **sums, &mut **is_enough, window.start);
+        let slot = |ordinal: u32| usize::from((ordinal - first) as u16);
+        sums[..window.len()].fill(0.0);
+        let mut start = 0;
+        for &(end, term) in &*lists {
             let weight = term.weight.weight.max(0.0);
-            let mut add =
-                |ordinal: u32, frequency: u32| sums[(ordinal - first) as usize] += weight * frequency as f32;
-            // Eight are loaded before any is stored, for the reason that `set_bits` gives.
-            let (ordinals, last_ordinals) = postings.ordinals[start..end].as_chunks::<8>();
-            let (frequencies, last_frequencies) = postings.frequencies[start..end].as_chunks::<8>();
-            for (&ordinals, &frequencies) in ordinals.iter().zip(frequencies) {
-                for place in 0..8 {
-                    add(ordinals[place], frequencies[place]);
-                }
-            }
-            last_ordinals.iter().zip(last_frequencies).for_each(|(&ordinal, &it)| add(ordinal, it));
+            let part = |&frequency: &u32| weight * frequency as f32 / (frequency as f32 + LONG_NORM);
+            parts.clear();
+            parts.extend(postings.frequencies[start..end].iter().map(part));
+            for_each_pair(&postings.ordinals[start..end], parts, |ordinal, part| sums[slot(ordinal)] += part);
             start = end;
         }
-        let margin = ROUNDING_MARGIN + self.lists.len() as f32 * f32::EPSILON;
-        let (points, norm) =
-            ((needed as f64 / UNITS_PER_POINT) as f32 * (1.0 - margin), self.lists[0].1.weight.norm);
-        for (sum, length) in sums.iter_mut().zip(lengths.at_least_from(first)) {
-            let is_enough = *sum >= points * (1.0 + norm.damping(1, length.into()));
-            *sum = if is_enough { *sum } else { 0.0 };
+        let margin = ROUNDING_MARGIN + lists.len() as f32 * f32::EPSILON;
+        let points = (needed as f64 / UNITS_PER_POINT) as f32 * (1.0 - margin) / (1.0 + LONG_NORM);
+        let norm = lists[0].1.weight.norm;
+        // Sparse lengths are not given, and so rule nothing out.
+        is_enough[..window.len()].fill(true);
+        let documents = sums[..window.len()].iter().zip(lengths.at_least_from(first));
+        for (is_enough, (&sum, length)) in is_enough.iter_mut().zip(documents) {
+            *is_enough = sum >= points * (1.0 + norm.damping(1, length.into()).min(LONG_NORM));
         }
-        postings.select_postings(|ordinal| sums[(ordinal - first) as usize] > 0.0);
+        postings.select_postings(|ordinal| is_enough[slot(ordinal)]);
     }
 
     #[inline(always)]
@@ -135,19 +151,10 @@ impl Union {
         self.find_steps(&postings.frequencies, needed);
         let start = self.window.start;
         let rough = &mut self.rough[..self.window.len()];
-        let mut add = |ordinal: u32, step: u8| {
+        for_each_pair(&postings.ordinals, &self.steps, |ordinal, step| {
             let sum = &mut rough[(ordinal - start) as usize];
             *sum = sum.saturating_add(step);
-        };
-        // Eight are loaded before any is stored, for the reason that `set_bits` gives.
-        let ((ordinals, last_ordinals), (steps, last_steps)) =
-            (postings.ordinals.as_chunks::<8>(), self.steps.as_chunks::<8>());
-        for (&ordinals, &steps) in ordinals.iter().zip(steps) {
-            for place in 0..8 {
-                add(ordinals[place], steps[place]);
-            }
-        }
-        last_ordinals.iter().zip(last_steps).for_each(|(&ordinal, &step)| add(ordinal, step));
+        });
         postings.select_postings(|ordinal| rough[(ordinal - start) as usize] >= ROUGH_ENOUGH);
         if postings.len() > rough.len() / LINE_BYTES {
             rough.fill(0);
@@ -240,4 +247,22 @@ impl Union {
         }
         std::mem::swap(postings, documents);
     }
+}
+
+/// Eight pairs are loaded before any is visited, for the reason that [`set_bits`] gives.
+#[inline(always)]
+fn for_each_pair<T: Copy>(ordinals: &[u32], values: &[T], mut visit: impl FnMut(u32, T)) {
+    let ((ordinals, last_ordinals), (values, last_values)) =
+        (ordinals.as_chunks::<8>(), values.as_chunks::<8>());
+    for (&ordinals, &values) in ordinals.iter().zip(values) {
+        for place in 0..8 {
+            visit(ordinals[place], values[place]);
+        }
+    }
+    last_ordinals.iter().zip(last_values).for_each(|(&ordinal, &value)| visit(ordinal, value));
+}
+
+/// Its pages take no memory until they are used.
+fn zeroed<T: Clone + Default>() -> Box<[T; MOST_LINEAR_SUMS]> {
+    vec![T::default(); MOST_LINEAR_SUMS].try_into().unwrap_or_else(|_| unreachable!("it has that length"))
 }
