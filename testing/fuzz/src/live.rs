@@ -78,7 +78,7 @@ async fn start() -> LiveNode {
         CollectionSpec { name: COLLECTION.into(), schema: sample::schema(), shards: Some(2), replicas: None };
     node.create_collection(spec).await.expect("nothing fails here");
     for write in sample::writes() {
-        node.replication.write(COLLECTION, write, None).await.expect("nothing fails here");
+        node.replication.writer.write(COLLECTION, write, None).await.expect("nothing fails here");
     }
     LiveNode { node, interceptor, hub }
 }

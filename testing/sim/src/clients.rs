@@ -360,7 +360,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
         Request::Create(spec) => node.create_collection(spec).await.map(|_| Reply::Created)?,
         Request::AddAttributes(more) => node.add_attributes(COLLECTION, more).await.map(|_| Reply::Added)?,
         Request::Write { key, write, .. } => {
-            Reply::Written(node.replication.write(COLLECTION, write, Some(&key.to_string())).await?)
+            Reply::Written(node.replication.writer.write(COLLECTION, write, Some(&key.to_string())).await?)
         }
         Request::Report { report, .. } => Reply::Counted(
             node.searcher.report(COLLECTION, report, Options { timeout, ..Options::default() }).await?,
@@ -369,7 +369,7 @@ async fn perform(node: Arc<Node>, request: Request, timeout: Duration) -> Result
             let writer =
                 WriteTarget { idempotency_key: Some(&key.to_string()), ..WriteTarget::new(COLLECTION) };
             let (number, count) = node.patch_by_filter(writer, patch).await?;
-            let mut page = node.replication.history(COLLECTION, Snapshot(number.0 - 1), number).await?;
+            let mut page = node.replication.history.page(COLLECTION, Snapshot(number.0 - 1), number).await?;
             Reply::Patched { number, count, write: page.writes.pop().unwrap_or_default().1 }
         }
         Request::Batch { searches, .. } => {

@@ -82,8 +82,9 @@ mod tests {
             node.create_collection(spec).await.unwrap();
             let upsert =
                 |id: u32| Change::Upsert(Document { id: id.to_string().into(), ..Document::default() });
-            _ = sender
-                .send(node.replication.write("mail", Write::new((0..30).map(upsert).collect()), None).await);
+            _ = sender.send(
+                node.replication.writer.write("mail", Write::new((0..30).map(upsert).collect()), None).await,
+            );
         });
         while written.is_empty() {
             cluster.step();

@@ -191,7 +191,7 @@ impl BusyCluster {
         let write = corpus.write(0..DOCUMENTS);
         let mut written = self.spawn(NodeId(1), async |node| {
             node.create_collection(spec).await?;
-            node.replication.write(COLLECTION, write, None).await
+            node.replication.writer.write(COLLECTION, write, None).await
         });
         loop {
             self.settle();

@@ -376,20 +376,20 @@ async fn perform(node: &Node, request: Request) -> Result<Reply> {
         Request::Life(step) => node.take_step(COLLECTION, step).await.map(Reply::Shown),
         Request::RefusedWrite => {
             let write = Write::new(vec![Change::Delete(memo(0))]);
-            replication.write(COLLECTION, write, None).await.map(Reply::Written)
+            replication.writer.write(COLLECTION, write, None).await.map(Reply::Written)
         }
         Request::Restore(writes, chain) => {
-            replication.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)
+            replication.writer.restore(COLLECTION, writes, chain).await.map(|()| Reply::Done)
         }
         Request::Write(write, place) => {
-            replication.write(COLLECTION, write, Some(&place.to_string())).await.map(Reply::Written)
+            replication.writer.write(COLLECTION, write, Some(&place.to_string())).await.map(Reply::Written)
         }
         Request::Search(at) => searcher.search(COLLECTION, search(at), options).await.map(Reply::Found),
         Request::Salvage(at, known) => {
             searcher.salvage(COLLECTION, search(at), options, &known).await.map(Reply::Found)
         }
         Request::History(after, through) => {
-            replication.history(COLLECTION, after, through).await.map(Reply::Page)
+            replication.history.page(COLLECTION, after, through).await.map(Reply::Page)
         }
     }
 }

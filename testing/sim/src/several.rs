@@ -91,7 +91,7 @@ impl SeveralMatters {
         if self.unsettled().is_some() {
             let (node, record) = (node.clone(), record.clone());
             process.runtime.spawn(async move {
-                let number = node.replication.write(&name, write, Some(&key.to_string())).await;
+                let number = node.replication.writer.write(&name, write, Some(&key.to_string())).await;
                 record.lock().numbers.extend(number.map(|number| (key, number)));
             });
         }

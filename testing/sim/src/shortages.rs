@@ -91,7 +91,7 @@ impl Shortages {
     pub fn unsettled(cluster: &Cluster) -> Option<String> {
         cluster.machines.iter().find_map(|(id, machine)| {
             let node = &machine.process.as_ref()?.node;
-            let status = node.replication.status();
+            let status = node.replication.replicas.status();
             if let bytes @ 1.. = status.part_bytes {
                 return Some(format!("node {id} still has {bytes} bytes of parts"));
             }

@@ -64,7 +64,8 @@ impl Splitter {
     /// Describes what is left of a split that has not ended, if there is one. Its parents must be deleted too.
     pub fn unsettled(cluster: &Cluster) -> Option<String> {
         cluster.machines.iter().find_map(|(id, machine)| {
-            let (state, status) = machine.inspect(|it| (it.log.cluster_state(), it.replication.status()))?;
+            let (state, status) =
+                machine.inspect(|it| (it.log.cluster_state(), it.replication.replicas.status()))?;
             if let Some((key, shard)) = state.shards().find(|(_, shard)| !shard.role.is_serving()) {
                 return Some(format!("{key} is still {:?}, with {:?}", shard.role, shard.replicas));
             }

@@ -291,7 +291,7 @@ impl Scrape {
     }
 
     fn replicas(&mut self, node: &Node) {
-        let (mut status, cluster_state) = (node.replication.status(), node.log.cluster_state());
+        let (mut status, cluster_state) = (node.replication.replicas.status(), node.log.cluster_state());
         self.put("tideline_replicas", status.replicas.len(), "Replicas on this node");
         // Nothing waits for the replicas that a split is still building, so they must raise no alert.
         status
@@ -322,7 +322,7 @@ impl Scrape {
         );
         self.put(
             "tideline_warmth",
-            node.replication.warmth(),
+            node.replication.replicas.warmth(),
             "Below 1 while the page cache warms after a start",
         );
         self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");

@@ -132,7 +132,7 @@ async fn run(nodes: &[Arc<Node>], time: Duration) -> [Vec<Duration>; 2] {
         let changes = (0..=rng.below(4)).map(|_| Change::Upsert(document(rng.next_u64()))).collect();
         let node = rng.pick(nodes).clone();
         writes.spawn(timed(async move {
-            node.replication.write("cases", Write::new(changes), None).await.is_ok()
+            node.replication.writer.write("cases", Write::new(changes), None).await.is_ok()
         }));
         if number % WRITES_A_SEARCH == 0 {
             let node = rng.pick(nodes).clone();

@@ -43,7 +43,7 @@ impl Node {
         let now = self.log.cluster_state().any_collection(name.0).cloned().unwrap_or(before);
         if step == LifeStep::Open {
             // An opening that is resumed may have all its batches already, and the last one unnoted.
-            self.replication.note_restored(now.id).await?;
+            self.replication.writer.note_restored(now.id).await?;
         }
         Ok(now)
     }
@@ -94,7 +94,7 @@ impl Node {
             None => _ = self.commit_creation(spec, follow).await?,
         }
         let follower = self.log.cluster_state().collection(&name)?.clone();
-        self.replication.note_restored(follower.id).await?;
+        self.replication.writer.note_restored(follower.id).await?;
         Ok(follower)
     }
 
@@ -111,8 +111,9 @@ impl Node {
     /// The archive has no content of a purged document, even in the writes before its purge. So a purge that has not arrived
     /// is repeated, as the write `position`, which no other site has. Snapshots would otherwise lack a document in silence.
     async fn cut_short(&self, name: Dated<&str>, follower: &Collection, position: Snapshot) -> Result<()> {
-        self.replication.note_restored(follower.id).await?;
-        let (reached, erased) = (follower.reached(), self.replication.unexplained_erasures(follower).await?);
+        self.replication.writer.note_restored(follower.id).await?;
+        let (reached, erased) =
+            (follower.reached(), self.replication.history.unexplained_erasures(follower).await?);
         let step = |end| LifeStep::CutShort { reached: reached.chain, end };
         if erased.is_empty() {
             return self.take_step(name, step(reached)).await.map(drop);
@@ -121,7 +122,7 @@ impl Node {
         let end = ChainLink { number: position, chain: reached.chain.then(position, purge.digest()) };
         self.take_step(name, step(end)).await?;
         // It fails if a batch, or another promotion, has come in between.
-        let purged = self.replication.restore(name.0, vec![(position, purge)], end.chain).await;
+        let purged = self.replication.writer.restore(name.0, vec![(position, purge)], end.chain).await;
         purged.map_err(|error| match error.code {
             ErrorCode::Conflict | ErrorCode::InvalidRequest => {
                 Error { code: ErrorCode::ShardRejoining, ..error }

@@ -162,7 +162,7 @@ impl Node {
 
     /// Whether every replica on this node is serving, and the node votes if it is a voter.
     pub fn is_ready(&self) -> bool {
-        self.log.is_ready() && self.replication.is_ready()
+        self.log.is_ready() && self.replication.replicas.is_ready()
     }
 
     /// Fails once this node has been removed, since the others then turn it away.

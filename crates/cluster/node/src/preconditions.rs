@@ -266,7 +266,7 @@ impl<'a> Preconditions<'a> {
         let filter = self.access_filter.as_ref().map(ValidatedAccessFilter::filter);
         let ids = if filter.is_some() { &self.ids } else { &self.ids[..self.required] };
         // If this node's own replicas have the documents, a small patch saves its round trip to the shards.
-        let is_here = |id| self.node.replication.surely_has(cluster_state, collection, id);
+        let is_here = |id| self.node.replication.replicas.surely_has(cluster_state, collection, id);
         if filter.is_none() && ids.len() <= MAX_LOCAL_LOOK_UPS && ids.iter().all(is_here) {
             return Ok(None);
         }
@@ -288,7 +288,7 @@ impl<'a> Preconditions<'a> {
     /// The refusal is that of a purge during the choice, after which a retry chooses again.
     async fn require_chosen_unpurged(&self, collection: &Collection) -> Result<()> {
         let Some(Choice { after, .. }) = self.demands.choice else { return Ok(()) };
-        let purged = self.node.replication.purged_after(collection, after).await?;
+        let purged = self.node.replication.history.purged_after(collection, after).await?;
         if purged.is_empty() || !self.ids.iter().any(|id| purged.contains(id)) {
             return Ok(());
         }

@@ -32,7 +32,7 @@ impl Node {
             ));
         }
         let scope = schema.validate_scope(scope)?.map(|it| ErasedScope::Known(Some(it.value)));
-        let all = self.replication.purged_after(collection, Snapshot(0)).await?;
+        let all = self.replication.history.purged_after(collection, Snapshot(0)).await?;
         let later = Vec::from_iter(all.into_iter().filter(|id| id.as_str() > after));
         let (mut listed, pace) = (Vec::new(), &mut pacer(self));
         for ids in later.chunks(IDS_A_LOOK_UP) {

@@ -54,7 +54,7 @@ impl Node {
         let write = Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author };
         let conditions =
             &Conditions { check: Some(&check), guard: Some(self.guard(name, false)), ..Default::default() };
-        self.replication.write_if(collection, write, None, conditions).await
+        self.replication.writer.write_if(collection, write, None, conditions).await
     }
 
     /// Returns [`ClusterState::key_salts`], and the next page of the collection's idempotency keys.
@@ -194,7 +194,7 @@ impl Node {
             ))
             .await?;
         }
-        self.replication.note_restored(collection.id).await?;
+        self.replication.writer.note_restored(collection.id).await?;
         Ok(collection)
     }
 }

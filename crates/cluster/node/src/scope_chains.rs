@@ -94,7 +94,7 @@ impl ScopeChainer {
     }
 
     pub fn new_secret(&self) -> Digest {
-        let halves = [(); 2].map(|()| self.replication.salt().to_le_bytes());
+        let halves = [(); 2].map(|()| self.replication.writer.salt().to_le_bytes());
         Digest::of(halves.as_flattened())
     }
 
@@ -167,8 +167,9 @@ impl ScopeChainer {
         after: Option<Value>,
     ) -> Result<Vec<Value>> {
         let question = ScopeQuestion::Scopes { after, count: SCOPES_PER_COMMAND };
-        let ask =
-            |(shard, _)| self.replication.ask_about_scopes(collection, (shard, as_of), question.clone());
+        let ask = |(shard, _)| {
+            self.replication.history.ask_about_scopes(collection, (shard, as_of), question.clone())
+        };
         let asks = Vec::from_iter(collection.shards_with_refs().map(ask));
         let scopes: BTreeSet<Value> = stream::iter(asks).buffered(SHARDS_AT_ONCE).try_concat().await?;
         Ok(scopes.into_iter().take(SCOPES_PER_COMMAND).collect())
@@ -204,7 +205,7 @@ impl ScopeChainer {
             let question =
                 ScopeQuestion::Page { scope: scope.clone(), after, erased_with: Some(keys.clone()) };
             let ScopePage { histories, through_id } =
-                self.replication.ask_about_scopes(collection, shard, question).await?;
+                self.replication.history.ask_about_scopes(collection, shard, question).await?;
             let (keys, schema, scope) = (keys.clone(), collection.schema.clone(), ScopeId::of(scope));
             let before = replay.bytes();
             let add = move || {

@@ -90,7 +90,7 @@ impl Node {
                 guard: Some(self.guard(name, false)),
                 ..Default::default()
             };
-            let written = self.replication.write_if(name.0, write, None, conditions).await;
+            let written = self.replication.writer.write_if(name.0, write, None, conditions).await;
             purged.snapshot = written.map_err(|error| after_some(error, purged.documents))?;
             purged.documents += ids.len() as u64;
         }
@@ -157,6 +157,7 @@ impl Node {
             let page: Vec<ScopeMember>;
             (page, after) = self
                 .replication
+                .history
                 .ask_about_scopes(collection, (shard, collection.last_write), question)
                 .await?;
             let bytes: usize = page.iter().map(|it| 2 * (size_of_val(it) + it.id.as_str().len())).sum();
@@ -203,7 +204,9 @@ impl Node {
             let shard = (ShardRef { collection: collection.id, shard: *shard }, collection.last_write);
             for ids in ids.chunks(IDS_AT_ONCE) {
                 let question = ScopeQuestion::Outside { scope: scope.value.clone(), ids: ids.to_vec() };
-                asks.push(self.replication.ask_about_scopes::<Vec<DocId>>(collection, shard, question));
+                asks.push(
+                    self.replication.history.ask_about_scopes::<Vec<DocId>>(collection, shard, question),
+                );
             }
         }
         stream::iter(asks).buffered(SHARDS_AT_ONCE).try_concat().await

@@ -43,7 +43,7 @@ impl Node {
             sent.require_current(Some(collection.splits.changed_at), false, SPLIT_CHANGE)?;
         }
         if is_new {
-            let room = self.replication.spare_room_everywhere().await;
+            let room = self.replication.peers.spare_room_everywhere().await;
             self.commit(Command::Split(cluster_state.plan_split(collection, shards, room)?)).await?;
         } else if collection.splitting_into().is_some() {
             // This only voids the cancellations that are on their way, so it places nothing.

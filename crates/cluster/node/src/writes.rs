@@ -171,7 +171,7 @@ impl Node {
     /// every try and so identifies a retry.
     async fn salted(&self, mut write: Write) -> (Write, Digest) {
         let is_quick = write.changes.len() <= QUICK_CHANGES && write.patches().count() == write.changes.len();
-        let seed = self.replication.salt();
+        let seed = self.replication.writer.salt();
         let salt = move || {
             let request = write.digest();
             write.salt(seed);
@@ -200,7 +200,7 @@ impl Node {
         let values: usize = edit.operations().map(|(_, operation)| operation.values()).sum();
         let most = MAX_PATCHED_DOCUMENTS.min(MAX_PATCHED_VALUES / values.max(1) as u64);
         let (ids, memory) = self.list(target, patch.listing, most).await?;
-        let seed = self.replication.salt();
+        let seed = self.replication.writer.salt();
         let patches = move || {
             if ids.iter().map(DocId::json_bytes).sum::<usize>() > MAX_PATCHED_ID_BYTES {
                 return Err(too_large(format!("their ids take over {} MiB", MAX_PATCHED_ID_BYTES >> 20)));
@@ -273,7 +273,7 @@ impl Node {
         let Some(key) = key.filter(|_| !matches!(error.code, Overloaded | NoQuorum)) else {
             return Err(error);
         };
-        self.replication.first_answer(target.collection, key).await.unwrap_or(Err(error))
+        self.replication.writer.first_answer(target.collection, key).await.unwrap_or(Err(error))
     }
 
     /// Commits the write, provided that it isn't late, its demands are met and the access filter allows it.
@@ -291,6 +291,7 @@ impl Node {
         if access_filter.is_none() && demands.are_none() {
             return self
                 .replication
+                .writer
                 .write_if(collection, write, key, &Conditions { check: None, guard, salts_upserts: true })
                 .await;
         }
@@ -310,8 +311,8 @@ impl Node {
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true };
         match demands.validated_for {
-            Some(_) => self.replication.write_validated_if(collection, write, key, conditions).await,
-            None => self.replication.write_if(collection, write, key, conditions).await,
+            Some(_) => self.replication.writer.write_validated_if(collection, write, key, conditions).await,
+            None => self.replication.writer.write_if(collection, write, key, conditions).await,
         }
     }
 }

@@ -7,10 +7,9 @@ use tideline_model::{Error, Result, Snapshot};
 use tideline_state::{Command, Incarnation, ShardRef};
 use tokio::time::sleep;
 
-use crate::Replication;
-use crate::parts::Part;
+use crate::Replicas;
 
-impl Replication {
+impl Replicas {
     /// Reports the shards that a move, a split or a drop has taken from this node. A replica stays in the table until
     /// its folder is deleted.
     pub(crate) async fn keep_reporting_deletions(self: Arc<Self>) {
@@ -20,7 +19,7 @@ impl Replication {
         while replica_table.changed().await.is_ok() {
             sleep(self.settings.maintenance_interval).await;
             let Some(seen) = replica_table.borrow_and_update().placed_at else { continue };
-            let mut deleted = self.log.cluster_state().shards_lost_by(self.me(), seen);
+            let mut deleted = self.log.cluster_state().shards_lost_by(self.peers.me(), seen);
             deleted.retain(|&shard_ref| self.replica(shard_ref).is_none());
             if deleted.is_empty() {
                 continue;
@@ -34,25 +33,17 @@ impl Replication {
 
     /// Reports those of the shards whose parts are gone too.
     async fn report_deleted(&self, shards: Vec<ShardRef>, seen: Snapshot) -> Result<()> {
-        let state = self.state_with_noted_commits().await?;
-        self.parts().close(&shards).await?;
+        let state = self.part_log.state_with_noted_commits().await?;
+        self.part_log.parts().close(&shards).await?;
         // Each garbage collection erases the parts of dropped collections, so those need not be remembered.
-        self.parts()
+        self.part_log
+            .parts()
             .reopen(|it| it.collection.0 <= seen.0 && state.collection_by_id(it.collection).is_err())
             .await;
-        let cleared = self.parts().with_files(move |files| files.clear_of(shards, &state)).await;
+        let cleared = self.part_log.parts().with_files(move |files| files.clear_of(shards, &state)).await;
         let cleared = cleared.map_err(|error| Error::disk("clearing the parts of lost shards", &error))?;
         for shards in cleared.chunks(self.settings.replicas_per_report).map(<[_]>::to_vec) {
-            self.log.commit(Command::ReportDeleted { node: self.me(), seen, shards }).await??;
-        }
-        Ok(())
-    }
-
-    /// A part of a shard that this node has lost comes either too late, or because the node has been given it again.
-    pub(crate) async fn reopen_regained_shards(&self, parts: &[Part]) -> Result<()> {
-        if self.parts().has_closed_any(parts).await {
-            let state = self.log.read_index().await?;
-            self.parts().reopen(|it| state.shard(it).is_some_and(|it| it.holder(self.me()).is_some())).await;
+            self.log.commit(Command::ReportDeleted { node: self.peers.me(), seen, shards }).await??;
         }
         Ok(())
     }
@@ -64,7 +55,7 @@ impl Replication {
             changes.mark_unchanged();
             let held = Vec::from_iter(replica_table.borrow_and_update().replicas.keys().copied());
             let state = self.log.cluster_state();
-            if !held.iter().any(|&shard| state.purge_to_sweep(shard, self.me()).is_some()) {
+            if !held.iter().any(|&shard| state.purge_to_sweep(shard, self.peers.me()).is_some()) {
                 tokio::select! {
                     biased;
                     changed = changes.changed() => if changed.is_err() { return },
@@ -78,9 +69,9 @@ impl Replication {
     }
 
     async fn report_swept(&self, held: Vec<ShardRef>, incarnation: Incarnation) -> Result<()> {
-        let (state, node) = (self.state_with_noted_commits().await?, self.me());
+        let (state, node) = (self.part_log.state_with_noted_commits().await?, self.peers.me());
         let purges = held.into_iter().filter_map(|it| Some((it, state.purge_to_sweep(it, node)?))).collect();
-        let swept = self.parts().with_files(move |files| files.swept_of(purges, &state)).await;
+        let swept = self.part_log.parts().with_files(move |files| files.swept_of(purges, &state)).await;
         let swept = swept.map_err(|error| Error::disk("clearing the parts of purges", &error))?;
         for shards in swept.chunks(self.settings.replicas_per_report).map(<[_]>::to_vec) {
             self.log.commit(Command::ReportSwept { node, incarnation, shards }).await??;

@@ -26,7 +26,7 @@ impl Replication {
 
     /// The address of this node for errands.
     pub fn node_id(&self) -> NodeId {
-        self.me()
+        self.peers.me()
     }
 
     pub fn take_errands(&self, handler: ErrandHandler) {
@@ -36,7 +36,7 @@ impl Replication {
     /// Returns the node's reply, or `None` if there is none or the node seems to have died. An errand may be run
     /// twice, or long after this has returned. This needs cluster version 5.
     pub async fn send_errand(&self, to: NodeId, errand: Bytes) -> Option<Bytes> {
-        let mut call = pin!(self.call_among(to, Request::Errand(errand), ALLOWED_BYTES, ALLOWED_BYTES));
+        let mut call = pin!(self.peers.call_among(to, Request::Errand(errand), ALLOWED_BYTES, ALLOWED_BYTES));
         loop {
             match timeout(LOOK_INTERVAL, &mut call).await {
                 Ok(reply) => return reply,

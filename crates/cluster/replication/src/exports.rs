@@ -7,11 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tideline_index::CheckpointExport;
-use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_index::{CheckpointExport, FileListing};
+use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::ShardRef;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Replicas;
+use crate::messages::Supply;
 
 /// An export that nobody has read for this long is dropped.
 const MAX_IDLE: Duration = Duration::from_secs(30);
@@ -56,5 +60,52 @@ impl Exports {
         let turn = Instant::now().max(*next_turn);
         *next_turn = turn + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
         turn
+    }
+}
+
+impl Replicas {
+    /// Pins a checkpoint that includes the write `through` for the peer `to`, and returns the list of its files.
+    pub(crate) async fn export(
+        &self,
+        to: NodeId,
+        shard_ref: ShardRef,
+        through: Snapshot,
+    ) -> Supply<FileListing> {
+        let Some(replica) = self.replica(shard_ref) else { return Supply::Unknown };
+        let index = match replica.index_through(through) {
+            Supply::Here(index) => index,
+            Supply::Unknown => return Supply::Unknown,
+            Supply::Absent => return Supply::Absent,
+        };
+        // It is about to be found to be of a history that the log has lost.
+        let is_ahead =
+            self.log.cluster_state().shard(shard_ref).is_some_and(|it| it.last_write() < index.applied());
+        if is_ahead && self.quarantine.holds(shard_ref) {
+            return Supply::Unknown;
+        }
+        if index.durable() < through
+            && let Err(error) = self.checkpoint(&index).await
+        {
+            self.env.failures.report("checkpoint", &error.within(shard_ref));
+            return Supply::Unknown;
+        }
+        replica.grown.notify_one();
+        let export = self.env.blocking(move || index.export()).await;
+        let listing = export.listing().clone();
+        self.exports.pin(to, shard_ref, export.into());
+        Supply::Here(listing)
+    }
+
+    pub(crate) async fn chunk(
+        &self,
+        to: NodeId,
+        shard_ref: ShardRef,
+        file: Digest,
+        offset: u64,
+    ) -> Result<Bytes> {
+        let chunk =
+            self.exports.pinned(to, shard_ref)?.read(file, offset, self.settings.chunk_bytes as usize)?;
+        sleep_until(self.exports.book(chunk.len() as u64)).await;
+        Ok(chunk)
     }
 }

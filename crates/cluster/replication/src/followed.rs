@@ -5,7 +5,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use tideline_runtime::Disk;
 use tideline_state::Incarnation;
 use tokio::time::sleep;
 
-use crate::{Replication, sealed};
+use crate::{PartLog, sealed};
 
 const FILE: &str = "followed";
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
@@ -61,7 +62,7 @@ impl FollowedFile {
     }
 }
 
-impl Replication {
+impl PartLog {
     /// Brings the file up to date if the disk allows it. No search waits for that, so a full disk stops none.
     pub(crate) async fn record_history(&self, Start { incarnation, nonce }: Start) {
         let _writing = self.followed.writing.lock().await;

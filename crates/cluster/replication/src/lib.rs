@@ -12,15 +12,20 @@
 //! Concurrent small writes share their calls and syncs (`write::group`), and replicas index them together
 //! (`replica::apply_batch`). `docs/explanation/safety/writes.md` argues why no acknowledged write is lost.
 //!
-//! | job | modules |
-//! |---|---|
-//! | Starting the node | `start`, `followed`, `lowered_limit` |
-//! | Coordinating and taking writes | `write`, `readable` |
-//! | The log of parts | `parts`, `part_collector`, `indexing` |
-//! | The replicas | `table`, `replica`, `views`, `reporter`, `erasure_reports`, `exports`, `split` |
-//! | Reading history back | `history` |
-//! | Calls between nodes | `messages`, `peers`, `serve`, `errands` |
-//! | Data that the log doesn't explain | `quarantine`, and for stopped nodes `salvage` and `inventory` |
+//! [`Replication`] joins six types. Each may use only those above it in this table.
+//!
+//! | type | job | modules |
+//! |---|---|---|
+//! | [`Peers`] | Calls to other nodes | `peers`, `messages` |
+//! | `PartLog` | The log of parts, and what it shows of commits | `part_log`, `parts`, `noting`, `followed` |
+//! | [`Replicas`] | Starting the node | `replicas`, `start`, `lowered_limit` |
+//! | | Keeping the replicas | `table`, `replica`, `indexing`, `views`, `readable`, `room`, `exports`, `split` |
+//! | | Telling the log how far they are, and freeing their parts | `reporter`, `erasure_reports`, `part_collector` |
+//! | | Data that the log doesn't explain | `quarantine`, and for stopped nodes `salvage` and `inventory` |
+//! | `Intake` | Storing the parts and notes that coordinators send | `intake` |
+//! | [`History`] | Reading history back | `history` |
+//! | [`Writer`] | Coordinating writes | `write` |
+//! | [`Replication`] | Answering other nodes | `serve`, `errands`, `workload` |
 //!
 //! This crate keeps two folders and two files:
 //!
@@ -39,17 +44,22 @@ mod followed;
 mod history;
 mod in_flight;
 mod indexing;
+mod intake;
 mod inventory;
 mod lowered_limit;
 mod messages;
+mod noting;
 mod part_collector;
+mod part_log;
 mod parts;
 mod peers;
 mod quarantine;
 mod readable;
 mod replay_turns;
 mod replica;
+mod replicas;
 mod reporter;
+mod room;
 mod salvage;
 mod sealed;
 mod serve;
@@ -68,148 +78,68 @@ mod work_limits;
 mod workload;
 mod write;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use tideline_consensus::Log;
-use tideline_model::NodeId;
-use tideline_runtime::Env;
-use tideline_transport::Network;
-use tokio::sync::watch;
-
-use exports::Exports;
-use followed::FollowedFile;
+pub use history::History;
 pub use history::backups::BackupPage;
-use in_flight::{InFlightLimit, Turns};
-use indexing::prepared::PreparedCache;
-use indexing::removals::RemovalAccounts;
+use intake::Intake;
 pub use inventory::Inventory;
-use lowered_limit::LoweredLimit;
 pub use messages::ScopeQuestion;
+use part_log::PartLog;
 pub use parts::Lease;
-use parts::PartStore;
-use quarantine::Quarantine;
+pub use peers::Peers;
 pub use replica::EMPTY_REPLICA_BYTES;
-use replica::Replica;
-use reporter::Reporter;
+pub use replicas::Replicas;
 pub use salvage::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 pub use settings::Settings;
-use space::SpaceReservations;
 pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
-use table::ReplicaTable;
+use tideline_consensus::Log;
+use tideline_runtime::Env;
+use tideline_transport::Network;
 pub use usage::NodeUsage;
-use work_limits::WorkLimits;
-pub use write::IdempotencyKey;
-use write::Writer;
 pub use write::conditions::{Check, Checked, Conditions, Guard};
 pub use write::restore::StoredBatch;
+pub use write::{IdempotencyKey, Writer};
 
-/// One node's replicas and stored parts, and the coordinator of the writes that reach the node.
+/// Joins the parts of a node that keep and write its data, and answers other nodes for them.
 pub struct Replication {
     env: Env,
-    network: Arc<dyn Network>,
     log: Arc<Log>,
     settings: Settings,
-    /// Set once the files of parts have been read at the start.
-    parts: OnceLock<PartStore>,
-    prepared: PreparedCache,
-    removals: RemovalAccounts,
-    lowered_limit: LoweredLimit,
-    exports: Exports,
+    pub peers: Arc<Peers>,
+    part_log: Arc<PartLog>,
+    pub replicas: Arc<Replicas>,
+    intake: Arc<Intake>,
+    pub history: Arc<History>,
+    pub writer: Arc<Writer>,
     errand_handler: OnceLock<errands::ErrandHandler>,
-    divisions: split::Divisions,
-    replica_table: watch::Sender<ReplicaTable>,
-    reporter: Reporter,
-    followed: FollowedFile,
-    quarantine: Quarantine,
-    writer: Writer,
-    /// Limits the bytes of the parts that this node is storing for coordinators.
-    storing: InFlightLimit,
-    /// Limits the bytes of the commit notes likewise.
-    noting: Turns,
-    work_limits: WorkLimits,
-    space: SpaceReservations,
-    merges: AtomicU64,
-    warmth: warmth::Warmth,
     work: workload::WorkMeter,
 }
 
 impl Replication {
     /// Returns at once. The node registers, and its replicas rejoin, in the background.
     pub fn start(env: Env, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Arc<Self> {
-        let (writer, waiting_writes) = Writer::new(settings.memory_bytes);
+        let peers = Arc::new(Peers::new(env.clone(), network, log.clone(), settings.clone()));
+        let replicas = Arc::new(Replicas::new(env.clone(), log.clone(), settings.clone(), peers.clone()));
+        let intake = Arc::new(Intake::new(replicas.clone()));
+        let history = Arc::new(History::new(replicas.clone()));
+        let (writer, waiting_writes) = Writer::new(&replicas, history.clone(), intake.clone());
         let node = Arc::new(Self {
-            space: SpaceReservations::new(&env, settings.reserve_bytes),
-            quarantine: Quarantine::new(env.clone(), log.clone()),
             env,
-            network,
             log,
-            parts: OnceLock::new(),
-            prepared: PreparedCache::new(settings.memory_bytes),
-            removals: RemovalAccounts::default(),
-            lowered_limit: LoweredLimit::default(),
-            exports: Exports::new(settings.copy_bytes_per_second),
-            divisions: Default::default(),
-            errand_handler: OnceLock::new(),
-            replica_table: watch::Sender::default(),
-            reporter: Reporter::default(),
-            followed: FollowedFile::default(),
-            writer,
-            storing: InFlightLimit::new(settings.memory_bytes),
-            noting: Turns::new(settings.memory_bytes / 4),
-            work_limits: WorkLimits::new(&settings),
-            merges: AtomicU64::new(0),
-            warmth: Default::default(),
-            work: Default::default(),
             settings,
+            peers,
+            part_log: replicas.part_log.clone(),
+            replicas,
+            intake,
+            history,
+            writer: Arc::new(writer),
+            errand_handler: OnceLock::new(),
+            work: Default::default(),
         });
         node.log.attach(Arc::<Self>::downgrade(&node));
-        tokio::spawn(node.clone().supervise());
-        tokio::spawn(node.clone().keep_grouping(waiting_writes));
+        tokio::spawn(node.replicas.clone().supervise(node.clone().keep_collecting_workloads()));
+        tokio::spawn(node.writer.clone().keep_grouping(waiting_writes));
         node
-    }
-
-    /// Whether this start of the node is registered, and every replica that the cluster counts on is serving,
-    /// has hashed its files, and has on its disk all that it caught up with. Only then may another disk be lost.
-    pub fn is_ready(&self) -> bool {
-        let cluster_state = self.log.cluster_state();
-        let replica_table = self.replica_table.borrow();
-        // A node stays ready while a move or a split gives it a replica, and in the first moments of a new collection.
-        let is_owed = |shard_ref| {
-            cluster_state
-                .shard(shard_ref)
-                .filter(|shard| shard.role.is_serving())
-                .is_some_and(|shard| shard.replicas.iter().any(|each| each.node == self.me()))
-        };
-        let is_back = |replica: &Replica| {
-            replica.phase().takes_searches()
-                && !replica.owes_a_checkpoint()
-                && replica.index().is_none_or(|index| index.is_verified())
-        };
-        let is_fine = |replica: &Arc<Replica>| is_back(replica) || !is_owed(replica.shard_ref);
-        replica_table.placed_at.is_some() && replica_table.replicas.values().all(is_fine)
-    }
-
-    /// The part of its usual share of scans that this node should be given. It is below 1 only soon after a start.
-    pub fn warmth(&self) -> f32 {
-        self.warmth.level()
-    }
-
-    pub fn status(&self) -> ReplicationStatus {
-        let incarnation = self.replica_table.borrow().incarnation;
-        ReplicationStatus {
-            incarnation,
-            replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
-            part_bytes: self.parts.get().map_or(0, PartStore::bytes),
-            merges: self.merges.load(Relaxed),
-        }
-    }
-
-    fn me(&self) -> NodeId {
-        self.network.me()
-    }
-
-    fn parts(&self) -> &PartStore {
-        self.parts.get().expect("parts are opened before the node registers")
     }
 }

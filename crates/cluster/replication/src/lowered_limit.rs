@@ -11,7 +11,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use tideline_transport::{decode, encode};
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 use tokio::time::{sleep, timeout};
 
-use crate::{ReplicaPhase, Replication};
+use crate::{ReplicaPhase, Replicas};
 
 const FILE: &str = "memory-limit";
 const LARGE_COPIES_FILE: &str = "large-copies";
@@ -122,7 +123,7 @@ fn record(disk: &dyn Disk, limit_bytes: u64) -> bool {
     written.inspect_err(|error| tracing::debug!(%error, "can't record the memory limit")).is_ok()
 }
 
-impl Replication {
+impl Replicas {
     /// Reserves the memory for a copy of `disk_bytes`, by what its shard's replicas last reported. Without room for
     /// that, the replica opens only if it fits, also after a restart.
     pub(crate) async fn reserve_for_copy(

@@ -215,3 +215,7 @@ impl<T> From<Result<Option<T>>> for Supply<T> {
         found.map_or(Self::Unknown, |found| found.map_or(Self::Absent, Self::Here))
     }
 }
+
+pub(crate) fn bytes_of_notes(runs: &[NoteRun]) -> u64 {
+    runs.iter().map(|run| (run.notes.len() * Note::MAX_BYTES) as u64).sum()
+}

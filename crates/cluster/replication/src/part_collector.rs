@@ -2,28 +2,23 @@
 //! above all those that may hold purged documents.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_consensus::disks::Verdict;
-use tideline_model::{Error, NodeId, Result, Snapshot};
+use tideline_model::{NodeId, Snapshot};
 use tideline_state::{ClusterState, Command, ShardRef, ShardState};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::Request;
-use crate::parts::{PartFiles, worth_expiring};
-use crate::space::free_bytes;
 
 /// A straggler that has kept purged parts from being deleted for this long is asked whether it needs them.
 const ASK_STRAGGLERS_AFTER: Duration = Duration::from_secs(5);
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Garbage is collected at least this often, even if the cluster state doesn't change.
 const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 
-impl Replication {
+impl Replicas {
     /// The log keeps the parts before a purge while a straggler may need them. This ends that wait if the
     /// straggler is down, has no use for them, or takes too long.
     pub(crate) async fn keep_trimming_purges(self: Arc<Self>) {
@@ -71,7 +66,7 @@ impl Replication {
 
     /// Whether the queue has parts with purged documents, although a majority or this node have saved the purge.
     fn keeps_only_for_others(&self, shard: &ShardState) -> bool {
-        let has_saved = shard.holder(self.me()).is_some_and(|me| me.durable >= Some(shard.last_purge));
+        let has_saved = shard.holder(self.peers.me()).is_some_and(|me| me.durable >= Some(shard.last_purge));
         shard.keeps_purged_parts() || shard.has_purged_parts() && has_saved
     }
 
@@ -85,7 +80,7 @@ impl Replication {
         };
         let saved: BTreeMap<_, _> = shards.into_iter().filter_map(saved_purge).collect();
         if !saved.is_empty() {
-            self.parts().with_files(move |files| files.release_saved(&saved)).await;
+            self.part_log.parts().with_files(move |files| files.release_saved(&saved)).await;
         }
     }
 
@@ -104,46 +99,21 @@ impl Replication {
             }
         }
         let ask = |(node, shards)| async move {
-            let reply = self.ask::<Vec<ShardRef>>(node, Request::PastPurges(shards), 0);
+            let reply = self.peers.ask::<Vec<ShardRef>>(node, Request::PastPurges(shards), 0);
             let shards = timeout(self.settings.readiness_timeout, reply).await.ok().flatten();
             shards.into_iter().flatten().map(move |shard| (node, shard))
         };
         join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    pub(crate) async fn keep_expiring_parts(self: Arc<Self>) {
-        loop {
-            sleep(EXPIRY_INTERVAL).await;
-            if let Err(error) = self.expire_abandoned_parts().await {
-                self.env.failures.report("expire_parts", &error);
-            }
-        }
-    }
-
-    async fn expire_abandoned_parts(&self) -> Result<()> {
-        let parts = self.parts().uncommitted();
-        let now = Instant::now();
-        if parts.iter().all(|part| now < part.overdue_at) {
-            return Ok(());
-        }
-        let disk = self.env.disk.clone();
-        let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await?;
-        if let Some(expires) =
-            worth_expiring(&parts, &self.log.cluster_state(), free_bytes, now, &self.settings)
-        {
-            self.log.commit(Command::Expire(expires)).await??;
-        }
-        Ok(())
-    }
-
     pub(crate) async fn keep_collecting_garbage(self: Arc<Self>) {
         let mut changes = self.log.changes();
         loop {
             changes.mark_unchanged();
-            if let Err(error) = self.collect_garbage().await {
+            if let Err(error) = self.part_log.collect_garbage().await {
                 self.env.failures.report("collect_parts", &error);
             }
-            for (shard, write) in self.parts().damaged_writes() {
+            for (shard, write) in self.part_log.parts().damaged_writes() {
                 self.replica(shard).inspect(|replica| replica.note_unstored(write, true));
             }
             self.prepared.drop_stale();
@@ -154,55 +124,10 @@ impl Replication {
         }
     }
 
-    /// Only a cluster state that has the noted commits may say that a part is garbage.
-    async fn collect_garbage(&self) -> Result<()> {
-        let Ok(cluster_state) = self.state_with_noted_commits().await else { return Ok(()) };
-        self.collect_parts(cluster_state).await
+    /// Of these shards, those whose replicas here would gain nothing if the parts up to their last purge were kept.
+    pub(crate) fn past_purges(&self, mut shards: Vec<ShardRef>) -> Vec<ShardRef> {
+        shards
+            .retain(|&it| self.replica(it).is_some_and(|it| it.has_applied_last_purge() || it.lacks_room()));
+        shards
     }
-
-    /// If this succeeds, no part is left of a purge that `cluster_state` has trimmed.
-    ///
-    /// A sweep first copies the parts that are still needed. If there is no room for that, the node gives up those on
-    /// which no write counts any more.
-    pub(crate) async fn collect_parts(&self, cluster_state: Arc<ClusterState>) -> Result<()> {
-        let me = self.me();
-        let collect = move |files: &PartFiles| match files.collect(&cluster_state) {
-            Err(error) if error.kind() == ErrorKind::StorageFull && files.owes_sweep(&cluster_state) => {
-                files.release_saved(&saved_by_others(&cluster_state, files.shards(), me));
-                files.collect(&cluster_state)
-            }
-            collected => collected,
-        };
-        let collected = self.parts().with_files(collect).await;
-        collected.map_err(|error| Error::disk("collecting parts", &error))
-    }
-
-    /// Returns a cluster state that has every commit of which this disk has evidence. A note may arrive before its
-    /// commit does, so only a read of the log can show that one is lost.
-    pub(crate) async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
-        let (evidence, known) = (self.evidence(), self.log.cluster_state());
-        if !matches!(self.log.judge(evidence.clone(), &known), Verdict::Refuse(_)) {
-            return Ok(known);
-        }
-        let confirmed = self.log.read_index().await?;
-        match self.log.judge(evidence, &confirmed) {
-            Verdict::Refuse(refusal) => Err(self.log.refuse(refusal)),
-            _ => Ok(confirmed),
-        }
-    }
-}
-
-/// For each shard, the last write that a majority of its replicas have in their checkpoints without the node `me`. The
-/// log could trim as far, and waits only so that stragglers can catch up, which they can do from the others.
-fn saved_by_others(
-    state: &ClusterState,
-    shards: BTreeSet<ShardRef>,
-    me: NodeId,
-) -> BTreeMap<ShardRef, Snapshot> {
-    let saved = |shard_ref| {
-        let shard = state.shard(shard_ref)?;
-        let reported = shard.holders().filter_map(|holder| holder.durable);
-        Some((shard_ref, reported.filter(|&through| shard.is_saved_without(me, through, |_| true)).max()?))
-    };
-    shards.into_iter().filter_map(saved).collect()
 }

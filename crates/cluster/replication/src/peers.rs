@@ -1,6 +1,7 @@
 //! Calls to other nodes: which connection they take, and how several peers are asked for the same data.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,21 +9,36 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
-use tideline_model::NodeId;
-use tideline_runtime::BULK_BYTES;
+use tideline_consensus::Log;
+use tideline_model::{Error, ErrorCode, NodeId, Result};
+use tideline_runtime::{BULK_BYTES, Env};
 use tideline_scheduler::charged;
-use tideline_transport::{Service, decode, encode};
+use tideline_state::{ShardRef, ShardState};
+use tideline_transport::{Network, Service, decode, encode};
 use tokio::time::timeout;
 
 use crate::messages::{Request, Supply};
-use crate::{ReplicaStatus, Replication};
+use crate::settings::CHUNKS_PER_PAGE;
+use crate::{ReplicaStatus, Settings};
 
 /// How long a peer is given before the next one is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// Messages beyond this size are encoded and decoded off the async threads.
 const LARGE_BYTES: u64 = 1 << 20;
 
-impl Replication {
+/// This node's way to the others.
+pub struct Peers {
+    env: Env,
+    network: Arc<dyn Network>,
+    log: Arc<Log>,
+    settings: Settings,
+}
+
+impl Peers {
+    pub(crate) fn new(env: Env, network: Arc<dyn Network>, log: Arc<Log>, settings: Settings) -> Self {
+        Self { env, network, log, settings }
+    }
+
     /// Asks every node for the status of its replicas, and leaves out those that don't answer promptly. This
     /// is only for showing to operators.
     pub async fn replicas_everywhere(&self) -> BTreeMap<NodeId, Vec<ReplicaStatus>> {
@@ -111,6 +127,35 @@ impl Replication {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if bytes < LARGE_BYTES { charged(work) } else { self.env.blocking_on(bytes, work).await }
+    }
+
+    /// Asks the shard's replicas in turn, beginning with this node's own, until one answers.
+    pub(crate) async fn ask_replicas<T: DeserializeOwned + Send + 'static, F: Future<Output = Result<T>>>(
+        &self,
+        shard_ref: ShardRef,
+        shard: &ShardState,
+        read_here: impl Fn() -> F,
+        request: impl Fn() -> Request,
+    ) -> Result<T> {
+        let mut nodes: Vec<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
+        nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
+        let silence = format!("no replica of {shard_ref} answers");
+        let mut outcome = Err(Error::new(ErrorCode::ShardUnavailable, silence).at([shard_ref.shard]));
+        for node in nodes {
+            let reply = match node == self.me() {
+                true => Some(read_here().await),
+                false => self.ask(node, request(), self.settings.chunk_bytes * CHUNKS_PER_PAGE).await,
+            };
+            outcome = reply.unwrap_or(outcome);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.network.me()
     }
 }
 

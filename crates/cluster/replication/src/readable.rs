@@ -12,14 +12,14 @@ use tideline_model::{Error, ErrorCode, NodeId, Result, Version};
 use tideline_state::ShardRef;
 use tokio::time::{sleep, timeout};
 
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::Request;
 use crate::parts::Part;
 use crate::replica::Replica;
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Replication {
+impl Replicas {
     /// Waits briefly until each part's shard is known to serve. Fails with `corrupt_data` if one is lost.
     pub(crate) async fn await_readable(&self, parts: &[Part]) -> Result<()> {
         let mut replicas = Vec::from_iter(parts.iter().filter_map(|part| self.replica(part.shard)));
@@ -40,7 +40,7 @@ impl Replication {
         let (state, mut questions) = (self.log.cluster_state(), BTreeMap::<NodeId, Vec<ShardRef>>::new());
         for shard_ref in replicas.iter().map(|replica| replica.shard_ref) {
             let holders = state.shard(shard_ref).into_iter().flat_map(|shard| shard.holders());
-            for peer in holders.map(|holder| holder.node).filter(|&node| node != self.me()) {
+            for peer in holders.map(|holder| holder.node).filter(|&node| node != self.peers.me()) {
                 questions.entry(peer).or_default().push(shard_ref);
             }
         }
@@ -56,7 +56,7 @@ impl Replication {
 
     async fn ask_until_serving(&self, peer: NodeId, mut shards: Vec<ShardRef>) {
         while !shards.is_empty() {
-            let serving = self.ask::<Vec<ShardRef>>(peer, Request::Serving(shards.clone()), 0).await;
+            let serving = self.peers.ask::<Vec<ShardRef>>(peer, Request::Serving(shards.clone()), 0).await;
             serving
                 .into_iter()
                 .flatten()

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::followed::Start;
 use crate::replica::Replica;
-use crate::{Replication, Settings};
+use crate::{Replicas, Settings};
 
 /// The handle through which other tasks reach the one that reports checkpoints.
 #[derive(Default)]
@@ -31,14 +31,14 @@ impl Reporter {
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Reports to the log every checkpoint that the cluster state doesn't know of yet.
     pub(crate) async fn report_progress(self: Arc<Self>, start @ Start { incarnation, .. }: Start) {
         loop {
             self.reporter.has_news.notified().await;
             sleep(self.settings.maintenance_interval).await;
             let cluster_state = self.log.cluster_state();
-            let node = self.me();
+            let node = self.peers.me();
             let is_verified = |each: &Arc<Replica>| each.index().is_some_and(|index| index.is_verified());
             let progress = self.replicas().into_iter().filter(is_verified).filter_map(|each| each.progress());
             let mut news = Vec::from_iter(progress.filter_map(|it| cluster_state.news_in(node, it)));
@@ -72,9 +72,10 @@ impl Replication {
         if news.is_empty() {
             return;
         }
-        self.record_history(start).await;
-        let is_unrecorded =
-            |it: &mut CheckpointProgress| it.since.max(it.durable) > self.followed.explained_through();
+        self.part_log.record_history(start).await;
+        let is_unrecorded = |it: &mut CheckpointProgress| {
+            it.since.max(it.durable) > self.part_log.followed.explained_through()
+        };
         let (state, after) = (self.log.cluster_state(), *self.reporter.purges_held_after.lock());
         let is_unerased = |it: &mut CheckpointProgress| {
             let after = after.into_iter().chain(self.divisions.may_write_purges_after(it.shard)).min();
@@ -89,7 +90,7 @@ impl Replication {
     /// Whether some peer may be copying this shard, so that more of its queue should be kept. That is so if
     /// the peer has not reported since it started, or is alive and lacks writes that have been trimmed.
     fn awaits_copy(&self, shard: &ShardState) -> bool {
-        let mut peers = shard.holders().filter(|holder| holder.node != self.me());
+        let mut peers = shard.holders().filter(|holder| holder.node != self.peers.me());
         peers.any(|peer| {
             peer.durable.is_none_or(|it| it < shard.trimmed.number && self.log.seems_alive(peer.node))
         })

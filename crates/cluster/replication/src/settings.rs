@@ -11,6 +11,8 @@ pub(crate) const LARGEST_PIECE_BYTES: u64 = 4 * MIB;
 pub(crate) const COPIES_AT_ONCE: usize = 4;
 /// A call's timeout grows by this much for each byte that it carries, which allows for a link of 1 MB a second.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
+/// A page of history has at most the size of this many chunks, unless it is a single change.
+pub(crate) const CHUNKS_PER_PAGE: u64 = 8;
 
 /// None of these settings bears on safety, and nodes need not agree on them.
 #[derive(Clone, Debug)]

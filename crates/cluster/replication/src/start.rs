@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use tideline_consensus::disks::{ReplicasRecord, Verdict};
 use tideline_model::{Error, ErrorCode, Result};
-use tideline_state::{ClusterState, Command, Incarnation, LogPlace, ShardRef};
+use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
 
 use crate::followed::{self, Start};
-use crate::parts::PartStore;
-use crate::{Replication, lowered_limit, quarantine, replica};
+use crate::{Replicas, lowered_limit, quarantine, replica};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 const VERSION_INTERVAL: Duration = Duration::from_secs(1);
 
-impl Replication {
-    pub(crate) async fn supervise(self: Arc<Self>) {
+impl Replicas {
+    /// `once_serving` is run beside the replicas' own tasks, once the node has registered.
+    pub(crate) async fn supervise(self: Arc<Self>, once_serving: impl Future<Output = ()> + Send + 'static) {
         let on_disk = loop {
             match self.survey_disk().await {
                 Ok(on_disk) => break on_disk,
@@ -40,12 +40,12 @@ impl Replication {
             sleep(RETRY_AFTER).await;
         };
         tracing::info!(position = %incarnation.0, "registered");
-        while let Err(error) = self.keep_unconfirmed_parts().await {
+        while let Err(error) = self.part_log.keep_unconfirmed_parts().await {
             tracing::error!(%error, "can't read the data folder");
             sleep(DISK_RETRY_AFTER).await;
         }
         let start = Start { incarnation, nonce };
-        self.record_history(start).await;
+        self.part_log.record_history(start).await;
         // The last node to register thus serves nothing under the older rules.
         self.raise_version_if_supported().await;
         tokio::spawn(self.clone().raise_version_once_supported());
@@ -54,16 +54,16 @@ impl Replication {
         }
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
-        tokio::spawn(self.clone().keep_recording_history(start));
+        tokio::spawn(self.part_log.clone().keep_recording_history(start));
         tokio::spawn(self.clone().keep_reporting_quarantine(incarnation));
         tokio::spawn(self.clone().report_progress(start));
         tokio::spawn(self.clone().keep_reporting_deletions());
         tokio::spawn(self.clone().keep_reporting_sweeps(incarnation));
         tokio::spawn(self.clone().keep_collecting_garbage());
-        tokio::spawn(self.clone().keep_expiring_parts());
+        tokio::spawn(self.part_log.clone().keep_expiring_parts());
         tokio::spawn(self.clone().keep_trimming_purges());
         tokio::spawn(self.clone().keep_chaining_children());
-        tokio::spawn(self.clone().keep_collecting_workloads());
+        tokio::spawn(once_serving);
         tokio::spawn(self.clone().keep_growing_collections());
         tokio::spawn(self.clone().keep_retiring_parents());
         tokio::spawn(self.clone().keep_scrubbing());
@@ -84,17 +84,16 @@ impl Replication {
             io::Result::Ok((quarantine::marked(&*disk, on_disk.clone())?, on_disk, limit, followed))
         };
         let (marked, on_disk, (is_lowered, large_copies), followed) = self.env.blocking(survey).await?;
-        self.followed.set(followed);
+        self.part_log.followed.set(followed);
         self.lowered_limit.set(is_lowered);
         *self.lowered_limit.large_copies.lock().await = large_copies;
         self.quarantine.resume(marked);
-        let parts = PartStore::open(self.env.clone(), &self.settings).await?;
-        assert!(self.parts.set(parts).is_ok(), "the log of parts has two writers");
+        self.part_log.open().await?;
         Ok(on_disk)
     }
 
     async fn register(&self, nonce: u64, on_disk: &[ShardRef]) -> Result<Incarnation> {
-        let node = self.me();
+        let node = self.peers.me();
         let cluster_state = self.log.read_index().await?;
         self.check_disk(&cluster_state, on_disk).await?;
         // Each refusal would take an entry of the log, for as long as the node runs.
@@ -111,9 +110,9 @@ impl Replication {
     async fn check_disk(&self, cluster_state: &ClusterState, on_disk: &[ShardRef]) -> Result<()> {
         assert!(!self.has_started_replicas(), "a replica may be deleting itself before the disk was judged");
         let replicas = Vec::from_iter(on_disk.iter().copied().filter(|&shard| !self.quarantine.holds(shard)));
-        let shards = replicas.iter().copied().chain(self.parts().shards()).collect();
-        match self.log.judge(ReplicasRecord { shards, ..self.evidence() }, cluster_state) {
-            Verdict::Serve => self.followed.mark_explained(),
+        let shards = replicas.iter().copied().chain(self.part_log.parts().shards()).collect();
+        match self.log.judge(ReplicasRecord { shards, ..self.part_log.evidence() }, cluster_state) {
+            Verdict::Serve => self.part_log.followed.mark_explained(),
             Verdict::Quarantine { was_forced } => self.quarantine_all(replicas, was_forced).await?,
             Verdict::Refuse(refusal) => return Err(self.log.refuse(refusal)),
             Verdict::Recover => unreachable!("a read of the log succeeds only once the node has recovered"),
@@ -126,21 +125,10 @@ impl Replication {
             self.quarantine.add(shard).await?;
         }
         self.quarantine.set_forced(was_forced).await?;
-        let leader_epochs = self.followed.get().map(|followed| followed.leader_epochs).unwrap_or_default();
-        let kept = self.parts().with_files(move |files| files.keep_all(&leader_epochs)).await;
+        let leader_epochs =
+            self.part_log.followed.get().map(|followed| followed.leader_epochs).unwrap_or_default();
+        let kept = self.part_log.parts().with_files(move |files| files.keep_all(&leader_epochs)).await;
         kept.map_err(|error| Error::disk("setting parts aside", &error))
-    }
-
-    /// The commits that the disk has evidence of, as a record without shards. It reads no file.
-    pub(crate) fn evidence(&self) -> ReplicasRecord {
-        ReplicasRecord { followed: self.followed.get(), noted: self.parts().noted(), shards: Vec::new() }
-    }
-
-    /// The newest commit that this disk has evidence of: by a note, or by the record that comes before each report of
-    /// a checkpoint. It is known before the node registers, and is `None` until the disk has been read.
-    pub fn newest_note(&self) -> Option<LogPlace> {
-        self.parts.get()?;
-        Some(self.evidence().commits().max_by_key(|it| (it.lineage, it.moment.position)).unwrap_or_default())
     }
 
     /// The newest version mends faults, so it doesn't wait for a request that needs it, as a feature would.

@@ -5,9 +5,9 @@ use tideline_index::View;
 use tideline_model::{CollectionId, Error, NodeId, ShardId, Snapshot};
 use tideline_state::{Backlog, Incarnation, ShardRef};
 
-use crate::Replication;
+use crate::Replicas;
 
-impl Replication {
+impl Replicas {
     /// This node's first replica of the collection, as far as it has got. It is good only for estimates.
     pub fn any_shard(&self, collection: CollectionId) -> Option<View> {
         let [first, last] = [0, u32::MAX].map(|shard| ShardRef { collection, shard: ShardId(shard) });

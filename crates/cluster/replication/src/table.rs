@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, ShardId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, Result, ShardId, Snapshot};
 use tideline_state::{ClusterState, Incarnation, ShardRef};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-use crate::Replication;
+use crate::Replicas;
 use crate::replica::Replica;
 
 #[derive(Default)]
@@ -19,7 +20,7 @@ pub(crate) struct ReplicaTable {
     pub replicas: BTreeMap<ShardRef, Arc<Replica>>,
 }
 
-impl Replication {
+impl Replicas {
     pub(crate) fn replica(&self, shard_ref: ShardRef) -> Option<Arc<Replica>> {
         self.replica_table.borrow().replicas.get(&shard_ref).cloned()
     }
@@ -54,7 +55,7 @@ impl Replication {
                     changed.iter().chain(&retired).filter_map(|&id| cluster_state.collection_by_id(id).ok());
                 let shards = collections.flat_map(|collection| collection.all_shards());
                 let placed = shards
-                    .filter(|(_, shard)| shard.holder(self.me()).is_some())
+                    .filter(|(_, shard)| shard.holder(self.peers.me()).is_some())
                     .map(|(shard_ref, _)| shard_ref);
                 self.start_replicas(&cluster_state, incarnation, placed.chain(on_disk.drain(..)), &mut tasks);
             }
@@ -106,5 +107,18 @@ impl Replication {
                     .or_insert_with(|| Replica::start(self.clone(), shard_ref, cluster_state, is_new, tasks));
             }
         });
+    }
+
+    pub(crate) async fn await_incarnation(&self) -> Result<Incarnation> {
+        let mut replica_table = self.replica_table.subscribe();
+        let registered = async {
+            replica_table
+                .wait_for(|replica_table| replica_table.incarnation.is_some())
+                .await
+                .ok()?
+                .incarnation
+        };
+        let incarnation = timeout(self.settings.readiness_timeout, registered).await.ok().flatten();
+        incarnation.ok_or_else(|| Error::new(ErrorCode::ShardUnavailable, "the node is starting"))
     }
 }

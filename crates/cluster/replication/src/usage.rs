@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tideline_consensus::LocalReplicas;
 use tideline_model::{CollectionId, NodeId};
 use tideline_runtime::Purpose;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::Request;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,13 +35,14 @@ pub struct NodeUsage {
 /// Well within the time after which the log forgets that a node is full.
 const ROOM_INTERVAL: Duration = Duration::from_secs(1);
 
-impl Replication {
+impl Replicas {
     /// Tells the log for as long as some replica here can't take writes, so that nobody counts on it when asking
     /// whether a zone can be lost.
     pub(crate) async fn keep_noting_lack_of_room(self: Arc<Self>) {
         loop {
             sleep(ROOM_INTERVAL).await;
-            self.log.check_disk(self.parts.get().map_or(Duration::ZERO, |parts| parts.stuck_for()));
+            self.log
+                .check_disk(self.part_log.parts_if_open().map_or(Duration::ZERO, |parts| parts.stuck_for()));
             let worst = self.replicas().into_iter().max_by_key(|replica| replica.lacks_room());
             let Some(shard) = worst.map(|replica| replica.shard_ref) else { continue };
             // Columns would give way to a write, but searches may keep them until one comes.
@@ -67,7 +67,7 @@ impl Replication {
 
     /// A node is left out if it doesn't answer promptly.
     pub async fn usage_everywhere(&self) -> BTreeMap<NodeId, NodeUsage> {
-        self.ask_every_node(|| Request::Usage).await
+        self.peers.ask_every_node(|| Request::Usage).await
     }
 
     pub(crate) fn usage(&self) -> NodeUsage {

@@ -8,11 +8,11 @@ use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::{ClusterState, Collection, Concern, IdHashes, ShardRef};
 use tokio::time::timeout;
 
-use crate::Replication;
+use crate::Replicas;
 use crate::replica::Replica;
 use crate::table::ReplicaTable;
 
-impl Replication {
+impl Replicas {
     /// Returns a view of this node's replica at snapshot `at`. It waits briefly if the replica is merely behind.
     ///
     /// `needs` is the write that the replica must have applied first. The coordinator takes it from
@@ -31,7 +31,7 @@ impl Replication {
         let behind = || Error::new(ErrorCode::ShardUnavailable, format!("has yet to apply write {needs}"));
         let view = timeout(self.settings.readiness_timeout, view).await.unwrap_or_else(|_| Err(behind()));
         view.map_err(|error| {
-            error.within(format_args!("{shard_ref} on node {}", self.me())).at([shard_ref.shard])
+            error.within(format_args!("{shard_ref} on node {}", self.peers.me())).at([shard_ref.shard])
         })
     }
 

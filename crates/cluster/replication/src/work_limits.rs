@@ -3,7 +3,7 @@
 use tokio::sync::Semaphore;
 
 use crate::replay_turns::ReplayTurns;
-use crate::{Replication, Settings, history, settings};
+use crate::{Replicas, Settings, history, settings};
 
 /// A child is divided off only while its replicas ask for it, and they tend to ask at the same time. So a node must
 /// ask for several times as many children as it can divide, or the cluster's cores would be idle.
@@ -25,9 +25,6 @@ pub(crate) struct WorkLimits {
     pub divisions: Semaphore,
     /// These are apart from `copies`, so that a split holds up no repair. Most of them only wait for a division.
     pub copies_of_children: Semaphore,
-    /// For the pages of history that this node puts together, and for those that it reads from its replicas.
-    pub history_pages: Semaphore,
-    pub history_reads: Semaphore,
 }
 
 impl WorkLimits {
@@ -44,13 +41,11 @@ impl WorkLimits {
             copies: Semaphore::new(settings::COPIES_AT_ONCE),
             divisions: Semaphore::new(settings.cores.div_ceil(2)),
             copies_of_children: Semaphore::new(children.clamp(1, MOST_CHILDREN_AT_ONCE) as usize),
-            history_pages: Semaphore::new(1),
-            history_reads: Semaphore::new(history::shards_at_once(settings)),
         }
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Runs blocking `work` on about `bytes` bytes, once the semaphore has a permit for it.
     pub(crate) async fn run_limited<T: Send + 'static>(
         &self,

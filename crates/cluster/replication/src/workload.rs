@@ -48,8 +48,8 @@ impl Replication {
                 (state.position(), state.version())
             };
             let mut workloads = Workloads::default();
-            if self.log.status().leader == Some(self.me()) && version >= Version::V7 {
-                let replies = self.ask_every_node::<Option<Workload>>(|| Request::Workload).await;
+            if self.log.status().leader == Some(self.peers.me()) && version >= Version::V7 {
+                let replies = self.peers.ask_every_node::<Option<Workload>>(|| Request::Workload).await;
                 let by_node =
                     BTreeMap::from_iter(replies.into_iter().filter_map(|(node, it)| Some((node, it?))));
                 if let Some(since) = asked_at.replace(position)

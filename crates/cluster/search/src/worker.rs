@@ -136,7 +136,7 @@ impl Worker {
 
     /// One of the collection's shards, if this node holds any.
     pub fn any_shard(&self, collection: CollectionId) -> Option<View> {
-        self.replication.any_shard(collection)
+        self.replication.replicas.any_shard(collection)
     }
 
     pub fn handle_order(self: &Arc<Self>, from: Origin, attempt: AttemptId, mut order: Order) {
@@ -357,7 +357,7 @@ impl LeafTask {
     fn report_times(&self) {
         let (context, replication) = (RequestContext::current(), &self.worker.replication);
         replication.note_work(self.ask.collection, context.time_in(Phase::Cpu));
-        let cores = self.worker.engine.scheduler().cores() * replication.warmth();
+        let cores = self.worker.engine.scheduler().cores() * replication.replicas.warmth();
         let idle = *self.channel.waited_for_cutoff.lock();
         self.channel.send(Reply::Spent(spent_by(&context, self.began.elapsed(), idle, cores)));
     }
@@ -409,7 +409,7 @@ impl LeafTask {
     /// With hundreds of small shards, a future for each would cost more than their work.
     async fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&ShardRequest>) {
         let wanted = self.ask.shard_requests.iter().map(|part| (self.key(part), part.needs));
-        let views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
+        let views = self.worker.replication.replicas.views_at_once(wanted, self.ask.snapshot);
         let mut ready = Vec::with_capacity(views.len());
         let mut others = Vec::new();
         let is_usable = self.check_lineage().is_ok();
@@ -536,7 +536,7 @@ impl LeafTask {
 
     async fn view_of(&self, key: ShardRef, needs: Snapshot) -> Result<View> {
         let coordinator = self.channel.coordinator.node;
-        let view = self.worker.replication.view(key, needs, self.ask.snapshot, coordinator);
+        let view = self.worker.replication.replicas.view(key, needs, self.ask.snapshot, coordinator);
         // The shards wait side by side, so the first one's wait stands for all.
         let is_timed = !self.has_waited.swap(true, Ordering::Relaxed);
         let view = if is_timed { timed(Phase::CatchUp, view).await? } else { view.await? };
@@ -579,7 +579,7 @@ impl LeafTask {
     fn refuse_as(&self, asked: ShardId, key: ShardRef, error: Error) {
         if error.code == ErrorCode::CorruptData {
             tracing::warn!(%error, "a search found {key} damaged");
-            self.worker.replication.report_damage(key);
+            self.worker.replication.replicas.report_damage(key);
         }
         self.channel.send(Reply::Refused(asked, error.for_coordinator()));
     }

@@ -174,9 +174,9 @@ impl Ledger {
         let Some(process) = through.process.as_ref().filter(|_| run.rng.percent(5)) else { return };
         let next = self.writers[writer].write.take().unwrap_or_else(|| self.invent(&mut run.rng, writer));
         let ((key, write), (sender, reply), node) = (next.clone(), oneshot::channel(), process.node.clone());
-        process
-            .runtime
-            .spawn(async move { sender.send(node.replication.write(COLLECTION, write, Some(&key)).await) });
+        process.runtime.spawn(async move {
+            sender.send(node.replication.writer.write(COLLECTION, write, Some(&key)).await)
+        });
         (self.writers[writer].write, self.writers[writer].reply) = (Some(next), Some(reply));
     }
 

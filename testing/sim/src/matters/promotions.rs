@@ -42,6 +42,7 @@ async fn follow(side: &Side, count: usize) -> Result<()> {
 async fn send(side: &Side, index: usize) -> Result<()> {
     side.node
         .replication
+        .writer
         .restore(side.name(), vec![writes().swap_remove(index)], chain_after(index + 1))
         .await
 }

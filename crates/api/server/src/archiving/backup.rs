@@ -49,8 +49,12 @@ impl Archiving {
         let (modulus, schema) = (collection.shard_count(), collection.schema.clone());
         let is_wanted = |shard: ShardId| partition.overlaps(Partition { modulus, residue: shard.index() });
         let range = ((after, after_id), through);
-        let page =
-            self.node.replication.backup_page(&cluster_state, collection, range, sealed, &is_wanted).await?;
+        let page = self
+            .node
+            .replication
+            .history
+            .backup_page(&cluster_state, collection, range, sealed, &is_wanted)
+            .await?;
         let BackupPage {
             page: HistoryPage { mut writes, through, through_id, purged },
             chains,

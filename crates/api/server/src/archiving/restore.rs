@@ -33,7 +33,7 @@ impl Archiving {
             drop(held);
             stored
         };
-        self.node.replication.commit_batch(stored).await.map(|()| BatchReply::default())
+        self.node.replication.writer.commit_batch(stored).await.map(|()| BatchReply::default())
     }
 
     pub(super) async fn admit_and_store(&self, name: &str, batch: Bytes) -> Result<StoredBatch> {
@@ -50,7 +50,7 @@ impl Archiving {
         let collection = self.node.collection(name).await?;
         let (writes, memory) = self.decode(&collection, message).await?;
         let writes = writes.into_iter().map(|(at, write)| (at.number, write)).collect();
-        self.node.replication.store_batch(&collection, after, (writes, memory), chain).await
+        self.node.replication.writer.store_batch(&collection, after, (writes, memory), chain).await
     }
 
     async fn decode(
@@ -104,6 +104,6 @@ impl Archiving {
             own.extend((!write.changes.is_empty()).then_some((ChainLink { number, chain }, write)));
         }
         let shard = ShardRef { collection: collection.id, shard };
-        Ok(BatchReply { lost_shard_has: self.node.replication.refill(shard, has, own).await? })
+        Ok(BatchReply { lost_shard_has: self.node.replication.replicas.refill(shard, has, own).await? })
     }
 }

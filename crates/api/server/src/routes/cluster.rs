@@ -29,7 +29,7 @@ const LONGEST_PAUSE_SECONDS: u64 = 7 * 24 * 3600;
 pub async fn status(State(app): Shared) -> HandlerResult {
     // Only a leader keeps track of who is silent, so without one the nodes are asked.
     let answering = match app.node.log.status().leader {
-        None => Some(app.node.replication.usage_everywhere().await),
+        None => Some(app.node.replication.replicas.usage_everywhere().await),
         Some(_) => None,
     };
     let cluster_state = app.node.log.cluster_state();
@@ -55,7 +55,7 @@ pub async fn status(State(app): Shared) -> HandlerResult {
         stopped_shards: loss.stopped_shards,
         name: loss.zone,
     });
-    let replicas = app.node.replication.status().replicas.into_iter();
+    let replicas = app.node.replication.replicas.status().replicas.into_iter();
     let splits = cluster_state
         .collections()
         .filter_map(|it| split_progress(&cluster_state, it).map(|split| (it.name.to_string(), split)));
@@ -82,7 +82,7 @@ pub async fn status(State(app): Shared) -> HandlerResult {
 /// out.
 #[utoipa::path(get, path = "/v1/cluster/replicas", responses((status = 200, body = ReplicasBody)))]
 pub async fn replicas(State(app): Shared) -> HandlerResult {
-    let reports = app.node.replication.replicas_everywhere().await;
+    let reports = app.node.replication.peers.replicas_everywhere().await;
     let cluster_state = app.node.log.cluster_state();
     let nodes = reports.into_iter().map(|(node, replicas)| {
         let replicas = replicas.into_iter().filter_map(|replica| local_replica(&cluster_state, replica));
@@ -96,7 +96,7 @@ pub async fn replicas(State(app): Shared) -> HandlerResult {
 /// Each node is asked for its own. One that doesn't answer within a second is left out.
 #[utoipa::path(get, path = "/v1/cluster/usage", responses((status = 200, body = UsageBody)))]
 pub async fn usage(State(app): Shared) -> HandlerResult {
-    let reports = app.node.replication.usage_everywhere().await;
+    let reports = app.node.replication.replicas.usage_everywhere().await;
     let cluster_state = app.node.log.cluster_state();
     let named = |(node, usage)| (name_of(&cluster_state, node), usage_body(&cluster_state, usage));
     Ok(json(&UsageBody { nodes: reports.into_iter().map(named).collect() }))

@@ -111,9 +111,12 @@ pub async fn read(
         range.after_id.is_some() || headers.get("Prefer").is_some_and(|it| it == HistoryBody::IN_PIECES);
     let HistoryPage { writes, through, through_id, purged } = match takes_pieces {
         true => {
-            replication.history_in_pieces(&name, (after, range.after_id.map(Into::into)), through).await?
+            replication
+                .history
+                .page_in_pieces(&name, (after, range.after_id.map(Into::into)), through)
+                .await?
         }
-        false => replication.history(&name, after, through).await?,
+        false => replication.history.page(&name, after, through).await?,
     };
     let changes = writes.iter().flat_map(|(_, write)| &write.changes);
     let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
@@ -166,6 +169,6 @@ pub async fn restore(
     let bodies = app.write_bodies.allowing(MAX_RESTORE_BYTES);
     let (((writes, chain), _share), _permit) = app.admit_write(body, |body| bodies.read(body, read)).await?;
     caller.confirm(&app).await?;
-    app.node.replication.restore(&name, writes, chain).await?;
+    app.node.replication.writer.restore(&name, writes, chain).await?;
     Ok(json(&Done {}))
 }

@@ -111,7 +111,7 @@ async fn chains_for(
     let (mut all, mut memory) =
         (BTreeMap::from_iter(sealed.map(|link| (link.number, link.chain))), Vec::new());
     for range in [[Snapshot(0), early], [late, through]] {
-        let chains = app.node.replication.chains(collection, range).await;
+        let chains = app.node.replication.history.chains(collection, range).await;
         let (chains, charges) = chains
             .inspect_err(|error| tracing::warn!(%error, "the list of signers lacks some old writes"))
             .ok()?;

@@ -45,8 +45,12 @@ pub async fn history(
         .into());
     };
     let question = ScopeQuestion::Page { scope: scope.value, after: request.after_id, erased_with: None };
-    let page =
-        app.node.replication.encoded_answer_about_scopes(collection, (shard, through), question).await?;
+    let page = app
+        .node
+        .replication
+        .history
+        .encoded_answer_about_scopes(collection, (shard, through), question)
+        .await?;
     let mut response = app.responses.send(page.len(), move || page.into()).await?;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     Ok(response)

@@ -88,7 +88,7 @@ async fn load(node: &Node, corpus: &Corpus, numbers: std::ops::Range<u64>) -> Re
     let corpus = corpus.clone();
     let write = tokio::task::spawn_blocking(move || corpus.write(numbers)).await?;
     loop {
-        match node.replication.write(COLLECTION, write.clone(), Some(&key)).await {
+        match node.replication.writer.write(COLLECTION, write.clone(), Some(&key)).await {
             Err(error) if error.code.is_retryable() => tokio::time::sleep(RETRY).await,
             outcome => return Ok(outcome.map(drop)?),
         }

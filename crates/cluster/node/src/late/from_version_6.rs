@@ -11,7 +11,7 @@ pub(super) async fn lives(
     ids: &[DocId],
     since: Snapshot,
 ) -> Result<Vec<Lives>> {
-    let purged = guard.replication.purged_after(state.collection(&guard.name)?, since).await?;
+    let purged = guard.replication.history.purged_after(state.collection(&guard.name)?, since).await?;
     let (_, presence) = guard.searcher.presence(state, &guard.name, ids, None).await?;
     let lives = |(id, presence)| {
         let (has_earlier, has_document) = (purged.contains(id), presence == Presence::Passes);

@@ -21,7 +21,7 @@ impl Loader<'_> {
         if plan.documents.is_empty()
             && !(load.replaces || load.brings_back_deleted || load.brings_back_purged)
         {
-            return self.node.replication.first_answer(self.target.collection, key).await.transpose();
+            return self.node.replication.writer.first_answer(self.target.collection, key).await.transpose();
         }
         self.write(plan, Some(key)).await.map(Some)
     }

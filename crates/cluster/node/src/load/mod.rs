@@ -460,7 +460,7 @@ impl<'a> Loader<'a> {
             (verdict, plan.overruled.get(place).cloned().unwrap_or_default())
         };
         let outcomes = Outcomes::new(plan.snapshot, self.by_id.iter().map(outcome));
-        let (secret, nonce) = (self.secret(name), self.node.replication.salt().to_le_bytes());
+        let (secret, nonce) = (self.secret(name), self.node.replication.writer.salt().to_le_bytes());
         let pack = move || outcomes.into_kept(secret, nonce);
         let (answer, count) = self.node.env.compute(self.by_id.len() as u64, pack).await;
         self.by_id[count..].iter().for_each(|place| _ = plan.documents.remove(place));

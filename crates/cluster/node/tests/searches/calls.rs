@@ -34,7 +34,7 @@ async fn write(cluster: &Cluster, bytes: usize) -> Result<Snapshot> {
     let text = "bid ".repeat(bytes / 400);
     let document = |n| Document { id: format!("w{n}").into(), text: text.clone(), ..Document::default() };
     let write = Write::new((0..100).map(document).map(Change::Upsert).collect());
-    cluster.nodes[COORDINATOR].replication.write(CASES, write, None).await
+    cluster.nodes[COORDINATOR].replication.writer.write(CASES, write, None).await
 }
 
 /// Records which nodes call which from now on, leaving out the log's own calls.
@@ -57,7 +57,7 @@ async fn small_calls_keep_to_rows_and_columns_and_a_large_write_goes_direct() {
     let node = &cluster.nodes[COORDINATOR];
     write(&cluster, 10_000).await.unwrap();
     assert!(!node.searcher.cancel("nothing").await);
-    assert_eq!(node.replication.replicas_everywhere().await.len(), NODES as usize);
+    assert_eq!(node.replication.peers.replicas_everywhere().await.len(), NODES as usize);
     assert!(links.lock().iter().all(is_on_the_grid), "{links:?}");
 
     let relayed = || cluster.nodes.iter().map(|node| node.log.router().calls_relayed()).sum::<u64>();

@@ -226,7 +226,7 @@ impl Cluster {
 
     pub async fn write(&mut self) {
         let write = self.adversary.write();
-        let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
+        let number = self.nodes[0].replication.writer.write(CASES, write.clone(), None).await.unwrap();
         self.history.apply(number, &self.adversary.schema().validate_write(write).unwrap());
         self.snapshots.push(number);
     }

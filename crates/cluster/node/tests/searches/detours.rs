@@ -32,7 +32,11 @@ async fn write_and_read_large(cluster: &Cluster) {
     let is_far = |id: &_| collection.shard(collection.shard_of(id)).unwrap().holder(FAR).is_some();
     let id = (0..).map(|n| format!("w{n}").into()).find(is_far).unwrap();
     let document = Document { id, text, ..Document::default() };
-    node.replication.write(CASES, Write::new(vec![Change::Upsert(document.clone())]), None).await.unwrap();
+    node.replication
+        .writer
+        .write(CASES, Write::new(vec![Change::Upsert(document.clone())]), None)
+        .await
+        .unwrap();
     assert!(node.searcher.document(CASES, document.id, None).await.unwrap().1.unwrap().text == document.text);
 }
 

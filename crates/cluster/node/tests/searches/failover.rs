@@ -116,7 +116,7 @@ async fn writes_during_a_failover_stay_out_of_the_answer() {
     let write_meanwhile = async {
         sleep(Duration::from_millis(20)).await;
         for write in writes {
-            cluster.nodes[1].replication.write(CASES, write, None).await.unwrap();
+            cluster.nodes[1].replication.writer.write(CASES, write, None).await.unwrap();
         }
     };
     let (answer, ()) = tokio::join!(cluster.check(0, &search), write_meanwhile);
@@ -130,7 +130,9 @@ async fn a_damaged_replica_is_replaced_while_it_rejoins() {
     cluster.tamper(move |packet| {
         if let (VICTIM, Frame::Order(_, Order::Ask(ask))) = (packet.to, &packet.frame) {
             let key = |request: &ShardRequest| ShardRef { collection: ask.collection, shard: request.shard };
-            ask.shard_requests.iter().for_each(|request| victim.replication.report_damage(key(request)));
+            ask.shard_requests
+                .iter()
+                .for_each(|request| victim.replication.replicas.report_damage(key(request)));
         }
         packet.pass()
     });

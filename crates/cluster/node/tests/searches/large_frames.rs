@@ -30,7 +30,7 @@ async fn cluster_of(nodes: u32, shards: u32, replicas: u32) -> Cluster {
     );
     documents[0].attributes.insert("note".to_owned(), Value::Keyword("x".repeat(LARGE_BYTES)));
     let write = Write::new(documents.into_iter().map(Change::Upsert).collect());
-    cluster.nodes[0].replication.write(MAIL, write, None).await.unwrap();
+    cluster.nodes[0].replication.writer.write(MAIL, write, None).await.unwrap();
     cluster
 }
 

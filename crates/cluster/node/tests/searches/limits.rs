@@ -37,7 +37,7 @@ async fn add(node: &Node, documents: impl IntoIterator<Item = Document>) -> Snap
     let mut changes = documents.into_iter().map(Change::Upsert).peekable();
     while changes.peek().is_some() {
         let write = Write::new(changes.by_ref().take(10_000).collect());
-        node.replication.write(MAIL, write, None).await.unwrap();
+        node.replication.writer.write(MAIL, write, None).await.unwrap();
     }
     node.collection(MAIL).await.unwrap().last_write
 }
@@ -153,7 +153,7 @@ async fn what_is_erased_without_a_purge_is_refused_with_its_cure() {
         scope: Default::default(),
         traces: Default::default(),
     };
-    node.replication.write(MAIL, Write::new(vec![erased]), None).await.unwrap();
+    node.replication.writer.write(MAIL, Write::new(vec![erased]), None).await.unwrap();
     let search = || node.searcher.search(MAIL, Search::top(9, Ranking::Listing), Options::default());
     let document = node.searcher.document(MAIL, "a".into(), None).await;
     for error in

@@ -26,7 +26,7 @@ fn document(text: &str, note: &str) -> Document {
 
 async fn write(node: &Node, document: Document) -> Result<(), ErrorCode> {
     let write = Write::new(vec![Change::Upsert(document)]);
-    node.replication.write(MAIL, write, None).await.map(drop).map_err(|error| error.code)
+    node.replication.writer.write(MAIL, write, None).await.map(drop).map_err(|error| error.code)
 }
 
 fn like(pattern: &str) -> Filter {

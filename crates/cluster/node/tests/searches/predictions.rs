@@ -31,7 +31,7 @@ async fn search(shape: Shape, change: impl Fn(u64, &mut Document)) -> Vec<Profil
         Change::Upsert(document)
     };
     let write = Write::new((0..DOCUMENTS).map(upsert).collect());
-    let snapshot = node.replication.write("lopsided", write.clone(), None).await.unwrap();
+    let snapshot = node.replication.writer.write("lopsided", write.clone(), None).await.unwrap();
     let mut history = History::default();
     history.apply(snapshot, &schema.validate_write(write).unwrap());
     let mix = Mix {

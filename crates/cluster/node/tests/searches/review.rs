@@ -124,7 +124,7 @@ impl Cluster {
             })
         };
         let write = Write::new((0..400).map(upsert).collect());
-        let number = self.nodes[0].replication.write(CASES, write.clone(), None).await.unwrap();
+        let number = self.nodes[0].replication.writer.write(CASES, write.clone(), None).await.unwrap();
         self.history.apply(number, &self.adversary.schema().validate_write(write).unwrap());
         self.snapshots.push(number);
     }

@@ -42,7 +42,8 @@ impl Firm {
             let history = histories.entry(name).or_default();
             for _ in 0..writes {
                 let write = cluster.adversary.write();
-                let number = cluster.nodes[0].replication.write(name, write.clone(), None).await.unwrap();
+                let number =
+                    cluster.nodes[0].replication.writer.write(name, write.clone(), None).await.unwrap();
                 history.apply(number, &schema.validate_write(write).unwrap());
                 cluster.snapshots.push(number);
             }
@@ -164,7 +165,7 @@ async fn a_document_that_is_hidden_on_the_way_to_the_coordinator_refuses_only_la
         .unwrap();
     let write = async |attributes| {
         let upsert = Change::Upsert(Document { id: "a".into(), attributes, ..Document::default() });
-        node.replication.write("mail", Write::new(vec![upsert]), None).await.unwrap()
+        node.replication.writer.write("mail", Write::new(vec![upsert]), None).await.unwrap()
     };
     let choose = async |snapshot| {
         let cluster_state = node.log.read_index().await.unwrap();

@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     fn replicas(&self) -> usize {
-        self.nodes.iter().map(|node| node.replication.status().replicas.len()).sum()
+        self.nodes.iter().map(|node| node.replication.replicas.status().replicas.len()).sum()
     }
 }
 
@@ -37,7 +37,8 @@ impl Cluster {
 async fn two_splits_change_no_answer_and_no_history_and_leave_only_the_new_shards() {
     let mut cluster = Cluster::with_shards(2, 4, 1, 3).await;
     let (node, through) = (cluster.nodes[1].clone(), *cluster.snapshots.last().unwrap());
-    let history = async || node.replication.history(CASES, Default::default(), through).await.unwrap().writes;
+    let history =
+        async || node.replication.history.page(CASES, Default::default(), through).await.unwrap().writes;
     let before = history().await;
     for shards in [4, 12] {
         node.split(CASES, shards).await.unwrap();

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tideline_model::{Change, Digest, DocId, Error, HistoryPage, Result, ShardId, Snapshot};
 use tideline_state::{ClusterState, Collection, ShardState};
 
-use crate::Replication;
+use crate::History;
 use crate::history::{Place, ShardFilter};
 use crate::messages::{ChainRange, Request, WantedIds};
 
@@ -19,7 +19,7 @@ pub struct BackupPage {
     pub is_overtaken: bool,
 }
 
-impl Replication {
+impl History {
     /// `sealed` is the last write of the backup's seal. `cluster_state` must be up to date.
     pub async fn backup_page(
         &self,
@@ -59,8 +59,10 @@ impl Replication {
                     through,
                     count: usize::MAX,
                 };
-                let read_here = move || self.read_chains(range, self.me());
-                asks.push(self.ask_replicas(shard_ref, shard, read_here, move || Request::Chains(range)));
+                let read_here = move || self.read_chains(range, self.peers.me());
+                asks.push(
+                    self.peers.ask_replicas(shard_ref, shard, read_here, move || Request::Chains(range)),
+                );
             }
         }
         let chains = BTreeMap::from_iter(try_join_all(asks).await?.into_iter().flatten());

@@ -6,28 +6,26 @@ mod purges;
 pub(crate) mod scopes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use serde::de::DeserializeOwned;
+use tideline_consensus::Log;
 use tideline_index::View;
-use tideline_model::{
-    Author, Change, DocId, Error, ErrorCode, HistoryPage, NodeId, Result, ShardId, Snapshot, Write,
-};
-use tideline_runtime::{Charge, Purpose};
+use tideline_model::{Author, Change, DocId, HistoryPage, NodeId, Result, ShardId, Snapshot, Write};
+use tideline_runtime::{Charge, Env, Purpose};
 use tideline_scheduler::{Lane, RequestContext};
-use tideline_state::{Collection, ShardRef, ShardState};
-use tokio::sync::SemaphorePermit;
+use tideline_state::Collection;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::messages::{HistoryRange, Request};
-use crate::{Replication, Settings};
+use crate::settings::CHUNKS_PER_PAGE;
+use crate::{Peers, Replicas, Settings};
 
 const MAX_SHARDS_AT_ONCE: u64 = 16;
 /// A shard answers with at least one whole document, however large. So one is asked at a time for each
 /// such amount of `Settings::memory_bytes`, which is one for every 256 MiB of the node's limit.
 const MEMORY_BYTES_PER_SHARD: u64 = 32 << 20;
-/// A page has at most the size of this many chunks, unless it is a single change.
-const CHUNKS_PER_PAGE: u64 = 8;
 /// A page of tiny changes takes several times its size, so a node that is nearly full makes shorter ones.
 const SHRINKING_OF_PAGES: u64 = 4;
 /// A write that is asked for whole is held as changes, as the body of the answer, and as its JSON.
@@ -51,15 +49,40 @@ struct JoinedPages {
     purged: BTreeSet<Snapshot>,
 }
 
-impl Replication {
+/// Reads what the shards keep of earlier writes, from this node's replicas or from those of others.
+pub struct History {
+    env: Env,
+    log: Arc<Log>,
+    settings: Settings,
+    peers: Arc<Peers>,
+    replicas: Arc<Replicas>,
+    /// Limits the pages that this node puts together.
+    pages: Semaphore,
+    /// Limits those that it reads from its replicas.
+    reads: Semaphore,
+}
+
+impl History {
+    pub(crate) fn new(replicas: Arc<Replicas>) -> Self {
+        Self {
+            env: replicas.env.clone(),
+            log: replicas.log.clone(),
+            settings: replicas.settings.clone(),
+            peers: replicas.peers.clone(),
+            pages: Semaphore::new(1),
+            reads: Semaphore::new(shards_at_once(&replicas.settings)),
+            replicas,
+        }
+    }
+
     /// Returns the first page of the writes after `after` and up to `through`. It has at least one write, if
     /// there is any, and only whole ones. It fails with `memory_full` if the first is too large for this node.
-    pub async fn history(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryPage> {
-        let mut page = self.history_in_pieces(collection, (after, None), through).await?;
+    pub async fn page(&self, collection: &str, after: Snapshot, through: Snapshot) -> Result<HistoryPage> {
+        let mut page = self.page_in_pieces(collection, (after, None), through).await?;
         let mut memory = Vec::new();
         while page.through_id.is_some() {
             let (from, number) = ((page.through, page.through_id), Snapshot(page.through.0 + 1));
-            let next = self.history_in_pieces(collection, from, number).await?;
+            let next = self.page_in_pieces(collection, from, number).await?;
             for (_, piece) in next.writes {
                 let reserved =
                     self.env.memory.reserve(COPIES_OF_A_WHOLE_WRITE * bytes_of(&piece), Purpose::Retention);
@@ -72,8 +95,8 @@ impl Replication {
         Ok(page)
     }
 
-    /// Like [`Self::history`], but the page may be a piece of one large write. See [`HistoryPage::through_id`].
-    pub async fn history_in_pieces(
+    /// Like [`Self::page`], but the page may be a piece of one large write. See [`HistoryPage::through_id`].
+    pub async fn page_in_pieces(
         &self,
         collection: &str,
         from: Place,
@@ -95,8 +118,7 @@ impl Replication {
         let count = collection.shard_ids().filter(|&shard| is_wanted(shard)).count() as u64;
         // A backup reads many pages of single shards at once. It limits their number itself, and they are smaller.
         let (turns, chunks) = if count == 1 { (0, CHUNKS_PER_PAGE / 4) } else { (1, CHUNKS_PER_PAGE) };
-        let _turn =
-            self.work_limits.history_pages.acquire_many(turns).await.expect("the semaphore is never closed");
+        let _turn = self.pages.acquire_many(turns).await.expect("the semaphore is never closed");
         let page_bytes = (self.settings.chunk_bytes * chunks).min(self.settings.memory_bytes / 4);
         // This is never refused, so that a node which is full can still be backed up.
         let _memory = self.env.memory.charge(page_bytes);
@@ -124,8 +146,10 @@ impl Replication {
                     after_id,
                 };
                 asks.push_back(async move {
-                    let read_here = || self.read_history(range.clone(), self.me());
-                    self.ask_replicas(shard_ref, shard, read_here, || Request::History(range.clone())).await
+                    let read_here = || self.read_history(range.clone(), self.peers.me());
+                    self.peers
+                        .ask_replicas(shard_ref, shard, read_here, || Request::History(range.clone()))
+                        .await
                 });
             }
             let Some(page) = asks.next().await else { return Ok(joined.finish()) };
@@ -136,33 +160,8 @@ impl Replication {
         }
     }
 
-    /// Asks the shard's replicas in turn, beginning with this node's own, until one answers.
-    pub(crate) async fn ask_replicas<T: DeserializeOwned + Send + 'static, F: Future<Output = Result<T>>>(
-        &self,
-        shard_ref: ShardRef,
-        shard: &ShardState,
-        read_here: impl Fn() -> F,
-        request: impl Fn() -> Request,
-    ) -> Result<T> {
-        let mut nodes: Vec<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
-        nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
-        let silence = format!("no replica of {shard_ref} answers");
-        let mut outcome = Err(Error::new(ErrorCode::ShardUnavailable, silence).at([shard_ref.shard]));
-        for node in nodes {
-            let reply = match node == self.me() {
-                true => Some(read_here().await),
-                false => self.ask(node, request(), self.settings.chunk_bytes * CHUNKS_PER_PAGE).await,
-            };
-            outcome = reply.unwrap_or(outcome);
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        outcome
-    }
-
     pub(crate) async fn read_history(&self, range: HistoryRange, asker: NodeId) -> Result<HistoryPage> {
-        let view = self.view(range.shard, range.needs, range.through, asker).await?;
+        let view = self.replicas.view(range.shard, range.needs, range.through, asker).await?;
         let _turn = self.turn_to_read(&view, range.after).await?;
         let is_full = self.env.memory.used_bytes() > self.env.memory.limit_bytes() / 10 * 9;
         let bytes = if is_full { range.bytes / SHRINKING_OF_PAGES } else { range.bytes };
@@ -172,7 +171,7 @@ impl Replication {
         let page = self
             .env
             .compute_in(Lane::Long, move || view.history_in_pieces(from, bytes as usize, piece_bytes));
-        page.await.inspect_err(|_| self.report_damage(range.shard))
+        page.await.inspect_err(|_| self.replicas.report_damage(range.shard))
     }
 
     /// Waits for a turn to read the view's writes after `after`, and reserves the memory to list them.
@@ -181,7 +180,7 @@ impl Replication {
         view: &View,
         after: Snapshot,
     ) -> Result<(SemaphorePermit<'_>, Charge)> {
-        let turn = self.work_limits.history_reads.acquire().await.expect("the semaphore is never closed");
+        let turn = self.reads.acquire().await.expect("the semaphore is never closed");
         let reserved = self.env.memory.reserve(view.memory_to_read_history(after), Purpose::Retention);
         Ok((turn, reserved.map_err(|error| error.within("reading the history"))?))
     }

@@ -7,12 +7,12 @@ use tideline_model::{DocId, NodeId, Result, ShardId, Snapshot};
 use tideline_scheduler::Lane;
 use tideline_state::{Collection, ShardState};
 
-use crate::Replication;
+use crate::History;
 use crate::messages::{PurgeQuestion, Request, WantedIds};
 
 const SHARDS_AT_ONCE: usize = 16;
 
-impl Replication {
+impl History {
     /// The ids that were purged after the snapshot `after`. It has at least those that `collection` knows of.
     pub async fn purged_after(&self, collection: &Collection, after: Snapshot) -> Result<BTreeSet<DocId>> {
         let wanted =
@@ -38,9 +38,10 @@ impl Replication {
             let Some(wanted) = wanted(shard_ref.shard, shard) else { continue };
             let question = PurgeQuestion { shard: shard_ref, needs: shard.last_write(), wanted };
             let asked_here = question.clone();
-            let read_here = move || self.read_purges(asked_here.clone(), self.me());
+            let read_here = move || self.read_purges(asked_here.clone(), self.peers.me());
             asks.push(
-                self.ask_replicas(shard_ref, shard, read_here, move || Request::Purges(question.clone())),
+                self.peers
+                    .ask_replicas(shard_ref, shard, read_here, move || Request::Purges(question.clone())),
             );
         }
         let ids: Vec<DocId> = stream::iter(asks).buffered(SHARDS_AT_ONCE).try_concat().await?;
@@ -49,7 +50,7 @@ impl Replication {
 
     pub(crate) async fn read_purges(&self, question: PurgeQuestion, asker: NodeId) -> Result<Vec<DocId>> {
         let PurgeQuestion { shard, needs, wanted } = question;
-        let view = self.view(shard, needs, needs, asker).await?;
+        let view = self.replicas.view(shard, needs, needs, asker).await?;
         let read = move || match wanted {
             WantedIds::PurgedAfter(after) => view.purged_after(after),
             WantedIds::AllUnexplained => Ok(Vec::from_iter(view.unexplained_erasures()?)),
@@ -57,6 +58,6 @@ impl Replication {
                 Ok(Vec::from_iter(view.unexplained_erasures()?.into_iter().find(|id| !besides.contains(id))))
             }
         };
-        self.env.compute_in(Lane::Long, read).await.inspect_err(|_| self.report_damage(shard))
+        self.env.compute_in(Lane::Long, read).await.inspect_err(|_| self.replicas.report_damage(shard))
     }
 }

@@ -18,7 +18,7 @@ use tideline_state::{Collection, Concern, IdHashes, ScopeLinks, ShardRef, ShardS
 use tideline_transport::{decode, encode};
 use tokio::time::{Instant, sleep};
 
-use crate::Replication;
+use crate::History;
 use crate::messages::{Request, ScopeQuestion, Supply};
 use crate::parts::{Split, Steps};
 use crate::peers::first_to_supply;
@@ -38,7 +38,7 @@ pub(crate) struct LinkedWrite {
     pub ids: IdHashes,
 }
 
-impl Replication {
+impl History {
     /// The links for a write's commit, or `None` if its collection has no chains. Unless they `must_be_fresh`, replicas
     /// answer without first applying the latest writes.
     pub(crate) async fn scope_links(
@@ -149,14 +149,16 @@ impl Replication {
         ids: Arc<[DocId]>,
     ) -> Result<Homes> {
         let mut nodes = Vec::from_iter(shard.replicas.iter().map(|replica| replica.node));
-        nodes.rotate_left(self.me().0 as usize % shard.replicas.len());
-        nodes.sort_by_key(|&node| (node != self.me(), !self.log.seems_alive(node)));
+        nodes.rotate_left(self.peers.me().0 as usize % shard.replicas.len());
+        nodes.sort_by_key(|&node| (node != self.peers.me(), !self.log.seems_alive(node)));
         let (failure, bytes) = (Mutex::new(unanswered(shard_ref)), ids.len() as u64 * BYTES_PER_ID);
         let ask = async |node| {
-            let reply = match node == self.me() {
+            let reply = match node == self.peers.me() {
                 true => Some(self.read_homes(shard_ref, needs, ids.clone(), node).await),
                 false => {
-                    self.ask(node, Request::Homes(shard_ref, needs, ids.clone(), self.me()), bytes).await
+                    self.peers
+                        .ask(node, Request::Homes(shard_ref, needs, ids.clone(), self.peers.me()), bytes)
+                        .await
                 }
             };
             let homes = reply.and_then(|reply| reply.map_err(|error| *failure.lock() = error).ok());
@@ -181,16 +183,16 @@ impl Replication {
         ids: Arc<[DocId]>,
         asker: NodeId,
     ) -> Result<Homes> {
-        let index = self.replica(shard_ref).and_then(|replica| replica.serving_index());
+        let index = self.replicas.replica(shard_ref).and_then(|replica| replica.serving_index());
         let view = match index.filter(|index| index.applied() >= needs) {
             Some(index) => index.view(index.applied()),
-            None => self.view(shard_ref, needs, needs, asker).await?,
+            None => self.replicas.view(shard_ref, needs, needs, asker).await?,
         };
         let homes = match ids.len() <= QUICK_IDS && view.are_homes_in_memory(&ids) {
             true => charged(|| view.homes(&ids)),
             false => self.env.compute(ids.len() as u64 * BYTES_PER_ID, move || view.homes(&ids)).await,
         };
-        homes.inspect_err(|_| self.report_damage(shard_ref))
+        homes.inspect_err(|_| self.replicas.report_damage(shard_ref))
     }
 
     /// Puts a question to one of the collection's shards, as it was at the snapshot `through`.
@@ -201,7 +203,10 @@ impl Replication {
         question: ScopeQuestion,
     ) -> Result<T> {
         let answer = self.encoded_answer_about_scopes(collection, shard, question).await?;
-        self.transcode(answer.len() as u64, move || decode(&answer)).await.ok_or_else(|| unanswered(shard.0))
+        self.peers
+            .transcode(answer.len() as u64, move || decode(&answer))
+            .await
+            .ok_or_else(|| unanswered(shard.0))
     }
 
     /// Like [`Self::ask_about_scopes`], for an answer that is only passed on.
@@ -213,9 +218,10 @@ impl Replication {
     ) -> Result<Bytes> {
         let shard = collection.shard(shard_ref.shard).ok_or_else(|| unanswered(shard_ref))?;
         let needs = shard.needed_for(through);
-        let read_here = || self.read_about_scopes(shard_ref, [needs, through], question.clone(), self.me());
+        let read_here =
+            || self.read_about_scopes(shard_ref, [needs, through], question.clone(), self.peers.me());
         let request = || Request::Scopes(shard_ref, [needs, through], question.clone());
-        self.ask_replicas(shard_ref, shard, read_here, request).await
+        self.peers.ask_replicas(shard_ref, shard, read_here, request).await
     }
 
     pub(crate) async fn read_about_scopes(
@@ -225,8 +231,8 @@ impl Replication {
         question: ScopeQuestion,
         asker: NodeId,
     ) -> Result<Bytes> {
-        let view = self.view(shard_ref, needs, through, asker).await?;
-        let _turn = self.work_limits.history_reads.acquire().await.expect("the semaphore is never closed");
+        let view = self.replicas.view(shard_ref, needs, through, asker).await?;
+        let _turn = self.reads.acquire().await.expect("the semaphore is never closed");
         let (bytes, memory) = (self.settings.chunk_bytes as usize * 2, self.env.memory.clone());
         let answer = move || match question {
             ScopeQuestion::Scopes { after, count } => {

@@ -17,7 +17,7 @@ use tideline_state::{ChainLink, ShardRef};
 
 use self::removals::RemovalAccounts;
 use crate::parts::{Part, PartInFile, Piece, ShardChanges};
-use crate::{Replication, lowered_limit};
+use crate::{Replicas, lowered_limit};
 
 /// Deletes and purges that need no more memory than this are taken by a full node too. See `removals`.
 const SMALL_REMOVAL_BYTES: u64 = 4 << 20;
@@ -135,7 +135,7 @@ impl Budget {
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Decodes a part and reserves the memory to index it, or fails with `memory_full`. `all_bytes` is the
     /// size of all the parts that arrived together, which decides whether this is done off the async threads.
     pub(crate) async fn decode_part(
@@ -153,7 +153,7 @@ impl Replication {
             let memory = budget.reserve(&schema, &shares)?;
             Ok(DecodedPart { schema, shares, part_bytes, memory })
         };
-        self.transcode(all_bytes, decode_part).await
+        self.peers.transcode(all_bytes, decode_part).await
     }
 
     fn budget(&self, shard: ShardRef, source: Source) -> Budget {

@@ -15,8 +15,14 @@ mod store;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub(crate) use abandoned::{Uncommitted, worth_expiring};
 use bytes::Bytes;
+pub(crate) use files::{FOLDER, KEPT, PartDraft, PartFiles, Purges, Record, kept_files_on, records_on};
+pub(crate) use large::{PartInFile, Piece};
+pub use lease::Lease;
+pub(crate) use note::Note;
 use serde::{Deserialize, Serialize};
+pub(crate) use store::PartStore;
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
 use tideline_model::scope_chain::{ScopeKeys, Step, Tracer};
@@ -24,15 +30,8 @@ use tideline_model::{
     Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, Schema, ShardId, Snapshot,
     Version, Write,
 };
-use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
-
-pub(crate) use abandoned::{Uncommitted, worth_expiring};
-pub(crate) use files::{FOLDER, KEPT, PartDraft, PartFiles, Purges, Record, kept_files_on, records_on};
-pub(crate) use large::{PartInFile, Piece};
-pub use lease::Lease;
-pub(crate) use note::Note;
-pub(crate) use store::PartStore;
 pub(crate) use tideline_state::LogPlace;
+use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
 
 /// The memory in which one attribute of one patch is hashed into its scope's chain.
 const BYTES_PER_EVENT: usize = 128;

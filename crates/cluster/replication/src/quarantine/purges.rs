@@ -21,7 +21,7 @@ use tideline_state::{ClusterState, ShardRef};
 
 use crate::messages::{PurgeRange, Request};
 use crate::parts::Purges;
-use crate::{Replication, replica};
+use crate::{Replicas, replica};
 
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(30)];
 
@@ -59,7 +59,7 @@ impl Erasure {
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Carries out the purges that are new, or all of them if the contents have changed.
     pub(super) async fn erase_from_quarantine(
         &self,
@@ -72,7 +72,7 @@ impl Replication {
         let (state, after) = (self.log.cluster_state(), erasure.through);
         let has_news = state.discarded_at() > after || state.shards().any(|(_, it)| it.last_purge > after);
         if has_news {
-            let mut shards = self.parts().kept_shards();
+            let mut shards = self.part_log.parts().kept_shards();
             shards.extend(erasure.contents.replicas.iter().map(|&(shard, _)| shard));
             let purges = Arc::new(self.purges_of(shards, &state, after).await?);
             let contents = &erasure.contents;
@@ -100,8 +100,10 @@ impl Replication {
         }
         let (memory, state, purges) = (self.env.memory.clone(), state.clone(), purges.clone());
         let may_be_purged = move |id: &DocId| purged.as_ref().is_none_or(|ids| ids.contains(id));
-        let erased =
-            self.parts().with_files(move |files| files.erase_kept(&state, &purges, may_be_purged, &memory));
+        let erased = self
+            .part_log
+            .parts()
+            .with_files(move |files| files.erase_kept(&state, &purges, may_be_purged, &memory));
         Ok(erased.await? && has_reached_all)
     }
 
@@ -119,9 +121,11 @@ impl Replication {
                 collection.shards_overlapping(kept.shard).filter(|it| it.1.last_purge > after)
             {
                 let range = PurgeRange { shard: shard_ref, needs: shard.last_purge, after };
-                let read_here = || self.read_all_purges(range, self.me());
-                let mut all =
-                    self.ask_replicas(shard_ref, shard, read_here, || Request::AllPurges(range)).await?;
+                let read_here = || self.read_all_purges(range, self.peers.me());
+                let mut all = self
+                    .peers
+                    .ask_replicas(shard_ref, shard, read_here, || Request::AllPurges(range))
+                    .await?;
                 purges.entry(kept).or_default().append(&mut all);
             }
         }

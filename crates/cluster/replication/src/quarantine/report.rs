@@ -16,20 +16,20 @@ use super::damaged::DAMAGED;
 use super::purges::{Contents, Erasure};
 use super::{folders, marked};
 use crate::parts::{KEPT, kept_files_on};
-use crate::{Replication, replica};
+use crate::{Replicas, replica};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the task remembers from one look at the quarantine to the next.
 struct Report {
-    node: Arc<Replication>,
+    node: Arc<Replicas>,
     incarnation: Incarnation,
     /// What was in the quarantine at the last look.
     paths: Vec<String>,
     erasure: Erasure,
 }
 
-impl Replication {
+impl Replicas {
     /// While the quarantine is not empty, this looks at it every second, since an operator may delete from it.
     pub(crate) async fn keep_reporting_quarantine(self: Arc<Self>, incarnation: Incarnation) {
         let mut changes = self.quarantine.in_place.subscribe();
@@ -54,7 +54,7 @@ impl Report {
     /// Returns once the log takes this node to keep something, as it does with every node after a force, or has
     /// forgotten a node that this one remembers.
     async fn until_suspected(&self) {
-        let (log, me) = (&self.node.log, self.node.me());
+        let (log, me) = (&self.node.log, self.node.peers.me());
         let owes_report = |state: &Arc<ClusterState>| {
             state.node(me).is_some_and(|it| it.keeps_unexplained)
                 || !log.unreported_forgotten_nodes(state).is_empty()
@@ -97,7 +97,7 @@ impl Report {
 
     async fn erase(&mut self, contents: Contents, has_some_in_use: bool) -> Result<()> {
         let node = self.node.clone();
-        if !node.log.cluster_state().node(node.me()).is_some_and(|it| it.keeps_unexplained) {
+        if !node.log.cluster_state().node(node.peers.me()).is_some_and(|it| it.keeps_unexplained) {
             self.tell_log(true, None).await?;
         }
         node.reporter.hold_back_purges_after(None);
@@ -127,7 +127,7 @@ impl Report {
     }
 
     async fn tell_log(&self, keeps: bool, erased_through: Option<Snapshot>) -> Result<()> {
-        let (log, node, incarnation) = (&self.node.log, self.node.me(), self.incarnation);
+        let (log, node, incarnation) = (&self.node.log, self.node.peers.me(), self.incarnation);
         // This comes first, so that those nodes are erasing by the time that this one no longer is.
         let forgotten = log.unreported_forgotten_nodes(&log.cluster_state());
         if !forgotten.is_empty() {

@@ -10,12 +10,12 @@ use std::io;
 use serde::de::IgnoredAny;
 use tideline_model::{Digest, Version};
 
-use crate::{Replication, sealed};
+use crate::{PartLog, sealed};
 
 /// The file in which releases 0.5.0 and 0.6.0 listed the parts that they kept for this reason.
 const LIST: &str = "unclaimed";
 
-impl Replication {
+impl PartLog {
     /// The cluster state must include this start's registration, so that it has every commit of those parts that there
     /// will ever be. This must come before the first garbage collection, and before `followed` is written.
     pub(crate) async fn keep_unconfirmed_parts(&self) -> io::Result<()> {

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::driver::{FAILURES_BEFORE_DISCARDING, Files, ReplicaDriver};
 use super::{Goal, Replica, ReplicaPhase};
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::{Request, Supply};
 use crate::peers::first_to_supply;
 use crate::space::require_free_space;
@@ -99,7 +99,7 @@ impl ReplicaDriver {
         // The timeout is that of a large call, because the peer may have to write a checkpoint first.
         let bytes = self.node.settings.checkpoint_after.bytes / 8;
         let request = Request::Export { shard: self.replica.shard_ref, through };
-        self.node.ask(peer, request, bytes).await.unwrap_or(Supply::Unknown)
+        self.node.peers.ask(peer, request, bytes).await.unwrap_or(Supply::Unknown)
     }
 
     async fn find_checkpoint(&self, goal: &Goal, through: Snapshot) -> Result<(NodeId, FileListing)> {
@@ -255,7 +255,7 @@ impl Replica {
     }
 }
 
-impl Replication {
+impl Replicas {
     async fn fetch_chunk(
         self: Arc<Self>,
         from: NodeId,
@@ -266,7 +266,7 @@ impl Replication {
         let bytes = self.settings.chunk_bytes * CHUNKS_AHEAD as u64;
         for _ in 0..CHUNK_ATTEMPTS {
             let request = Request::Chunk { shard, file, offset };
-            match self.ask::<Result<Bytes>>(from, request, bytes).await {
+            match self.peers.ask::<Result<Bytes>>(from, request, bytes).await {
                 Some(Ok(chunk)) if chunk.is_empty() => return Err(Error::corrupt("its file is cut short")),
                 Some(reply) => return reply,
                 None => {}

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::pacing::CopyRounds;
 use super::{Goal, Replica, ReplicaPhase, delete_folder};
-use crate::Replication;
+use crate::Replicas;
 use crate::lowered_limit::OpeningRoom;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -37,7 +37,7 @@ const RECHECK_AFTER: Duration = Duration::from_secs(10);
 
 /// What a replica's task remembers from one attempt to the next.
 pub(super) struct ReplicaDriver {
-    pub node: Arc<Replication>,
+    pub node: Arc<Replicas>,
     pub replica: Arc<Replica>,
     /// The peer that supplied the last missing part. It is asked first for the next.
     pub supplier: Option<NodeId>,
@@ -80,8 +80,8 @@ pub(super) enum Files {
 }
 
 /// Runs a replica and its maintenance tasks until the replica is deleted, and then returns its shard.
-pub(super) async fn run(node: Arc<Replication>, replica: Arc<Replica>) -> ShardRef {
-    let rotation = first_rotation(&node.log.cluster_state(), replica.shard_ref, node.me());
+pub(super) async fn run(node: Arc<Replicas>, replica: Arc<Replica>) -> ShardRef {
+    let rotation = first_rotation(&node.log.cluster_state(), replica.shard_ref, node.peers.me());
     let driver = ReplicaDriver {
         node: node.clone(),
         replica: replica.clone(),
@@ -352,7 +352,7 @@ impl ReplicaDriver {
             }
             self.node.quarantine.release(self.replica.shard_ref).await?;
             self.node.quarantine.delete_damaged(self.replica.shard_ref).await?;
-            if let Err(error) = self.node.note_queue(self.replica.shard_ref).await {
+            if let Err(error) = self.node.part_log.note_queue(self.replica.shard_ref).await {
                 self.replica.note_unstored(number, false);
                 self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
             }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::driver::ReplicaDriver;
 use super::{Goal, Replica, delete_folder};
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::Supply;
 
 /// At most one replica is emptied in this time, so that the others can first try the room that it has left.
@@ -35,7 +35,7 @@ struct Stuck {
     since: Option<Instant>,
 }
 
-impl Replication {
+impl Replicas {
     /// Tells the replica that has been stuck the longest to empty itself, unless the leader can move it.
     pub(crate) async fn keep_emptying_stuck_replicas(self: Arc<Self>) {
         let mut stuck = BTreeMap::<ShardRef, Stuck>::new();
@@ -56,10 +56,10 @@ impl Replication {
                 continue;
             }
             stuck.remove(&shard_ref);
-            let spare_room = self.spare_room_everywhere().await;
+            let spare_room = self.peers.spare_room_everywhere().await;
             // The leader moves a replica for this reason only off a full disk.
             if (is_copy(shard_ref)
-                || !can_move_to_erase(&self.log.cluster_state(), &spare_room, shard_ref, self.me()))
+                || !can_move_to_erase(&self.log.cluster_state(), &spare_room, shard_ref, self.peers.me()))
                 && let Some(replica) = self.replica(shard_ref)
             {
                 replica.state.send_modify(|state| state.emptying_for = Some(purge));
@@ -92,7 +92,7 @@ impl Replication {
         if !self.lacks_room_to_erase(replica, purge) || self.quarantine.holds(replica.shard_ref) {
             return false;
         }
-        let (state, me) = (self.log.cluster_state(), self.me());
+        let (state, me) = (self.log.cluster_state(), self.peers.me());
         let Some(shard) = state.shard(replica.shard_ref) else { return false };
         shard.trimmed.number >= purge
             && state.may_empty(replica.shard_ref, me, purge)
@@ -139,7 +139,7 @@ impl ReplicaDriver {
         let through = if has_no_write { Snapshot(0) } else { self.prove_peers_have_all().await? };
         let goal = self.replica.goal().ok_or_else(unwanted)?;
         let incarnation = node.await_incarnation().await?;
-        let replica = Emptying { shard, node: node.me(), incarnation, since: goal.since };
+        let replica = Emptying { shard, node: node.peers.me(), incarnation, since: goal.since };
         let since = node.log.commit(Command::EmptyReplica { replica, through }).await??;
 
         tracing::warn!(%shard, "no room to erase a purge: deleting the replica's files, to copy a peer once there is");
@@ -158,7 +158,7 @@ impl ReplicaDriver {
         self.node.env.blocking(delete).await.map_err(|error| Error::disk("deleting the files", &error))?;
         (self.holds_copy, self.refused_bytes) = (false, None);
         self.replica.state.send_modify(|state| state.is_damaged = false);
-        self.node.collect_parts(self.node.state_with_noted_commits().await?).await
+        self.node.part_log.collect_parts(self.node.part_log.state_with_noted_commits().await?).await
     }
 
     /// Proves that a majority, without this replica, have sound checkpoints with every write that its closed files

@@ -19,7 +19,7 @@ use tideline_state::{Backlog, ShardRole, ShardState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Replica;
-use crate::Replication;
+use crate::Replicas;
 use crate::settings::Settings;
 use crate::space::require_free_space;
 
@@ -32,7 +32,7 @@ const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
 const LOAD_ENDS_AFTER: Duration = Duration::from_secs(5);
 const UNSAVED_BYTES_OF_A_LOAD: u64 = 4 << 20;
 
-impl Replication {
+impl Replicas {
     /// The settings with which to open an index. Replicas copy each other's files, so those keep the old format
     /// until no node can go back to a program that knows no other.
     pub(crate) fn index_settings(&self) -> tideline_index::Settings {

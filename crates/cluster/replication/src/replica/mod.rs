@@ -17,7 +17,8 @@ mod replay;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,7 +34,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::indexing::removals::RemovalCharges;
 use crate::messages::Supply;
-use crate::{ReplicaPhase, ReplicaStatus, Replication};
+use crate::{ReplicaPhase, ReplicaStatus, Replicas};
 
 pub(crate) const FOLDER: &str = "shards";
 /// The memory that a replica's tasks and state take before it holds any document.
@@ -111,14 +112,14 @@ impl Replica {
     /// Creates the replica and starts its task. `is_new` says that its collection was created after this node
     /// registered.
     pub fn start(
-        node: Arc<Replication>,
+        node: Arc<Replicas>,
         shard_ref: ShardRef,
         cluster_state: &ClusterState,
         is_new: bool,
         tasks: &mut JoinSet<ShardRef>,
     ) -> Arc<Self> {
         let is_founder = |shard: &Arc<ShardState>| {
-            shard.holder(node.me()).is_some_and(|me| me.since.0 == shard_ref.collection.0)
+            shard.holder(node.peers.me()).is_some_and(|me| me.since.0 == shard_ref.collection.0)
         };
         let is_founder = is_new && cluster_state.shard(shard_ref).is_some_and(is_founder);
         let phase = if is_founder { ReplicaPhase::Starting } else { ReplicaPhase::Rejoining };
@@ -147,7 +148,7 @@ impl Replica {
         let (grown, refills) = Default::default();
         let replica = Arc::new(Self {
             shard_ref,
-            me: node.me(),
+            me: node.peers.me(),
             goal,
             state,
             wanted,

@@ -16,7 +16,7 @@ use tideline_state::Backlog;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Replica;
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::Request;
 
 /// A longer pause is asked for in pieces.
@@ -54,7 +54,7 @@ impl CopyRounds {
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Follows each write to the replica's shard with a pause, which is the write's share of `span`.
     pub(super) async fn pace_writes(self: Arc<Self>, replica: Arc<Replica>, span: Duration) -> Infallible {
         let (shard_ref, mut goals) = (replica.shard_ref, replica.goal.subscribe());
@@ -73,9 +73,9 @@ impl Replication {
                 continue;
             }
             replica.pause_writes(pause);
-            let peers = shard.holders().map(|holder| holder.node).filter(|&node| node != self.me());
+            let peers = shard.holders().map(|holder| holder.node).filter(|&node| node != self.peers.me());
             let asking =
-                join_all(peers.map(|it| self.ask::<()>(it, Request::PauseWrites(shard_ref, pause), 0)));
+                join_all(peers.map(|it| self.peers.ask::<()>(it, Request::PauseWrites(shard_ref, pause), 0)));
             _ = timeout_at(now + LONGEST_PAUSE / 2, asking).await;
             sleep_until(now + pause.min(LONGEST_PAUSE / 2)).await;
         }

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::driver::{Files, ReplicaDriver};
 use crate::space::require_free_space;
-use crate::{ReplicaPhase, Replication};
+use crate::{ReplicaPhase, Replicas};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -38,7 +38,7 @@ impl Default for Refills {
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Adds the shard's next writes to this node's replica, if that is lost and its last write is `after`. Returns its
     /// last write before and afterwards, or `None` if it serves.
     pub async fn refill(

@@ -65,7 +65,7 @@ impl ReplicaDriver {
             let (turn, count) = if has_had_turn && self.tests_the_peers(first) {
                 (None, 1)
             } else {
-                let is_here = |write: &PendingWrite| node.parts().has(write.part);
+                let is_here = |write: &PendingWrite| node.part_log.parts().has(write.part);
                 let alike = rest.iter().take_while(|write| is_here(write) == is_here(first));
                 let count = writes_in_turn(&node.env.memory, alike);
                 (Some(node.work_limits.replays.take(&node.env.memory, &rest[..count]).await), count)
@@ -86,7 +86,7 @@ impl ReplicaDriver {
     /// large one has a turn unless it has been sought in vain.
     fn tests_the_peers(&self, write: &PendingWrite) -> bool {
         let was_sought = self.replica.state.borrow().sought.contains(&write.link.number);
-        !self.node.parts().has(write.part)
+        !self.node.part_log.parts().has(write.part)
             && (was_sought || write.bytes < self.node.settings.small_write_bytes)
     }
 
@@ -146,13 +146,13 @@ impl ReplicaDriver {
         }
         let pending = goal.shard.pending_after(Snapshot(0)).copied();
         let mut lacking: Vec<_> = pending.take_while(|it| it.link.number <= goal.shard.last_purge).collect();
-        lacking.retain(|write| !self.node.parts().has(write.part));
+        lacking.retain(|write| !self.node.part_log.parts().has(write.part));
         for write in lacking.into_iter().rev() {
             let number = write.link.number;
             match self.seek(goal, write).await {
                 // If there is no room for the part, the peer still has it for the replay.
                 Supply::Here((_, part)) => {
-                    _ = self.node.parts().put(vec![part], Lease::Committed(number)).await
+                    _ = self.node.part_log.parts().put(vec![part], Lease::Committed(number)).await
                 }
                 Supply::Unknown => return Some(Missing { number, everywhere: false }),
                 Supply::Absent => return Some(Missing { number, everywhere: true }),
@@ -204,7 +204,7 @@ impl ReplicaDriver {
         self.replica.update_memory();
         drop(reserved);
         for write in writes {
-            node.parts().note_commit(write.part, write.link.number);
+            node.part_log.parts().note_commit(write.part, write.link.number);
         }
         self.replica.state.send_modify(|state| {
             state.sought.retain(|&sought| sought > last);
@@ -217,7 +217,7 @@ impl ReplicaDriver {
     /// that supplied it.
     async fn find(&self, goal: &Goal, write: PendingWrite) -> Result<Supply<(Option<NodeId>, ReadyPart)>> {
         if let Some(prepared) = self.node.prepared.take(write.part).await {
-            if !self.node.parts().has(write.part) {
+            if !self.node.part_log.parts().has(write.part) {
                 self.replica.note_unstored(write.link.number, false);
             }
             return Ok(Supply::Here((None, prepared)));
@@ -228,9 +228,9 @@ impl ReplicaDriver {
         {
             return Ok(supply);
         }
-        let is_fetched = is_large && !self.node.parts().has(write.part);
+        let is_fetched = is_large && !self.node.part_log.parts().has(write.part);
         let message = is_fetched.then(|| self.node.reserve_for_message(write.bytes)).transpose()?;
-        let (from, part) = match self.node.parts().get(write.part).await? {
+        let (from, part) = match self.node.part_log.parts().get(write.part).await? {
             Some(part) => (None, part),
             None => match self.seek(goal, write).await {
                 Supply::Here((peer, part)) => (Some(peer), part),
@@ -240,13 +240,14 @@ impl ReplicaDriver {
         };
         drop(message);
         let source = if from.is_some() { Source::Peer } else { Source::Disk };
-        let is_unstored = source == Source::Peer || self.node.parts().is_damaged(write.part);
+        let is_unstored = source == Source::Peer || self.node.part_log.parts().is_damaged(write.part);
         let to_store = is_unstored.then(|| part.clone());
         let decoded = self.node.decode_part(goal.schema.clone(), part, source, write.bytes).await?;
         // Storing the part makes this node one of the write's copies again. If the disk is full, the replica
         // can still apply the write and serve, but a node that has lost its copy is not ready before a checkpoint has it.
         if let Some(part) = to_store
-            && let Err(error) = self.node.parts().put(vec![part], Lease::Committed(write.link.number)).await
+            && let Err(error) =
+                self.node.part_log.parts().put(vec![part], Lease::Committed(write.link.number)).await
         {
             self.report_unstored(write, error);
         }
@@ -255,7 +256,7 @@ impl ReplicaDriver {
     }
 
     fn report_unstored(&self, write: PendingWrite, error: Error) {
-        self.replica.note_unstored(write.link.number, self.node.parts().has(write.part));
+        self.replica.note_unstored(write.link.number, self.node.part_log.parts().has(write.part));
         self.node.env.failures.report("store_fetched_part", &error.within(self.replica.shard_ref));
     }
 
@@ -281,12 +282,13 @@ impl ReplicaDriver {
     }
 
     async fn fetch(&self, peer: NodeId, write: PendingWrite) -> Supply<Part> {
-        let part = match self.node.ask(peer, Request::Part(write.part), write.bytes).await {
+        let part = match self.node.peers.ask(peer, Request::Part(write.part), write.bytes).await {
             Some(Supply::Here(bytes)) => Part { shard: self.replica.shard_ref, name: write.part, bytes },
             Some(Supply::Absent) => return Supply::Absent,
             Some(Supply::Unknown) | None => return Supply::Unknown,
         };
         self.node
+            .peers
             .transcode(write.bytes, || if part.is_intact() { Supply::Here(part) } else { Supply::Unknown })
             .await
     }

@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tideline_consensus::LocalReplicas;
 use tideline_index::{CheckpointExport, FileListing, RewriteCost};
 use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::ShardRef;
@@ -16,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::{Request, Supply};
 use crate::space::require_bytes;
 
@@ -53,7 +52,7 @@ impl Divisions {
     }
 }
 
-impl Replication {
+impl Replicas {
     /// Has a replica of the parent make and pin a checkpoint of the child that includes the write `through`.
     pub(crate) async fn ask_parent(
         &self,
@@ -65,7 +64,12 @@ impl Replication {
         nodes.sort_by_key(|&node| !self.log.seems_alive(node));
         for node in nodes {
             loop {
-                match self.ask(node, Request::Divide { child, through }, 0).await.unwrap_or(Supply::Unknown) {
+                match self
+                    .peers
+                    .ask(node, Request::Divide { child, through }, 0)
+                    .await
+                    .unwrap_or(Supply::Unknown)
+                {
                     Supply::Here(Some(listing)) => return Supply::Here((node, listing)),
                     Supply::Here(None) if self.is_given(child) => continue,
                     Supply::Here(None) | Supply::Unknown => verdict = Supply::Unknown,
@@ -78,7 +82,7 @@ impl Replication {
     }
 
     fn is_given(&self, shard: ShardRef) -> bool {
-        self.log.cluster_state().shard(shard).is_some_and(|shard| shard.holder(self.me()).is_some())
+        self.log.cluster_state().shard(shard).is_some_and(|shard| shard.holder(self.peers.me()).is_some())
     }
 
     /// A child's parent and the nodes that hold it. Each child begins with another, so that they share the work.
@@ -150,7 +154,7 @@ impl Replication {
     async fn divide(&self, parent: ShardRef, child: ShardRef, through: Snapshot) -> Result<CheckpointExport> {
         // The checkpoint is taken only when its turn has come, so that it is recent, and keeps no replaced file for long.
         let _turn = self.work_limits.divisions.acquire().await.expect("the semaphore is never closed");
-        self.view(parent, through, through, self.me()).await?;
+        self.view(parent, through, through, self.peers.me()).await?;
         let stopped = || Error::new(ErrorCode::ShardRejoining, "the replica is rejoining");
         let index = self.replica(parent).and_then(|replica| replica.serving_index()).ok_or_else(stopped)?;
         if index.durable() < through {

@@ -7,14 +7,14 @@ use tideline_model::{CollectionId, Result};
 use tideline_state::{ClusterState, Collection, Command};
 use tokio::time::{Instant, sleep};
 
-use crate::Replication;
+use crate::Replicas;
 
 /// No split begins by itself while so many are under way.
 const SPLITS_AT_ONCE: usize = 4;
 /// A collection that could not be split, as for lack of room, is left alone for so many intervals.
 const INTERVALS_AFTER_A_FAILURE: u32 = 12;
 
-impl Replication {
+impl Replicas {
     pub(crate) async fn keep_growing_collections(self: Arc<Self>) {
         let mut put_off = BTreeMap::<CollectionId, Instant>::new();
         loop {
@@ -39,7 +39,7 @@ impl Replication {
         state: &'a ClusterState,
         put_off: &BTreeMap<CollectionId, Instant>,
     ) -> Option<(&'a Collection, u32)> {
-        if self.log.status().leader != Some(self.me()) || state.repair_pause().is_some() {
+        if self.log.status().leader != Some(self.peers.me()) || state.repair_pause().is_some() {
             return None;
         }
         let is_healthy = |collection: &Collection| {
@@ -56,7 +56,7 @@ impl Replication {
     }
 
     async fn grow(&self, state: &ClusterState, collection: &Collection, shards: u32) -> Result<()> {
-        let step = state.plan_split(collection, shards, self.spare_room_everywhere().await)?;
+        let step = state.plan_split(collection, shards, self.peers.spare_room_everywhere().await)?;
         self.log.commit(Command::Split(step)).await??;
         tracing::info!(collection = &*collection.name, shards, "splitting a collection that has grown");
         Ok(())

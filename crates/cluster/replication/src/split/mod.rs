@@ -14,17 +14,18 @@ use tideline_state::{ChainLink, ChildHistory, Collection, Command, ShardRef, Sha
 use tokio::time::sleep;
 
 pub(crate) use self::division::Divisions;
-use crate::Replication;
+use crate::Replicas;
 use crate::messages::Request;
 
-impl Replication {
+impl Replicas {
     /// Tells the log the hash chains of the children of this node's replicas. The first replica to do so wins.
     pub(crate) async fn keep_chaining_children(self: Arc<Self>) {
         let mut changes = self.log.changes();
         loop {
             let (cluster_state, mut has_failed) = (self.log.cluster_state(), false);
             for collection in cluster_state.collections().filter(|it| it.splitting_into().is_some()) {
-                for (parent, _) in collection.shards_with_refs().filter(|it| it.1.holder(self.me()).is_some())
+                for (parent, _) in
+                    collection.shards_with_refs().filter(|it| it.1.holder(self.peers.me()).is_some())
                 {
                     if let Err(error) = self.chain_children(collection, parent).await {
                         tracing::debug!(%parent, %error, "can't compute the hash chains of a split yet");
@@ -46,7 +47,7 @@ impl Replication {
         let ids = collection.children_of(parent.shard);
         let role = || self.log.cluster_state().shard(ShardRef { shard: ids[0], ..parent }).map(|it| it.role);
         let Some(unchained @ ShardRole::Unchained { cut }) = role() else { return Ok(()) };
-        let view = self.view(parent, cut.number, cut.number, self.me()).await?;
+        let view = self.view(parent, cut.number, cut.number, self.peers.me()).await?;
         let shards = collection.splitting_into().expect("the split is under way");
         let compute = move || match view.history_ends(shards)? {
             (own, children) if own.chain == cut.chain => Ok(children),
@@ -76,11 +77,11 @@ impl Replication {
             let cluster_state = self.log.cluster_state();
             let outgoing = cluster_state.collections().filter(|it| it.outgoing_shards().next().is_some());
             let outgoing = BTreeSet::from_iter(outgoing.map(|collection| collection.id));
-            if outgoing.is_empty() || self.log.status().leader != Some(self.me()) {
+            if outgoing.is_empty() || self.log.status().leader != Some(self.peers.me()) {
                 asked_at = None;
                 continue;
             }
-            let read = self.ask_every_node::<Vec<CollectionId>>(|| Request::ReadParents).await;
+            let read = self.peers.ask_every_node::<Vec<CollectionId>>(|| Request::ReadParents).await;
             let Some(seen) = asked_at.replace(cluster_state.position()) else { continue };
             for &collection in outgoing.difference(&read.into_values().flatten().collect()) {
                 _ = self.log.commit(Command::Split(SplitStep::Retire { collection, seen })).await;

@@ -9,13 +9,13 @@ use futures::FutureExt;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::BULK_BYTES;
 use tideline_state::Incarnation;
-use tideline_transport::{decode_first, encode};
+use tideline_transport::decode_first;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::Replication;
-use crate::messages::{Notes, Request, Store};
-use crate::parts::Note;
+use crate::Writer;
+use crate::intake::Intake;
+use crate::messages::{Notes, Request, Store, bytes_of_notes};
 use crate::settings::LARGEST_PIECE_BYTES;
 
 /// A call that fails before its time is up is made once more, after this long.
@@ -45,7 +45,7 @@ pub(crate) trait Errand: Clone + Send + Sync + 'static {
     /// `news` gives the commands of the log that the node lacks.
     fn request(all: Vec<Self>, news: impl FnOnce() -> Option<Bytes>) -> Request;
 
-    fn run_here(node: &Replication, all: Vec<Self>) -> impl Future<Output = Vec<Result<Incarnation>>> + Send;
+    fn run_here(intake: &Intake, all: Vec<Self>) -> impl Future<Output = Vec<Result<Incarnation>>> + Send;
 }
 
 impl Errand for Store {
@@ -59,8 +59,8 @@ impl Errand for Store {
         Request::Store(all)
     }
 
-    async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
-        node.store_all(all).await
+    async fn run_here(intake: &Intake, all: Vec<Self>) -> Vec<Result<Incarnation>> {
+        intake.store_all(all).await
     }
 }
 
@@ -68,7 +68,7 @@ impl Errand for Notes {
     const MAY_BE_REFUSED: bool = false;
 
     fn bytes(&self) -> u64 {
-        self.iter().map(|run| (run.notes.len() * Note::MAX_BYTES) as u64).sum()
+        bytes_of_notes(self)
     }
 
     fn part_bytes(&self) -> u64 {
@@ -80,8 +80,8 @@ impl Errand for Notes {
         Request::Note(all, news())
     }
 
-    async fn run_here(node: &Replication, all: Vec<Self>) -> Vec<Result<Incarnation>> {
-        node.store_notes(all).await
+    async fn run_here(intake: &Intake, all: Vec<Self>) -> Vec<Result<Incarnation>> {
+        intake.store_notes(all).await
     }
 }
 
@@ -104,7 +104,7 @@ impl<E> Call<E> {
     }
 }
 
-impl Replication {
+impl Writer {
     /// Makes one call to each node, for all the writes together. Each call has a task of its own, so that
     /// slower replicas still get theirs after a majority have answered.
     pub(crate) fn send_calls<E: Errand>(self: &Arc<Self>, calls: impl IntoIterator<Item = Call<E>>) {
@@ -141,15 +141,15 @@ impl Replication {
         all_bytes: u64,
         calls: usize,
     ) -> Result<Vec<Result<Incarnation>>> {
-        if node == self.me() {
-            return Ok(E::run_here(self, errands).await);
+        if node == self.peers.me() {
+            return Ok(E::run_here(&self.intake, errands).await);
         }
         let bytes = errands.iter().map(E::bytes).sum();
-        let _permits = E::MAY_BE_REFUSED.then(|| self.writer.sending.try_acquire(node, bytes)).transpose()?;
+        let _permits = E::MAY_BE_REFUSED.then(|| self.sending.try_acquire(node, bytes)).transpose()?;
         let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
         // A much smaller node could pass its limit just by receiving what it is going to refuse.
         if E::MAY_BE_REFUSED && bytes > LARGEST_PIECE_BYTES {
-            let room = self.ask_among::<Result<()>>(node, Request::Announce(bytes), bytes, all_bytes);
+            let room = self.peers.ask_among::<Result<()>>(node, Request::Announce(bytes), bytes, all_bytes);
             room.await.ok_or_else(no_reply)??;
         }
         let news = || self.log.news_for(node, MAX_NEWS_BYTES / calls);
@@ -157,13 +157,13 @@ impl Replication {
         let reply = if E::MAY_BE_REFUSED && all_bytes >= BULK_BYTES {
             tokio::select! {
                 biased;
-                reply = self.call_within(LONGEST_CALL, node, request, bytes, all_bytes) => reply,
+                reply = self.peers.call_within(LONGEST_CALL, node, request, bytes, all_bytes) => reply,
                 () = self.time_on_shared_link(bytes) => None,
             }
         } else {
-            let rival_bytes = if bytes > PROMPT_BYTES { self.writer.awaited.bytes() } else { 0 };
+            let rival_bytes = if bytes > PROMPT_BYTES { self.awaited.bytes() } else { 0 };
             let limit = self.settings.timeout_for(bytes + rival_bytes);
-            self.call_within(limit, node, request, bytes, all_bytes).await
+            self.peers.call_within(limit, node, request, bytes, all_bytes).await
         };
         let (outcomes, rest) = reply.as_deref().and_then(decode_first).ok_or_else(no_reply)?;
         decode_first(rest).into_iter().for_each(|(position, _)| self.log.hear_of_position(node, position));
@@ -175,18 +175,13 @@ impl Replication {
     async fn time_on_shared_link(&self, mut bytes: u64) {
         let began = Instant::now();
         loop {
-            bytes = bytes.max(self.writer.awaited.bytes());
+            bytes = bytes.max(self.awaited.bytes());
             let left = self.settings.timeout_for(bytes).saturating_sub(began.elapsed());
             if left.is_zero() {
                 return;
             }
             tokio::time::sleep(left.min(LOOK_AT_LINK_EVERY)).await;
         }
-    }
-
-    /// Encodes the reply to an errand.
-    pub(crate) fn with_position(&self, outcomes: &Vec<Result<Incarnation>>) -> Bytes {
-        [encode(outcomes), encode(&self.log.cluster_state().position())].concat().into()
     }
 }
 

@@ -10,7 +10,7 @@ use tideline_model::{Result, Snapshot, Write};
 use tideline_state::{AttributeBits, ClusterState, Collection, Command, Commit, IdHashes, Outcome, Refusal};
 
 use super::group::Group;
-use crate::Replication;
+use crate::Writer;
 use crate::history::scopes::LinkedWrite;
 use crate::parts::Split;
 
@@ -117,7 +117,7 @@ impl Passed {
     }
 }
 
-impl Replication {
+impl Writer {
     /// Like [`Self::commit_if`], but works out the links for the scopes' hash chains again if they are out of date.
     pub(crate) async fn commit_linked(
         &self,
@@ -150,12 +150,13 @@ impl Replication {
             // The log lacks the ids of a very large write. This node has them, and may spare it a long look-up.
             let (sent, ids) = (commit.clone(), ids.cloned());
             if !self
+                .peers
                 .transcode(comparing_bytes(ids.as_ref()), move || {
                     cluster_state.links_stand(&sent, ids.as_ref())
                 })
                 .await
             {
-                linked = self.scope_links(commit.collection, split, true).await?;
+                linked = self.history.scope_links(commit.collection, split, true).await?;
             }
             tries += 1;
         }
@@ -202,7 +203,7 @@ impl Replication {
             ids.iter().for_each(|ids| cluster_state.rule_out_rivals(&mut commit, ids));
             commit
         };
-        self.transcode(bytes, rule_out).await
+        self.peers.transcode(bytes, rule_out).await
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::calls::{Call, Errand, Reply, reply_to_each};
-use crate::Replication;
+use crate::Writer;
 use crate::messages::{Notes, Store};
 
 pub(crate) const MAX_WRITES: usize = 256;
@@ -47,11 +47,11 @@ impl Group {
         Self::default()
     }
 
-    pub fn store(&mut self, node: &Arc<Replication>, calls: Vec<Call<Store>>) {
+    pub fn store(&mut self, node: &Arc<Writer>, calls: Vec<Call<Store>>) {
         send(self.stores.take(), node, calls);
     }
 
-    pub fn note(&mut self, node: &Arc<Replication>, calls: Vec<Call<Notes>>) {
+    pub fn note(&mut self, node: &Arc<Writer>, calls: Vec<Call<Notes>>) {
         send(self.notes.take(), node, calls);
     }
 
@@ -65,12 +65,12 @@ impl Group {
     }
 }
 
-impl Replication {
+impl Writer {
     /// Waits for the next group to begin. The cluster state that it returns holds every command that was
     /// committed before this call.
     pub(crate) async fn join_group(&self) -> Result<(Arc<ClusterState>, Group)> {
         let (joined, has_joined) = oneshot::channel();
-        _ = self.writer.joining.send(WaitingWrite { since: Instant::now(), joined }).await;
+        _ = self.joining.send(WaitingWrite { since: Instant::now(), joined }).await;
         has_joined.await.map_err(|_| Error::new(ErrorCode::ShardUnavailable, "the node is stopping"))?
     }
 
@@ -137,7 +137,7 @@ impl Replication {
     }
 }
 
-fn send<E: Errand>(shared: SharedCalls<E>, node: &Arc<Replication>, calls: Vec<Call<E>>) {
+fn send<E: Errand>(shared: SharedCalls<E>, node: &Arc<Writer>, calls: Vec<Call<E>>) {
     match shared {
         Some(shared) => _ = shared.send(calls),
         None => node.send_calls(calls),

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use tideline_consensus::Log;
 use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Version, Write};
-use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Purpose};
+use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Env, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{
     ClusterState, Command, Commit, IdHashes, IdempotencyHash, KeptAnswer, PartCopies, Refusal,
@@ -26,10 +27,11 @@ use self::calls::Call;
 use self::conditions::{Checker, Conditions};
 use self::group::{Group, WaitingWrite};
 use self::quorum::QuorumTracker;
-use crate::Replication;
 use crate::in_flight::{InFlightLimit, PeerLimits, PeerTurns};
+use crate::intake::Intake;
 use crate::messages::Store;
 use crate::parts::{Split, memory_to_split};
+use crate::{History, Peers, Replicas, Settings};
 
 /// How often a write is stored at most. It has to be stored again if a node restarted, a replica moved, a split
 /// began, or its parts expired before the commit.
@@ -67,8 +69,14 @@ impl<'a> IdempotencyKey<'a> {
     }
 }
 
-/// The queue and the limits of the writes that this node coordinates.
-pub(crate) struct Writer {
+/// Coordinates the writes that reach this node.
+pub struct Writer {
+    env: Env,
+    log: Arc<Log>,
+    settings: Settings,
+    peers: Arc<Peers>,
+    history: Arc<History>,
+    intake: Arc<Intake>,
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<WaitingWrite>,
     /// Limits the bytes of all writes that are under way.
@@ -84,10 +92,21 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Also returns the queue that [`Replication::keep_grouping`] reads.
-    pub fn new(memory_bytes: u64) -> (Self, mpsc::Receiver<WaitingWrite>) {
+    /// Also returns the queue that [`Self::keep_grouping`] reads.
+    pub(crate) fn new(
+        replicas: &Replicas,
+        history: Arc<History>,
+        intake: Arc<Intake>,
+    ) -> (Self, mpsc::Receiver<WaitingWrite>) {
+        let memory_bytes = replicas.settings.memory_bytes;
         let (joining, waiting_writes) = mpsc::channel(group::MAX_WRITES);
         let writer = Self {
+            env: replicas.env.clone(),
+            log: replicas.log.clone(),
+            settings: replicas.settings.clone(),
+            peers: replicas.peers.clone(),
+            history,
+            intake,
             joining,
             coordinating: InFlightLimit::new(memory_bytes),
             // All peers together may have four times what is being coordinated. Each write goes to about
@@ -108,9 +127,7 @@ impl Writer {
             (ids * COMMIT_PERMITS / cluster_state.ids_under_way_per_node()).clamp(1, COMMIT_PERMITS / 2);
         self.committing.acquire_many(permits as u32).await.expect("the semaphore is never closed")
     }
-}
 
-impl Replication {
     /// Validates a client's write against the collection's schema, commits it, and returns its number.
     pub async fn write(
         self: &Arc<Self>,
@@ -193,7 +210,7 @@ impl Replication {
             key.map(|key| unsalted.map_or(key, |request| IdempotencyKey::for_request(key.name, request)));
         let (fingerprint, answer) = key.map_or((None, None), |key| (key.fingerprint, key.answer.cloned()));
         let split = Split { fingerprint, answer, inherited_keys, ..split };
-        let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
+        let _permit = self.coordinating.try_acquire(split.bytes())?;
         let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
             Some(key) => match self.commit_once(id, &split, key, conditions, &mut group).await {
                 Err(error) => Box::pin(self.unsalted_try_or(error, id, &split, key, unsalted)).await?,
@@ -303,8 +320,9 @@ impl Replication {
             let collection = cluster_state.collection_by_id(id)?;
             if !fitting.fits(collection) {
                 let (old, collection, salt) = (fitting.into_owned(), collection.clone(), self.salt());
-                fitting =
-                    Cow::Owned(self.transcode(old.bytes(), move || old.cut_again(&collection, salt)).await?);
+                fitting = Cow::Owned(
+                    self.peers.transcode(old.bytes(), move || old.cut_again(&collection, salt)).await?,
+                );
             }
             let split = &*fitting;
             conditions.allow_storing(&cluster_state, split).await?;
@@ -316,14 +334,13 @@ impl Replication {
                 if split.bytes() < self.settings.small_write_bytes {
                     // The replicas' reasons for refusing a part say more than a failed look-up does.
                     let (commit, linked) =
-                        futures::try_join!(store, self.scope_links(id, split, false).map(Ok))?;
+                        futures::try_join!(store, self.history.scope_links(id, split, false).map(Ok))?;
                     return Ok((commit, None, linked));
                 }
                 // Storing may take seconds, and every write in that time would be a rival of an earlier look-up.
                 let commit = store.await?;
-                let turn =
-                    OptionFuture::from(has_rivals.then(|| self.writer.turn_to_commit(&cluster_state, split)));
-                Ok::<_, Error>((commit, turn.await, self.scope_links(id, split, false).await))
+                let turn = OptionFuture::from(has_rivals.then(|| self.turn_to_commit(&cluster_state, split)));
+                Ok::<_, Error>((commit, turn.await, self.history.scope_links(id, split, false).await))
             };
             let (commit, _turn, linked) = match stored.await {
                 // A node refuses the part of a shard that it has lost since, or one that a purge has overtaken.
@@ -413,7 +430,7 @@ impl Replication {
             calls.push(call);
             replies.push(reply.map(move |reply| (node, reply)));
         }
-        let _awaited = (all_bytes >= BULK_BYTES).then(|| self.writer.awaited.charge(all_bytes));
+        let _awaited = (all_bytes >= BULK_BYTES).then(|| self.awaited.charge(all_bytes));
         group.store(self, calls);
         quorum.gather(replies).await?;
         let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {

@@ -4,52 +4,27 @@
 //! write. A replica confirms that only if it has the write's part, and a note of every earlier write in the shard's
 //! queue. So any one of those disks shows what the shard held. `docs/explanation/safety/writes.md` has the argument.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, Lineage, NodeId, Result, ShardId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_runtime::joined;
-use tideline_state::{ClusterState, Collection, Incarnation, ShardRef};
-use tokio::time::{Instant, sleep, timeout};
+use tideline_state::{Collection, Incarnation, ShardRef};
 
-use super::calls::{Call, Errand};
+use super::calls::Call;
 use super::group::Group;
 use super::quorum::QuorumTracker;
-use crate::Replication;
-use crate::in_flight::OVERHEAD_BYTES;
+use crate::Writer;
 use crate::messages::{NoteRun, Notes};
-use crate::parts::{Lease, LogPlace, Note, Part};
+use crate::parts::Note;
 
 /// How many notes a replica is sent for each shard: the write's own, and those just before it, which other
 /// coordinators may still be sending. A replica that lacks even earlier ones is sent more at each try.
 const NOTES_IN_TRIES: [usize; 4] = [4, 64, 1024, usize::MAX];
-/// A part that comes after its note is usually just late. Fetching it at once would cost the replica its batching.
-const FETCH_AFTER: Duration = Duration::from_millis(100);
-const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
-impl NoteRun {
-    /// The notes of the last `most` of the first `count` writes in the queue. There are none before version 5.
-    fn of(state: &ClusterState, lineage: Lineage, shard_ref: ShardRef, count: usize, most: usize) -> Self {
-        let first = count.saturating_sub(most);
-        let mut run = Self { shard: shard_ref, notes: Vec::new(), begins_queue: first == 0, part_bytes: 0 };
-        let Ok(collection) = state.collection_by_id(shard_ref.collection) else { return run };
-        let Some((uid, shard)) = collection.uid.zip(collection.shard(shard_ref.shard)) else { return run };
-        let mut after = first.checked_sub(1).map_or(shard.trimmed, |before| shard.pending[before].link);
-        for write in shard.pending.range(first..count) {
-            let commit =
-                LogPlace { cluster: state.cluster_id(), lineage, moment: state.moment_of(collection, write) };
-            run.notes.push(Note { uid, part: write.part, after, write: write.link, commit });
-            (after, run.part_bytes) = (write.link, write.bytes);
-        }
-        run
-    }
-}
-
-impl Replication {
+impl Writer {
     /// Returns once a majority of the replicas of each shard that the write touches have synced a note of it, or else
     /// fails with `outcome_unknown`. This node's cluster state must include the commit.
     ///
@@ -108,7 +83,7 @@ impl Replication {
                 break;
             }
             let bytes = places.iter().map(|&place| (place.min(most) * Note::MAX_BYTES) as u64).sum();
-            let held = (self.writer.closing_gaps.acquire(node, bytes).await, self.env.memory.charge(bytes));
+            let held = (self.closing_gaps.acquire(node, bytes).await, self.env.memory.charge(bytes));
             let (call, next_reply) = Call::new(node, notes(most));
             self.send_calls([call]);
             // The call goes on if other replicas make up the majority, and keeps its turn until it ends.
@@ -116,114 +91,6 @@ impl Replication {
         }
         reply
     }
-
-    /// Stores the notes of several writes with one sync. A write whose notes would leave a gap fails with `conflict`.
-    pub(crate) async fn store_notes(&self, writes: Vec<Notes>) -> Vec<Result<Incarnation>> {
-        let incarnation = match self.await_incarnation().await {
-            Ok(incarnation) => incarnation,
-            Err(error) => return vec![Err(error); writes.len()],
-        };
-        // Without this, the calls of coordinators that have given up would pile up behind a disk that hangs.
-        let bytes = writes.iter().map(Errand::bytes).sum();
-        let Ok(turn) =
-            timeout(self.settings.timeout_for(bytes), self.noting.acquire(bytes + OVERHEAD_BYTES)).await
-        else {
-            return vec![Err(Error::new(ErrorCode::Overloaded, "its disk doesn't keep up")); writes.len()];
-        };
-        let (records, mut outcomes) = self.notes_to_add(&writes);
-        if let Err(error) = self.parts().put_notes(records).await {
-            outcomes.fill(Err(error));
-        }
-        drop(turn);
-        let confirm = |(runs, outcome): (Notes, Result<()>)| async move {
-            outcome?;
-            for run in &runs {
-                self.await_part(run.shard, run.notes.last().expect("a run ends with its write")).await?;
-            }
-            Ok(incarnation)
-        };
-        join_all(writes.into_iter().zip(outcomes).map(confirm)).await
-    }
-
-    /// The records that this node lacks, in the order of their writes, and for each write whether it then has no gap.
-    fn notes_to_add(&self, writes: &[Notes]) -> (Vec<(Part, Lease)>, Vec<Result<()>>) {
-        let mut outcomes = vec![Ok(()); writes.len()];
-        let runs =
-            writes.iter().enumerate().flat_map(|(place, runs)| runs.iter().map(move |run| (place, run)));
-        let mut runs = Vec::from_iter(runs);
-        runs.sort_by_key(|(_, run)| run.notes.last().map(|note| note.write.number));
-        let (mut records, mut added) = (Vec::new(), BTreeSet::new());
-        for (place, run) in runs {
-            match self.lacking_of(run, &added) {
-                Ok(lacking) => {
-                    added.extend(lacking.iter().map(|(record, _)| record.name));
-                    records.extend(lacking.into_iter().rev());
-                }
-                Err(error) => outcomes[place] = Err(error),
-            }
-        }
-        (records, outcomes)
-    }
-
-    /// The end of a run that is neither stored nor `added`, newest first. Whoever has a note has all the earlier ones.
-    fn lacking_of(&self, run: &NoteRun, added: &BTreeSet<Digest>) -> Result<Vec<(Part, Lease)>> {
-        if run.notes.iter().any(|note| note.commit.lineage != self.log.lineage()) {
-            return Err(Error::new(ErrorCode::ShardUnavailable, "a recovery has been forced meanwhile"));
-        }
-        let records = run.notes.iter().rev().map(|note| leased(note, run.shard));
-        let is_new =
-            |(record, _): &(Part, Lease)| !added.contains(&record.name) && !self.has_intact(record.name);
-        let lacking = Vec::from_iter(records.take_while(is_new));
-        let has_gap = lacking.len() == run.notes.len() && !run.begins_queue;
-        if has_gap { Err(Error::new(ErrorCode::Conflict, "it lacks earlier notes")) } else { Ok(lacking) }
-    }
-
-    /// Returns once the noted write is on this node's disk. A replica that has missed the part is made to fetch it.
-    async fn await_part(&self, shard: ShardRef, note: &Note) -> Result<()> {
-        let (number, replica) = (note.write.number, self.replica(shard));
-        let is_saved = || {
-            replica
-                .as_ref()
-                .and_then(|it| it.index())
-                .is_some_and(|it| it.is_verified() && it.durable() >= number)
-        };
-        let is_trimmed =
-            || self.log.cluster_state().shard(shard).is_some_and(|it| it.trimmed.number >= number);
-        let is_here = || self.has_intact(note.part) || is_saved() || is_trimmed();
-        let began = Instant::now();
-        while !is_here() {
-            if began.elapsed() > self.settings.call_timeout / 2 {
-                return Err(Error::new(ErrorCode::ShardUnavailable, "it lacks the part"));
-            }
-            replica.iter().filter(|_| began.elapsed() > FETCH_AFTER).for_each(|replica| replica.want(number));
-            sleep(LOOK_INTERVAL).await;
-        }
-        Ok(())
-    }
-
-    fn has_intact(&self, name: Digest) -> bool {
-        self.parts().has(name) && !self.parts().is_damaged(name)
-    }
-
-    /// Gives this node a note of every write in the shard's queue. A replica does so as it rejoins, since the
-    /// majority of an acknowledged write may have counted on a disk that it has lost.
-    pub(crate) async fn note_queue(&self, shard: ShardRef) -> Result<()> {
-        let state = self.log.cluster_state();
-        let count = state.shard(shard).filter(|it| !it.role.is_unchained()).map_or(0, |it| it.pending.len());
-        let run = NoteRun::of(&state, self.log.lineage(), shard, count, count);
-        let records = Vec::from_iter(run.notes.iter().map(|note| leased(note, shard)));
-        if records.is_empty() {
-            return Ok(());
-        }
-        let lacking = self.parts().with_files(move |files| {
-            records.into_iter().filter(|(record, _)| !files.has_on_device(record.name)).collect()
-        });
-        self.parts().put_notes(lacking.await).await
-    }
-}
-
-fn leased(note: &Note, shard: ShardRef) -> (Part, Lease) {
-    (note.record(shard), Lease::Committed(note.write.number))
 }
 
 /// For each shard whose queue has the write, how many writes that has up to and including it. A restored write is

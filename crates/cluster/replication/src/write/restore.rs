@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::conditions::Conditions;
 use super::group::Group;
-use crate::Replication;
+use crate::Writer;
 use crate::messages::WantedIds;
 use crate::parts::{Part, ShardChanges, Split, by_shard, memory_to_split};
 
@@ -64,7 +64,7 @@ struct Erasures {
     purged: BTreeMap<ShardId, BTreeSet<DocId>>,
 }
 
-impl Replication {
+impl Writer {
     /// Appends those of `writes` that the collection doesn't have yet. They must bring its hash chain to
     /// `chain`, so a batch that is damaged or out of order changes nothing.
     pub async fn restore(
@@ -80,7 +80,7 @@ impl Replication {
             self.split_batch(&collection, ChainLink::default(), writes, chain).await?
         {
             let command = self.command_for(&collection, summary).await?;
-            let _permit = self.writer.coordinating.try_acquire(split.bytes())?;
+            let _permit = self.coordinating.try_acquire(split.bytes())?;
             self.store_and_commit(id, &split, key, command, &Conditions::default(), group).await?;
         }
         self.note_commit(id, first, group).await.map(drop)
@@ -103,7 +103,7 @@ impl Replication {
             decoded.resize(decoded.bytes().min(split.bytes()));
             self.env.memory.refresh();
             let (_permit, cluster_state) =
-                (self.writer.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
+                (self.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
             let expires = cluster_state.expiry_after(self.settings.part_lifetime);
             let commit =
                 self.store(&cluster_state, collection.id, &split, key, expires, &mut Group::none()).await?;
@@ -233,7 +233,7 @@ impl Replication {
                 let besides = Arc::new(last.purged.remove(&id).unwrap_or_default());
                 (shard.last_write() > Snapshot(0)).then_some(WantedIds::Unexplained { besides })
             };
-            last.unexplained = self.ask_about_purges(collection, wanted).await?;
+            last.unexplained = self.history.ask_about_purges(collection, wanted).await?;
         }
         let Some(id) = last.unexplained.first() else { return Ok(()) };
         Err(Error::invalid(format!("writes: the content of {id} is missing, and no purge explains it")))

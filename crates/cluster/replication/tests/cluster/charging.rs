@@ -50,7 +50,7 @@ async fn a_busy_replica_applies_small_writes_at_once_and_then_serves_their_sende
         let document = Document { id: number.to_string().as_str().into(), ..Document::default() };
         let write = Write::new(vec![Change::Upsert(document)]);
         let request = request_of(if number < 2 { "few" } else { "many" });
-        (request.scope(coordinator.write("cases", write.clone(), None)).await.unwrap(), write)
+        (request.scope(coordinator.writer.write("cases", write.clone(), None)).await.unwrap(), write)
     };
     cluster.history.extend(join_all((0..40).map(write)).await);
     cluster.check().await;

@@ -94,7 +94,7 @@ async fn a_node_with_less_disk_than_its_peers_keeps_the_room_that_an_erasure_nee
     let disk = cluster.node(3).disk.clone();
     disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));
     for id in 100..180 {
-        cluster.node(SPARE).replication.write("other", upsert(id), None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("other", upsert(id), None).await.unwrap();
         sleep(Duration::from_secs(5)).await;
     }
     cluster.try_write(purge(0), None).await.unwrap();
@@ -163,7 +163,7 @@ async fn an_emptied_replica_follows_later_purges_and_restarts_and_comes_back_whe
     let (mut cluster, shard) = purge_beside_a_full_disk(3).await;
     await_erasure(&cluster).await;
     assert!(!has_files(&cluster, 3, shard) && has_files(&cluster, 3, 1 - shard));
-    assert!(!cluster.node(3).replication.is_ready());
+    assert!(!cluster.node(3).replication.replicas.is_ready());
     // Something else takes the room, or the next purge would make the shard small enough to fit.
     cluster.node(3).disk.set_capacity(Some(cluster.node(3).disk.used_bytes() + 110_000));
     cluster.try_write(another_purge(shard), None).await.unwrap();
@@ -351,7 +351,7 @@ async fn a_replica_that_has_erased_a_purge_alone_is_mended_by_its_full_fellow() 
     let shard = DocId::from("d0".to_string()).shard(2).0;
     let chain = cluster.collection("cases").shards[shard as usize].head().chain;
     assert_eq!(cluster.view(other, shard).await.unwrap().digest().unwrap(), chain);
-    assert_eq!(cluster.node(other).replication.status().part_bytes, 0);
+    assert_eq!(cluster.node(other).replication.replicas.status().part_bytes, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -402,7 +402,7 @@ async fn purge_beside_a_full_fellow() -> (Cluster, u32, u32) {
     cluster.try_write(purge(0), None).await.unwrap();
     disk.set_capacity(Some(0));
     cluster.release(full, 1..=VOTER, Service::Log);
-    let has_parts = || cluster.node(other).replication.status().part_bytes > 0;
+    let has_parts = || cluster.node(other).replication.replicas.status().part_bytes > 0;
     let is_named = || cluster.collection("cases").erasing().contains(&NodeId(other));
     until("the parts are gone", || {
         assert!(is_named() || !has_parts(), "`erasing` leaves out a node that has the content");
@@ -426,7 +426,7 @@ async fn purge_from_all_but(cluster: &mut Cluster, full: u32) {
     cluster.try_write(upsert(0), None).await.unwrap();
     cluster.try_write(purge(0), None).await.unwrap();
     until("the others have erased", || cluster.collection("cases").erasing() == [NodeId(full)].into()).await;
-    until("the parts are gone", || cluster.node(1).replication.status().part_bytes == 0).await;
+    until("the parts are gone", || cluster.node(1).replication.replicas.status().part_bytes == 0).await;
     cluster.node(full).disk.set_capacity(None);
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
 }
@@ -442,7 +442,7 @@ async fn purge_after_filling_the_disks(filled: &str) {
         disk.set_capacity(Some(2 * disk.used_bytes() + 200_000));
     }
     for id in 100.. {
-        if cluster.node(SPARE).replication.write(filled, upsert(id), None).await.is_err() {
+        if cluster.node(SPARE).replication.writer.write(filled, upsert(id), None).await.is_err() {
             break;
         }
         cluster.await_collection_of_parts().await;
@@ -462,7 +462,10 @@ async fn a_write_that_is_sent_again_after_its_purge_leaves_the_disks_at_once() {
     cluster.await_collection_of_parts().await;
     cluster.try_write(upsert(0), Some("a")).await.unwrap();
     sleep(Duration::from_secs(30)).await;
-    assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
+    assert!(
+        cluster.node(1).replication.replicas.status().part_bytes == 0,
+        "the purged document is still in a part"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -470,16 +473,22 @@ async fn a_slow_write_gets_through_although_repeated_writes_keep_being_expired()
     let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
     let cluster =
         Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
-    cluster.node(1).replication.write("cases", purge(0), None).await.unwrap();
+    cluster.node(1).replication.writer.write("cases", purge(0), None).await.unwrap();
     let repeater = cluster.node(1).replication.clone();
     tokio::spawn(async move {
-        while repeater.write("cases", upsert(0), Some("a")).await.is_ok() {
+        while repeater.writer.write("cases", upsert(0), Some("a")).await.is_ok() {
             sleep(Duration::from_millis(300)).await;
         }
     });
     sleep(Duration::from_secs(1)).await;
     let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
-    cluster.node(2).replication.write_if("cases", upsert(1), None, &checked_by(&slow_check)).await.unwrap();
+    cluster
+        .node(2)
+        .replication
+        .writer
+        .write_if("cases", upsert(1), None, &checked_by(&slow_check))
+        .await
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -487,9 +496,15 @@ async fn a_slow_write_to_a_shard_that_has_had_a_purge_is_not_expired_by_its_own_
     let Settings { part_lifetime, abandoned_part_grace, .. } = Settings::default();
     let cluster =
         Cluster::with(Settings { part_lifetime, abandoned_part_grace, ..Settings::small() }, 3).await;
-    cluster.node(1).replication.write("cases", purge(0), None).await.unwrap();
+    cluster.node(1).replication.writer.write("cases", purge(0), None).await.unwrap();
     let slow_check = |_| sleep(Duration::from_secs(10)).map(|()| Ok(None)).boxed();
-    cluster.node(2).replication.write_if("cases", upsert(0), None, &checked_by(&slow_check)).await.unwrap();
+    cluster
+        .node(2)
+        .replication
+        .writer
+        .write_if("cases", upsert(0), None, &checked_by(&slow_check))
+        .await
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -510,11 +525,20 @@ async fn a_part_that_is_abandoned_after_two_expiries_leaves_the_disks_with_the_p
         };
         expire_or_refuse.boxed()
     };
-    cluster.node(2).replication.write_if("cases", upsert(0), None, &checked_by(&check)).await.unwrap_err();
+    cluster
+        .node(2)
+        .replication
+        .writer
+        .write_if("cases", upsert(0), None, &checked_by(&check))
+        .await
+        .unwrap_err();
     cluster.try_write(upsert(0), None).await.unwrap();
     cluster.try_write(purge(0), None).await.unwrap();
     sleep(Duration::from_secs(30)).await;
-    assert!(cluster.node(1).replication.status().part_bytes == 0, "the purged document is still in a part");
+    assert!(
+        cluster.node(1).replication.replicas.status().part_bytes == 0,
+        "the purged document is still in a part"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -535,7 +559,7 @@ async fn a_slow_write_gets_through_beside_frequent_purges() {
     };
     let conditions = checked_by(&slow_check);
     tokio::select! {
-        written = node.replication.write_if("cases", upsert(0), None, &conditions) => assert!(written.is_ok(), "{written:?}"),
+        written = node.replication.writer.write_if("cases", upsert(0), None, &conditions) => assert!(written.is_ok(), "{written:?}"),
         () = purging => {}
     }
 }

@@ -38,7 +38,7 @@ async fn parts_of_repeated_and_refused_writes_go_although_nothing_else_is_writte
         assert_eq!(refusal.code, ErrorCode::ShardUnavailable);
     }
     sleep(Duration::from_millis(200)).await;
-    assert!(cluster.node(1).replication.status().part_bytes > 0);
+    assert!(cluster.node(1).replication.replicas.status().part_bytes > 0);
     cluster.await_collection_of_parts().await;
 
     disks.into_iter().for_each(|(node, disk)| cluster.start(node, disk));
@@ -54,7 +54,7 @@ async fn a_large_write_that_is_sent_again_is_not_stored_again() {
     let number = cluster.try_write(write.clone(), Some("a")).await;
     cluster.await_collection_of_parts().await;
     assert_eq!(cluster.try_write(write, Some("a")).await, number);
-    assert!((1..=3).all(|node| cluster.node(node).replication.status().part_bytes == 0));
+    assert!((1..=3).all(|node| cluster.node(node).replication.replicas.status().part_bytes == 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -65,7 +65,7 @@ async fn purges_get_no_other_write_refused() {
         let replication = cluster.node(node).replication.clone();
         tokio::spawn(async move {
             for number in 0..100 {
-                replication.write("other", purge(&format!("{node}-{number}")), None).await.unwrap();
+                replication.writer.write("other", purge(&format!("{node}-{number}")), None).await.unwrap();
             }
         })
     });
@@ -212,7 +212,7 @@ async fn a_replica_catches_up_while_purges_come_faster_than_it_can_copy() {
             cluster.start(3, disk.clone());
         }
     }
-    assert!(cluster.node(3).replication.is_ready(), "it never caught up");
+    assert!(cluster.node(3).replication.replicas.is_ready(), "it never caught up");
     until("all have erased", || cluster.collection("cases").erasing().is_empty()).await;
     cluster.await_collection_of_parts().await;
     for shard in 0..2 {
@@ -234,6 +234,7 @@ async fn an_erasure_waits_for_room_and_leaves_the_reserve_alone() {
         cluster
             .node(SPARE)
             .replication
+            .writer
             .write("other", upsert("tiny", number.to_string()), None)
             .await
             .unwrap();
@@ -289,7 +290,7 @@ async fn a_part_that_peers_have_no_descriptor_to_read_is_not_taken_for_lost() {
     cluster.release(3, [1, 2], Replication);
     for _ in 0..200 {
         sleep(Duration::from_millis(50)).await;
-        let replicas = cluster.node(3).replication.status().replicas;
+        let replicas = cluster.node(3).replication.replicas.status().replicas;
         assert!(!replicas.iter().any(|replica| matches!(replica.phase, ReplicaPhase::Lost(_))));
     }
     assert!(has_failed(&cluster, 1, "read_part", ErrorCode::Overloaded));

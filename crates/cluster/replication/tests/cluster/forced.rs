@@ -216,6 +216,7 @@ async fn assert_refuses(cluster: &Cluster, disk: &MemoryDisk) {
         cluster
             .node(1)
             .replication
+            .replicas
             .status()
             .replicas
             .iter()

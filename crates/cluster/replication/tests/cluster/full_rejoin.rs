@@ -39,7 +39,7 @@ async fn go_back_with_room(cluster: &mut Cluster, free_bytes: u64) -> MemoryDisk
 
 /// Node 2 loses its disk as soon as node 1 is ready, and node 1 its power.
 async fn lose_the_other_copy(cluster: &Cluster, third: MemoryDisk) {
-    until("node 1 is ready", || cluster.node(1).replication.is_ready()).await;
+    until("node 1 is ready", || cluster.node(1).replication.replicas.is_ready()).await;
     let first = cluster.kill(1);
     first.set_capacity(None);
     cluster.kill(2);
@@ -54,7 +54,7 @@ async fn a_full_node_serves_but_is_not_ready_until_it_has_saved_what_it_fetched(
     let mut cluster = with_rare_checkpoints().await;
     let third = cluster.kill(3);
     let disk = go_back_with_room(&mut cluster, 10_000).await;
-    if !cluster.node(1).replication.is_ready() {
+    if !cluster.node(1).replication.replicas.is_ready() {
         disk.set_capacity(None);
     }
     lose_the_other_copy(&cluster, third).await;
@@ -95,7 +95,7 @@ async fn a_serving_node_that_cannot_replace_a_damaged_part_is_not_ready_until_it
     for shard in 0..2 {
         cluster.view(1, shard).await.unwrap();
     }
-    if !cluster.node(1).replication.is_ready() {
+    if !cluster.node(1).replication.replicas.is_ready() {
         disk.set_capacity(None);
     }
     lose_the_other_copy(&cluster, third).await;
@@ -115,7 +115,7 @@ async fn a_node_is_never_ready_without_its_copy_however_much_room_it_has() {
         cluster.kill(1);
         cluster.start(1, disk.clone());
         sleep(Duration::from_secs(10)).await;
-        if !cluster.node(1).replication.is_ready() {
+        if !cluster.node(1).replication.replicas.is_ready() {
             disk.set_capacity(None);
         }
         lose_the_other_copy(&cluster, third).await;
@@ -188,7 +188,7 @@ async fn a_write_is_saved_at_once_if_garbage_collection_finds_its_part_damaged()
     let settings = Settings { checkpoint_age, part_file_bytes: 1 << 20, ..Settings::small() };
     let mut cluster = Cluster::with(settings, 3).await;
     cluster.create("other", 1, 3).await;
-    cluster.node(SPARE).replication.write("other", sample(0), None).await.unwrap();
+    cluster.node(SPARE).replication.writer.write("other", sample(0), None).await.unwrap();
     cluster.check().await;
     let third = cluster.kill(3);
     cluster.write(1).await;

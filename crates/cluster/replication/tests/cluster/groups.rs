@@ -26,8 +26,9 @@ async fn write_at_once(
     writes: &[(&str, Write, Option<&str>)],
 ) -> Vec<Result<Snapshot>> {
     let coordinator = cluster.node(SPARE).replication.clone();
-    let sent =
-        writes.iter().map(|(collection, write, key)| coordinator.write(collection, write.clone(), *key));
+    let sent = writes
+        .iter()
+        .map(|(collection, write, key)| coordinator.writer.write(collection, write.clone(), *key));
     let outcomes = join_all(sent).await;
     for ((collection, write, _), outcome) in writes.iter().zip(&outcomes) {
         if let ("cases", Ok(number)) = (*collection, outcome) {
@@ -79,7 +80,7 @@ async fn a_write_whose_replica_is_silent_does_not_hold_up_its_group() {
     let coordinator = cluster.node(SPARE).replication.clone();
     let began = Instant::now();
     let write = async |collection| {
-        let outcome = coordinator.write(collection, one_document("a", "text"), None).await;
+        let outcome = coordinator.writer.write(collection, one_document("a", "text"), None).await;
         (outcome.map_err(|error| error.code).err(), began.elapsed() < Duration::from_secs(1))
     };
     let outcomes = tokio::join!(write("lone"), write("cases"));
@@ -95,7 +96,7 @@ async fn clients_that_wait_for_their_answers_never_wait_for_the_time_limit() {
         let began = Instant::now();
         let client = async |id: u32| {
             for _ in 0..20 {
-                coordinator.write("cases", one_document(&id.to_string(), "text"), None).await.unwrap();
+                coordinator.writer.write("cases", one_document(&id.to_string(), "text"), None).await.unwrap();
             }
         };
         join_all((0..clients).map(client)).await;
@@ -110,7 +111,7 @@ async fn a_replica_puts_off_small_writes_until_they_are_read_or_old() {
     cluster.check().await;
     cluster.write(5).await;
     sleep(apply_delay / 2).await;
-    let lag = |node| cluster.node(node).replication.status().replicas[0].lag.writes;
+    let lag = |node| cluster.node(node).replication.replicas.status().replicas[0].lag.writes;
     assert_eq!([lag(1), lag(2)], [5, 5]);
     let view = cluster.view(1, 0).await.unwrap();
     assert_eq!(view.segments().unwrap().len(), 1);

@@ -243,7 +243,7 @@ impl Cluster {
     pub async fn replace_disk(&self, node: u32, disk: MemoryDisk) {
         self.kill(node);
         self.start(node, disk);
-        until("the node is ready", || self.node(node).replication.is_ready()).await;
+        until("the node is ready", || self.node(node).replication.replicas.is_ready()).await;
     }
 
     pub fn node(&self, node: u32) -> Arc<Process> {
@@ -295,19 +295,20 @@ impl Cluster {
     }
 
     pub async fn await_ready(&self) {
-        let is_ready = |process: &Arc<Process>| process.log.is_ready() && process.replication.is_ready();
+        let is_ready =
+            |process: &Arc<Process>| process.log.is_ready() && process.replication.replicas.is_ready();
         until("all are ready", || self.network_state.processes.lock().values().all(is_ready)).await;
     }
 
     pub async fn await_phase(&self, node: u32, is_awaited: impl Fn(&ReplicaPhase) -> bool) {
-        let replicas = || self.node(node).replication.status().replicas;
+        let replicas = || self.node(node).replication.replicas.status().replicas;
         until("a replica is in the phase", || replicas().iter().any(|replica| is_awaited(&replica.phase)))
             .await;
     }
 
     /// Waits until all parts have been deleted, so that every write exists only in checkpoints.
     pub async fn await_collection_of_parts(&self) {
-        let is_empty = |process: &Arc<Process>| process.replication.status().part_bytes == 0;
+        let is_empty = |process: &Arc<Process>| process.replication.replicas.status().part_bytes == 0;
         until("all parts are collected", || self.network_state.processes.lock().values().all(is_empty)).await;
     }
 
@@ -365,7 +366,7 @@ impl Cluster {
     }
 
     pub async fn try_write(&mut self, write: Write, key: Option<&str>) -> Result<Snapshot> {
-        let number = self.node(SPARE).replication.write("cases", write.clone(), key).await?;
+        let number = self.node(SPARE).replication.writer.write("cases", write.clone(), key).await?;
         self.history.insert(number, write);
         Ok(number)
     }
@@ -392,7 +393,11 @@ impl Cluster {
     pub async fn view(&self, node: u32, shard: u32) -> Result<View> {
         let cases = self.collection("cases");
         let needs = cases.shards[shard as usize].last_write();
-        self.node(node).replication.view(self.shard(shard), needs, cases.last_write, NodeId(node)).await
+        self.node(node)
+            .replication
+            .replicas
+            .view(self.shard(shard), needs, cases.last_write, NodeId(node))
+            .await
     }
 
     /// Asserts that each live replica holds exactly the acknowledged writes.

@@ -153,11 +153,12 @@ async fn lose_an_unanswered_write(awaits_record: bool) {
     let (coordinator, unanswered) = (cluster.node(SPARE).replication.clone(), upsert("a", "unanswered"));
     let key = IdempotencyKey::for_request("key", Default::default());
     coordinator
+        .writer
         .write_if("cases", Write::new(vec![unanswered]), Some(key), &Default::default())
         .await
         .unwrap_err();
     cluster.lose_stores_for([]);
-    coordinator.first_answer("cases", key).await.unwrap().unwrap_err();
+    coordinator.writer.first_answer("cases", key).await.unwrap().unwrap_err();
     let number = cluster.collection("cases").last_write;
     // Nodes 1 and 2 keep the part only if they have recorded that they followed the log this far.
     if awaits_record {
@@ -225,10 +226,10 @@ async fn a_lost_write_that_is_erased_beside_its_note_shows_a_purge_that_the_disk
     let cluster = with_a_redacted_document().await;
     let (old_log, stale) = (cluster.node(VOTER).disk.copy(), cluster.node(1).disk.copy());
     let coordinator = || cluster.node(SPARE).replication.clone();
-    coordinator().write("cases", Write::new(vec![upsert("a", "lost")]), None).await.unwrap();
+    coordinator().writer.write("cases", Write::new(vec![upsert("a", "lost")]), None).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     go_on_with_log(&cluster, old_log).await;
-    coordinator().write("cases", Write::new(vec![Change::Purge("a".into())]), None).await.unwrap();
+    coordinator().writer.write("cases", Write::new(vec![Change::Purge("a".into())]), None).await.unwrap();
     await_erasure(&cluster).await;
     let kept = cluster.node(2).disk.copy();
     for (path, _) in kept.files().into_iter().filter(|(path, _)| !path.ends_with(".kept")) {
@@ -313,7 +314,7 @@ async fn a_purge_among_many_that_find_nothing_reaches_kept_data_on_a_node_that_w
 async fn the_rest_of_a_kept_part_keeps_its_place_among_the_others() {
     async fn lose(cluster: &Cluster, text: &str) {
         let (old_log, write) = (cluster.node(VOTER).disk.copy(), Write::new(vec![upsert("a", text)]));
-        cluster.node(SPARE).replication.write("cases", write, None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("cases", write, None).await.unwrap();
         go_on_with_log(cluster, old_log).await;
     }
     for later in [None, Some("later")] {
@@ -397,7 +398,7 @@ async fn purge_after_a_force_at_version_4(is_saved: bool, shares_a_write: bool) 
     write(&mut cluster, shares_a_write.then(|| upsert("a", "shared"))).await;
     let (old_log, other) = (cluster.node(VOTER).disk.copy(), neighbours().next().unwrap());
     let lost = Write::new(vec![upsert("a", "harmless"), upsert(other.as_str(), SECRET)]);
-    cluster.node(SPARE).replication.write("cases", lost, None).await.unwrap();
+    cluster.node(SPARE).replication.writer.write("cases", lost, None).await.unwrap();
     sleep(Duration::from_secs(3)).await;
     if is_saved {
         cluster.await_collection_of_parts().await;

@@ -60,15 +60,15 @@ async fn the_damaged_files_of_a_restored_shard_hold_up_no_purge_and_go_once_it_s
     }
     sleep(Duration::from_secs(10)).await;
     let (node, rest) = (cluster.node(1), archived.split_off(1));
-    let [_, first] = node.replication.refill(shard, Snapshot(0), archived).await.unwrap().unwrap();
+    let [_, first] = node.replication.replicas.refill(shard, Snapshot(0), archived).await.unwrap().unwrap();
     let keeps = |disk: &MemoryDisk| disk.files().iter().any(|it| it.0.contains(".kept"));
     let coordinator = cluster.node(SPARE).replication.clone();
-    coordinator.write("other", Write::new(vec![Change::Purge("b".into())]), None).await.unwrap();
+    coordinator.writer.write("other", Write::new(vec![Change::Purge("b".into())]), None).await.unwrap();
     sleep(Duration::from_secs(10)).await;
     assert_eq!(node.log.cluster_state().erasing(&cluster.collection("other")), [].into());
     assert!(keeps(&node.disk), "the archive may lack the second write");
 
-    node.replication.refill(shard, first, rest).await.unwrap();
+    node.replication.replicas.refill(shard, first, rest).await.unwrap();
     cluster.check().await;
     purge(&mut cluster, ["a".into()]).await;
     await_erasure(&cluster).await;

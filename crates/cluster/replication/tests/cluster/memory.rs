@@ -136,9 +136,9 @@ async fn a_patch_is_refused_if_its_copies_for_the_shards_do_not_fit() {
     cluster.commit(Command::CreateCollection { spec: wide_collection(), seen: Snapshot(0) }).await;
     let coordinator = cluster.node(SPARE);
     coordinator.env.memory.set_limit(LIMIT_BYTES);
-    let refusal = coordinator.replication.write("wide", long_patches(400), None).await.unwrap_err();
+    let refusal = coordinator.replication.writer.write("wide", long_patches(400), None).await.unwrap_err();
     assert_eq!(refusal.code, ErrorCode::MemoryFull);
-    coordinator.replication.write("wide", long_patches(2), None).await.unwrap();
+    coordinator.replication.writer.write("wide", long_patches(2), None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,7 +149,7 @@ async fn a_patch_that_no_longer_fits_gets_its_first_answer_if_it_is_sent_again()
     let conditions = Default::default();
     let send = |name| {
         let key = IdempotencyKey::for_request(name, Digest::default());
-        coordinator.replication.write_if("wide", long_patches(8), Some(key), &conditions)
+        coordinator.replication.writer.write_if("wide", long_patches(8), Some(key), &conditions)
     };
     let first = send("first").await.unwrap();
     coordinator.env.memory.set_limit(LIMIT_BYTES);
@@ -190,7 +190,8 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
         [(LIMIT_BYTES, Err(ErrorCode::MemoryFull)), (u64::MAX, Ok(())), (LIMIT_BYTES, Ok(()))]
     {
         coordinator.env.memory.set_limit(limit_bytes);
-        let restored = coordinator.replication.restore("wide", vec![(number, write.clone())], chain).await;
+        let restored =
+            coordinator.replication.writer.restore("wide", vec![(number, write.clone())], chain).await;
         assert_eq!(restored.map_err(|error| error.code), outcome);
     }
     assert_eq!(cluster.collection("wide").chain, chain);
@@ -208,7 +209,15 @@ async fn with_a_lowered_limit() -> Cluster {
 }
 
 fn phases(cluster: &Cluster, node: u32) -> Vec<ReplicaPhase> {
-    cluster.node(node).replication.status().replicas.into_iter().map(|replica| replica.phase).collect()
+    cluster
+        .node(node)
+        .replication
+        .replicas
+        .status()
+        .replicas
+        .into_iter()
+        .map(|replica| replica.phase)
+        .collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -257,7 +266,7 @@ async fn a_copy_that_does_not_fit_keeps_no_other_replica_closed_after_a_restart(
     cluster.replace_disk(1, MemoryDisk::default()).await;
     cluster.create("other", 1, 3).await;
     for number in 0..5 {
-        cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("other", batch(number, upsert), None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
     sleep(Duration::from_secs(5)).await;
@@ -292,7 +301,7 @@ async fn a_drop_makes_room_for_the_replicas_that_a_lowered_limit_left_closed() {
     let mut cluster = with_a_lowered_limit().await;
     cluster.create("other", 12, 3).await;
     for number in 0..20 {
-        cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("other", batch(number, upsert), None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
     let limit_bytes = used_bytes(&cluster) * 19 / 20;
@@ -372,7 +381,7 @@ async fn a_start_replays_the_unsaved_writes_of_many_shards_within_its_limit() {
     sleep(Duration::from_secs(5)).await;
     cluster.create("other", 32, 3).await;
     for number in 0..20 {
-        cluster.node(SPARE).replication.write("other", batch(number, upsert), None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("other", batch(number, upsert), None).await.unwrap();
         sleep(Duration::from_secs(2)).await;
     }
     cluster.start(1, cluster.kill(1));
@@ -421,9 +430,9 @@ async fn backups_and_lists_of_chains_reserve_the_memory_for_saved_patches() {
     let spec = CollectionSpec { shards: Some(1), ..wide_collection() };
     cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
     let coordinator = &cluster.node(SPARE).replication;
-    coordinator.write("wide", Write::new(vec![upsert("0".into())]), None).await.unwrap();
+    coordinator.writer.write("wide", Write::new(vec![upsert("0".into())]), None).await.unwrap();
     for _ in 0..2 {
-        coordinator.write("wide", long_patches(1), None).await.unwrap();
+        coordinator.writer.write("wide", long_patches(1), None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
     let collection = cluster.collection("wide");
@@ -433,9 +442,9 @@ async fn backups_and_lists_of_chains_reserve_the_memory_for_saved_patches() {
         let memories = [1, 2, 3].map(|node| cluster.node(node).env.memory.clone());
         memories.iter().for_each(|memory| memory.set_limit(100 << 20));
         let _full = memories.map(|memory| memory.charge((100 << 20) - free_bytes - memory.used_bytes()));
-        let page = coordinator.history("wide", Snapshot(0), through).await;
+        let page = coordinator.history.page("wide", Snapshot(0), through).await;
         assert_eq!(page.err().map(|error| error.code), refusal);
-        let chains = coordinator.chains(&collection, [Snapshot(0), through]).await;
+        let chains = coordinator.history.chains(&collection, [Snapshot(0), through]).await;
         assert_eq!(chains.err().map(|error| error.code), refusal);
         assert_eq!(phases(&cluster, 1), vec![ReplicaPhase::Serving; 3], "a refusal is no sign of damage");
     }
@@ -468,7 +477,7 @@ async fn replicas_that_wait_for_silent_peers_keep_no_others_of_a_full_node_from_
     // A write is acknowledged before the last of its replicas has stored it.
     sleep(Duration::from_secs(1)).await;
     let disk = cluster.kill(1);
-    cluster.node(SPARE).replication.write("other", batch(0, upsert), None).await.unwrap();
+    cluster.node(SPARE).replication.writer.write("other", batch(0, upsert), None).await.unwrap();
     cluster.hold(1, 2..=VOTER, Service::Replication);
     cluster.start(1, disk);
     let memory = cluster.node(1).env.memory.clone();
@@ -496,7 +505,7 @@ async fn patched_with(patches: Write) -> Cluster {
     cluster.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await;
     let documents = patches.changes.iter().map(|patch| upsert(patch.id().to_string())).collect();
     for write in [Write::new(documents), patches] {
-        cluster.node(SPARE).replication.write("wide", write, None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("wide", write, None).await.unwrap();
     }
     cluster.await_collection_of_parts().await;
     cluster
@@ -513,7 +522,7 @@ fn filled(cluster: Cluster) -> (Cluster, [Charge; 3]) {
 async fn a_full_node_is_backed_up_although_its_saved_patches_do_not_fit() {
     let (cluster, _full) = full_with_a_large_file_of_patches().await;
     let through = cluster.collection("wide").last_write;
-    cluster.node(SPARE).replication.history("wide", Snapshot(0), through).await.unwrap();
+    cluster.node(SPARE).replication.history.page("wide", Snapshot(0), through).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -531,7 +540,8 @@ async fn a_full_node_reads_one_large_write_of_patches_within_its_limit() {
 async fn require_room_to_read_patches(cluster: &Cluster) {
     let (node, wide) = (cluster.node(1), cluster.collection("wide"));
     let (shard, _) = wide.shards_with_refs().next().unwrap();
-    let view = node.replication.view(shard, wide.last_write, wide.last_write, NodeId(1)).await.unwrap();
+    let view =
+        node.replication.replicas.view(shard, wide.last_write, wide.last_write, NodeId(1)).await.unwrap();
     let peak_bytes = node.env.memory.used_bytes() + view.memory_to_read_history(Snapshot(0));
     assert!(peak_bytes <= node.env.memory.limit_bytes(), "reading the patches passes the limit");
 }
@@ -554,7 +564,7 @@ async fn a_copy_that_does_not_fit_holds_up_no_purge_and_serves_once_it_does() {
     let (cluster, _full) = full_with_one_large_write_of_patches().await;
     for id in ["0", "never written"] {
         let purge = Write::new(vec![Change::Purge(id.into())]);
-        cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
+        cluster.node(SPARE).replication.writer.write("wide", purge, None).await.unwrap();
         sleep(Duration::from_secs(60)).await;
         assert_eq!(cluster.node(SPARE).log.cluster_state().erasing(&cluster.collection("wide")), [].into());
     }
@@ -586,7 +596,7 @@ async fn full_nodes_that_have_all_saved_the_patches_erase_a_purged_document() {
 
 async fn require_erasure_without_more_memory((cluster, _full): (Cluster, [Charge; 3])) {
     let purge = Write::new(vec![Change::Purge("0".into())]);
-    cluster.node(SPARE).replication.write("wide", purge, None).await.unwrap();
+    cluster.node(SPARE).replication.writer.write("wide", purge, None).await.unwrap();
     let is_erased_in_time = async || {
         tokio::time::sleep(std::time::Duration::from_secs(60)).await;
         cluster.node(SPARE).log.cluster_state().erasing(&cluster.collection("wide")).is_empty()

@@ -155,8 +155,10 @@ async fn await_every_write_on(cluster: &Cluster, node: u32) {
     let shard = cluster.collection("cases").shards[0].clone();
     let has_saved =
         |status: &ReplicaStatus| status.shard == cluster.shard(0) && status.durable == shard.last_write();
-    until("it has every write", || cluster.node(node).replication.status().replicas.iter().any(has_saved))
-        .await;
+    until("it has every write", || {
+        cluster.node(node).replication.replicas.status().replicas.iter().any(has_saved)
+    })
+    .await;
     sleep(Duration::from_secs(5)).await;
     assert_eq!(cluster.view(node, 0).await.unwrap().digest().unwrap(), shard.head().chain);
 }
@@ -231,7 +233,7 @@ async fn a_removed_node_that_starts_again_does_not_fill_the_log() {
     cluster.start(SPARE, disk);
     sleep(Duration::from_secs(10)).await;
     let write =
-        async |number| cluster.node(1).replication.write("cases", sample(number), None).await.unwrap();
+        async |number| cluster.node(1).replication.writer.write("cases", sample(number), None).await.unwrap();
     let before = write(0).await;
     sleep(Duration::from_secs(10)).await;
     let entries = write(1).await.0 - before.0;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tideline_consensus::LocalReplicas;
 use tideline_model::{DocId, ErrorCode, NodeId, Snapshot, Write};
 use tideline_replication::{IdempotencyKey, Settings};
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
@@ -55,11 +56,11 @@ async fn a_resend_that_stores_nothing_waits_for_the_notes_too() {
     let coordinator = cluster.node(SPARE).replication.clone();
     let key = IdempotencyKey::for_request("key", Default::default());
     cluster.lose_notes_for([1, 2, 3]);
-    coordinator.write_if("cases", one("a"), Some(key), &Default::default()).await.unwrap_err();
-    let answer = coordinator.first_answer("cases", key).await.unwrap();
+    coordinator.writer.write_if("cases", one("a"), Some(key), &Default::default()).await.unwrap_err();
+    let answer = coordinator.writer.first_answer("cases", key).await.unwrap();
     assert_eq!(answer.map_err(|error| error.code), Err(ErrorCode::OutcomeUnknown));
     cluster.lose_notes_for([]);
-    cluster.history.insert(coordinator.first_answer("cases", key).await.unwrap().unwrap(), one("a"));
+    cluster.history.insert(coordinator.writer.first_answer("cases", key).await.unwrap().unwrap(), one("a"));
     assert!(complete_disks(&cluster) >= 2);
 }
 
@@ -219,12 +220,12 @@ async fn a_restored_batch_is_noted_with_the_moment_of_its_commit() {
     let coordinator = cluster.node(SPARE).replication.clone();
     cluster.lose_notes_for([1, 2]);
     for _ in 0..2 {
-        let error = coordinator.restore("restored", writes.clone(), chain).await.unwrap_err();
+        let error = coordinator.writer.restore("restored", writes.clone(), chain).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
     }
-    coordinator.note_restored(cluster.collection("restored").id).await.unwrap_err();
+    coordinator.writer.note_restored(cluster.collection("restored").id).await.unwrap_err();
     cluster.lose_notes_for([]);
-    coordinator.restore("restored", writes, chain).await.unwrap();
+    coordinator.writer.restore("restored", writes, chain).await.unwrap();
     go_on_with_log(&cluster, old_log).await;
     let (documents, damage) = salvage(&disks(&cluster));
     assert_eq!((Vec::from_iter(documents.into_keys()), damage), (vec!["a".into(), "b".into()], vec![]));

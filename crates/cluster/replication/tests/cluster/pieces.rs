@@ -90,7 +90,7 @@ async fn history_comes_in_bounded_pages_that_add_up_to_the_writes() {
     let (node, last) = (cluster.node(SPARE), cluster.collection("cases").last_write);
     let (mut from, mut changes, mut pieces) = ((Snapshot(0), None), Vec::new(), 0);
     while from.0 < last {
-        let page = node.replication.history_in_pieces("cases", from, last).await.unwrap();
+        let page = node.replication.history.page_in_pieces("cases", from, last).await.unwrap();
         assert!(page.writes.iter().map(|(_, write)| write.total_bytes()).sum::<usize>() <= 8 * 4096);
         assert!(page.through_id.is_none() || page.writes.len() == 1);
         pieces += u32::from(page.through_id.is_some());
@@ -101,7 +101,7 @@ async fn history_comes_in_bounded_pages_that_add_up_to_the_writes() {
     assert!(changes.iter().eq(cluster.history.values().flat_map(|write| &write.changes)));
 
     let (&number, large) = cluster.history.iter().nth(1).unwrap();
-    let whole = || node.replication.history("cases", Snapshot(number.0 - 1), last);
+    let whole = || node.replication.history.page("cases", Snapshot(number.0 - 1), last);
     assert!(whole().await.unwrap().writes == [(number, large.clone())]);
     until("the coordinator is idle", || node.env.memory.used_bytes() == 0).await;
     node.env.memory.set_limit(200 << 10);

@@ -45,7 +45,7 @@ async fn an_empty_disk_serves_only_after_a_copy_and_a_replay() {
     cluster.start(1, MemoryDisk::default());
     for _ in 0..10 {
         assert_eq!(refusal(&cluster, 1).await, ErrorCode::ShardRejoining);
-        assert!(!cluster.node(1).replication.is_ready());
+        assert!(!cluster.node(1).replication.replicas.is_ready());
         cluster.write(1).await;
         sleep(Duration::from_secs(3)).await;
     }
@@ -122,7 +122,7 @@ async fn a_replica_catches_up_while_the_writes_go_on() {
         let disk = cluster.kill(1);
         cluster.write_steadily(300, |_| false).await;
         cluster.start(1, if loses_disk { MemoryDisk::default() } else { disk });
-        let is_ready = |cluster: &Cluster| cluster.node(1).replication.is_ready();
+        let is_ready = |cluster: &Cluster| cluster.node(1).replication.replicas.is_ready();
         assert!(cluster.write_steadily(1000, is_ready).await, "it never caught up");
         assert!(!cluster.write_steadily(100, |cluster| !is_ready(cluster)).await, "it fell behind again");
         cluster.check().await;
@@ -144,7 +144,7 @@ async fn a_replica_catches_up_although_each_copy_outlasts_the_writes_that_are_ke
             assert_eq!(error.code, ErrorCode::Overloaded);
         }
         sleep(Duration::from_millis(50)).await;
-        ready_for = if cluster.node(1).replication.is_ready() { ready_for + 1 } else { 0 };
+        ready_for = if cluster.node(1).replication.replicas.is_ready() { ready_for + 1 } else { 0 };
     }
     cluster.write_steadily(100, |_| false).await;
     cluster.check().await;
@@ -202,7 +202,7 @@ async fn the_only_copy_is_kept_when_it_is_damaged() {
     let disk = cluster.node(1).disk.clone();
     let path = damage(&cluster, &disk);
     let files = disk.files();
-    cluster.node(1).replication.report_damage(cluster.shard(0));
+    cluster.node(1).replication.replicas.report_damage(cluster.shard(0));
     cluster.await_phase(1, |phase| matches!(phase, ReplicaPhase::Lost(_))).await;
     assert_eq!((refusal(&cluster, 1).await, disk.files()), (ErrorCode::CorruptData, files));
     assert_eq!(damage(&cluster, &disk), path, "the bit is flipped back");
@@ -214,7 +214,7 @@ async fn the_only_copy_is_kept_when_it_is_damaged() {
 async fn a_false_report_of_damage_costs_only_a_check() {
     let mut cluster = with_checkpoints(Settings::small(), 1).await;
     cluster.write(1).await;
-    cluster.node(1).replication.report_damage(cluster.shard(0));
+    cluster.node(1).replication.replicas.report_damage(cluster.shard(0));
     cluster.check().await;
 }
 
@@ -332,9 +332,9 @@ async fn a_node_is_never_ready_on_files_that_were_damaged_before_its_start() {
     cluster.start(1, disk);
     let (node, mut has_served) = (cluster.node(1), false);
     for _ in 0..10_000 {
-        let replicas = node.replication.status().replicas;
+        let replicas = node.replication.replicas.status().replicas;
         has_served |= !replicas.is_empty() && replicas.iter().all(|it| it.phase == ReplicaPhase::Serving);
-        assert!(!node.replication.is_ready());
+        assert!(!node.replication.replicas.is_ready());
         sleep(Duration::from_millis(1)).await;
     }
     assert!(has_served, "searches don't wait for the hashing");

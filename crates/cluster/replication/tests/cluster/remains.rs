@@ -22,7 +22,7 @@ async fn with_a_secret() -> (Cluster, ShardRef) {
     let coordinator = cluster.node(SPARE).replication.clone();
     tokio::spawn(async move {
         loop {
-            _ = coordinator.write("other", Write::new(vec![upsert("b", "minutes")]), None).await;
+            _ = coordinator.writer.write("other", Write::new(vec![upsert("b", "minutes")]), None).await;
             sleep(Duration::from_millis(100)).await;
         }
     });
@@ -101,7 +101,13 @@ async fn so_is_the_holder_of_a_child_whose_split_is_cancelled() {
 async fn a_part_that_comes_after_the_deletion_is_refused_until_the_node_has_the_shard_again() {
     let (mut cluster, shard) = with_a_secret().await;
     cluster.hold(1, [3], Service::Replication);
-    cluster.node(1).replication.write("cases", Write::new(vec![upsert("a", SECRET)]), None).await.unwrap();
+    cluster
+        .node(1)
+        .replication
+        .writer
+        .write("cases", Write::new(vec![upsert("a", SECRET)]), None)
+        .await
+        .unwrap();
     begin_move(&cluster, shard, 3, SPARE).await;
     await_deletions(&cluster, 3).await;
     cluster.release(1, [3], Service::Replication);
@@ -199,7 +205,7 @@ async fn a_part_that_comes_after_the_erasure_brings_no_content_back() {
     let (mut cluster, _) = with_a_secret().await;
     cluster.hold(SPARE, [3], Service::Replication);
     let again = Write::new(vec![upsert("a", SECRET)]);
-    cluster.node(SPARE).replication.write("cases", again, None).await.unwrap();
+    cluster.node(SPARE).replication.writer.write("cases", again, None).await.unwrap();
     purge(&mut cluster, ["a".into()]).await;
     await_erasure(&cluster).await;
     cluster.release(SPARE, [3], Service::Replication);

@@ -258,7 +258,7 @@ async fn parts_keep_their_order_when_a_drop_has_them_moved() {
     let mut cluster = cluster().await;
     cluster.create("other", 1, 3).await;
     let write_other = Write::new(vec![upsert("x", "")]);
-    cluster.node(SPARE).replication.write("other", write_other, None).await.unwrap();
+    cluster.node(SPARE).replication.writer.write("other", write_other, None).await.unwrap();
     write(&mut cluster, (0..20).map(|number| upsert("a", &number.to_string()))).await;
     cluster.commit(Command::DropCollection(cluster.collection("other").id)).await;
     sleep(Duration::from_secs(2)).await;
@@ -681,12 +681,12 @@ async fn a_repeat_that_is_stored_before_the_last_saved_write_and_committed_after
     let [repeat, other] = ["privileged", ""].map(|text| Write::new(vec![upsert("a", text)]));
     let (coordinator, sent) = (cluster.node(SPARE).replication.clone(), repeat.clone());
     cluster.hold(SPARE, [1, 2, 3], Service::Replication);
-    let repeating = tokio::spawn(async move { coordinator.write("cases", sent, None).await });
+    let repeating = tokio::spawn(async move { coordinator.writer.write("cases", sent, None).await });
     sleep(Duration::from_millis(50)).await;
     cluster.hold(SPARE, [VOTER], Service::Log);
     cluster.release(SPARE, [1, 2, 3], Service::Replication);
     sleep(Duration::from_millis(50)).await;
-    let earlier = cluster.node(1).replication.write("cases", other, None).await.unwrap();
+    let earlier = cluster.node(1).replication.writer.write("cases", other, None).await.unwrap();
     sleep(Duration::from_secs(2)).await;
     cluster.release(SPARE, [VOTER], Service::Log);
     let later = repeating.await.unwrap().unwrap();
@@ -758,7 +758,7 @@ fn parts_of(disk: &MemoryDisk) -> MemoryDisk {
 async fn stall(cluster: &Cluster, write: Write) -> JoinHandle<Result<Snapshot, Error>> {
     let coordinator = cluster.node(SPARE).replication.clone();
     cluster.hold(SPARE, [1, 2, 3], Service::Replication);
-    let writing = tokio::spawn(async move { coordinator.write("cases", write, None).await });
+    let writing = tokio::spawn(async move { coordinator.writer.write("cases", write, None).await });
     sleep(Duration::from_millis(50)).await;
     cluster.hold(SPARE, [VOTER], Service::Log);
     cluster.release(SPARE, [1, 2, 3], Service::Replication);
@@ -773,7 +773,7 @@ async fn repeat_that_overlaps(cluster: &mut Cluster, meanwhile: Vec<Change>) -> 
     let repeating = stall(cluster, repeat.clone()).await;
     let early = cluster.node(3).disk.copy();
     for change in meanwhile {
-        cluster.node(1).replication.write("cases", Write::new(vec![change]), None).await.unwrap();
+        cluster.node(1).replication.writer.write("cases", Write::new(vec![change]), None).await.unwrap();
     }
     sleep(Duration::from_millis(100)).await;
     let furthest = cluster.node(1).disk.copy();
@@ -979,7 +979,8 @@ async fn salvage_amid_repeats(seed: u64) {
         let per_write = if some.iter().any(is_purge) { 1 } else { 1 + roll(2) as usize };
         let writes = Vec::from_iter(some.chunks(per_write).map(|it| Write::new(it.to_vec())));
         let coordinator = cluster.node(SPARE).replication.clone();
-        let numbers = join_all(writes.iter().map(|it| coordinator.write("cases", it.clone(), None))).await;
+        let numbers =
+            join_all(writes.iter().map(|it| coordinator.writer.write("cases", it.clone(), None))).await;
         cluster.history.extend(numbers.into_iter().map(Result::unwrap).zip(writes));
         sleep(Duration::from_millis([0, 0, 300, 3_000, 15_000][roll(5) as usize])).await;
         let mut disks = Vec::from_iter((1..=3).map(|node| match &down {

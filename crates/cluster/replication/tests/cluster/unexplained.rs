@@ -112,7 +112,16 @@ async fn a_replica_of_another_history_is_set_aside_and_reached_by_a_purge() {
     assert!(
         !contents(&disk, ".kept").is_empty() && segments.iter().any(|it| !contents(&disk, "").contains(it))
     );
-    assert!(cluster.node(1).replication.status().replicas.iter().all(|it| it.phase == ReplicaPhase::Serving));
+    assert!(
+        cluster
+            .node(1)
+            .replication
+            .replicas
+            .status()
+            .replicas
+            .iter()
+            .all(|it| it.phase == ReplicaPhase::Serving)
+    );
 }
 
 #[tokio::test(start_paused = true)]

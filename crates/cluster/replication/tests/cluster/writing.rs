@@ -31,7 +31,7 @@ async fn a_collections_chain_does_not_depend_on_its_shards() {
     for shards in [1, 7] {
         let name = shards.to_string();
         cluster.create(&name, shards, 3).await;
-        let number = cluster.node(1).replication.write(&name, sample(0), None).await.unwrap();
+        let number = cluster.node(1).replication.writer.write(&name, sample(0), None).await.unwrap();
         assert_eq!(cluster.collection(&name).chain, Digest::default().then(number, sample(0).digest()));
     }
 }
@@ -57,7 +57,7 @@ async fn large_writes_have_the_time_that_all_their_calls_take_on_one_slow_link()
         let write = |id: &&str| {
             let document = Document { id: (*id).into(), text: " ".repeat(BYTES), ..Document::default() };
             let write = Write { changes: vec![Change::Upsert(document)], ..Write::default() };
-            coordinator.replication.write("cases", write, None)
+            coordinator.replication.writer.write("cases", write, None)
         };
         let link = async {
             sleep(Duration::from_nanos(800) * (3 * count * BYTES) as u32).await;
@@ -75,7 +75,12 @@ async fn a_middling_write_has_the_time_to_wait_behind_a_large_one_on_a_slow_link
     let write = async |id: &str, bytes, after_seconds| {
         sleep(Duration::from_secs(after_seconds)).await;
         let document = Document { id: id.into(), text: " ".repeat(bytes), ..Document::default() };
-        cluster.node(SPARE).replication.write("cases", Write::new(vec![Change::Upsert(document)]), None).await
+        cluster
+            .node(SPARE)
+            .replication
+            .writer
+            .write("cases", Write::new(vec![Change::Upsert(document)]), None)
+            .await
     };
     let link = async {
         sleep(Duration::from_secs(10)).await;
@@ -89,7 +94,7 @@ async fn a_middling_write_has_the_time_to_wait_behind_a_large_one_on_a_slow_link
 async fn a_key_is_answered_even_when_its_shards_are_down() {
     let mut cluster = Cluster::new().await;
     let number = cluster.try_write(sample(0), Some("a")).await.unwrap();
-    assert_eq!(cluster.node(1).replication.write("cases", sample(0), Some("a")).await, Ok(number));
+    assert_eq!(cluster.node(1).replication.writer.write("cases", sample(0), Some("a")).await, Ok(number));
     cluster.kill(1);
     cluster.kill(2);
     // Nothing says whether the first try was noted, so the resend names the write but doesn't acknowledge it.
@@ -115,12 +120,12 @@ async fn a_key_of_a_trimmed_write_is_acknowledged_even_when_its_shards_are_down(
 async fn write_up_to_its_commit(cluster: &Cluster) -> JoinHandle<Result<Snapshot>> {
     cluster.hold(SPARE, 1..=3, Replication);
     let coordinator = cluster.node(SPARE).replication.clone();
-    let write = tokio::spawn(async move { coordinator.write("cases", sample(9), None).await });
+    let write = tokio::spawn(async move { coordinator.writer.write("cases", sample(9), None).await });
     sleep(Duration::from_millis(200)).await;
     cluster.hold(SPARE, [VOTER], Log);
     cluster.release(SPARE, [1, 2], Replication);
     sleep(Duration::from_millis(200)).await;
-    assert!(cluster.node(2).replication.status().part_bytes > 0 && !write.is_finished());
+    assert!(cluster.node(2).replication.replicas.status().part_bytes > 0 && !write.is_finished());
     write
 }
 
@@ -167,7 +172,7 @@ async fn lagging_replicas_refuse_writes_as_overloaded() {
     cluster.hold(3, [1, 2], Copy);
     cluster.hold(SPARE, [3], Replication);
     cluster.write(4).await;
-    until("node 3 lags", || cluster.node(3).replication.status().replicas[0].lag.writes == 4).await;
+    until("node 3 lags", || cluster.node(3).replication.replicas.status().replicas[0].lag.writes == 4).await;
     cluster.release(SPARE, [3], Replication);
     cluster.kill(2);
     assert_eq!(cluster.try_write(sample(9), None).await.unwrap_err().code, ErrorCode::Overloaded);
@@ -183,12 +188,12 @@ async fn a_write_waits_for_a_replica_that_lags_only_for_a_moment() {
     cluster.hold(3, [1, 2], Copy);
     cluster.hold(SPARE, [3], Replication);
     cluster.write(4).await;
-    let lag = || cluster.node(3).replication.status().replicas[0].lag.writes;
+    let lag = || cluster.node(3).replication.replicas.status().replicas[0].lag.writes;
     until("node 3 lags", || lag() == 4).await;
     // The held parts must not arrive, so this write goes through another node.
     cluster.hold(1, [2], Replication);
     let coordinator = cluster.node(1).replication.clone();
-    let write = tokio::spawn(async move { coordinator.write("cases", sample(9), None).await });
+    let write = tokio::spawn(async move { coordinator.writer.write("cases", sample(9), None).await });
     sleep(Duration::from_millis(100)).await;
     assert!(lag() == 4 && !write.is_finished());
     cluster.release(3, [1, 2], Replication);

@@ -163,7 +163,7 @@ impl LeafTask {
 
     async fn views_of(&self, part: &ShardRequest) -> Result<Vec<View>, Refusal> {
         let wanted = part.group.iter().map(|shard| (key_of(shard), shard.needs));
-        let mut views = self.worker.replication.views_at_once(wanted, self.ask.snapshot);
+        let mut views = self.worker.replication.replicas.views_at_once(wanted, self.ask.snapshot);
         let is_usable = self.check_lineage().is_ok();
         views.iter_mut().for_each(|view| {
             _ = view.take_if(|it| !is_usable || !it.is_in_memory() && it.may_load_history())

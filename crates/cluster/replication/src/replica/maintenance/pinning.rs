@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use super::demand::{Demands, Round};
-use crate::Replication;
+use crate::Replicas;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// While over half of the memory is in use, a column is freed if no search has used it for this long.
@@ -25,7 +25,7 @@ const UNPINNED_TWENTIETHS: u64 = 14;
 #[derive(Default)]
 struct Borrowers(Mutex<Vec<Weak<Replica>>>);
 
-impl Replication {
+impl Replicas {
     pub(crate) async fn keep_pinning(self: Arc<Self>) {
         let (memory, borrowers) = (&self.env.memory, Arc::<Borrowers>::default());
         let (reclaimed, node) = (borrowers.clone(), Arc::downgrade(&self));

@@ -11,12 +11,12 @@ use tideline_model::Result;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
-use crate::Replication;
+use crate::Replicas;
 
 /// One step reads this many of [`crate::Settings::chunk_bytes`].
 const CHUNKS_PER_STEP: u64 = 8;
 
-impl Replication {
+impl Replicas {
     /// How much one step reads. A replica that is no larger than this is simply hashed before it opens.
     pub(crate) fn verified_bytes_per_step(&self) -> u64 {
         CHUNKS_PER_STEP * self.settings.chunk_bytes

@@ -30,8 +30,8 @@ impl ReplicaDriver {
         write: PendingWrite,
     ) -> Result<Option<Supply<(Option<NodeId>, ReadyPart)>>> {
         let node = &self.node;
-        if let Some(part) = node.parts().open_part(write.part).await?
-            && !node.parts().is_damaged(write.part)
+        if let Some(part) = node.part_log.parts().open_part(write.part).await?
+            && !node.part_log.parts().is_damaged(write.part)
         {
             let ready = node.index_in_pieces(goal.schema.clone(), index, part, Source::Disk).await?;
             return Ok(Some(Supply::Here((None, ready))));
@@ -39,8 +39,8 @@ impl ReplicaDriver {
         let (disk, bytes) = (node.env.disk.clone(), node.settings.reserve_bytes + write.bytes);
         let has_disk = node.env.blocking(move || require_free_space(&*disk, bytes)).await.is_ok();
         // A part that is intact only in the page cache may be the last copy, and is stored again from there.
-        let is_cached =
-            node.parts().is_damaged(write.part) && node.parts().open_part(write.part).await?.is_some();
+        let is_cached = node.part_log.parts().is_damaged(write.part)
+            && node.part_log.parts().open_part(write.part).await?.is_some();
         if !has_disk || is_cached {
             return Ok(None);
         }
@@ -52,7 +52,7 @@ impl ReplicaDriver {
         };
         let ready = node.index_in_pieces(goal.schema.clone(), index, part, Source::Peer).await?;
         let lease = Lease::Committed(write.link.number);
-        if let Err(cause) = node.parts().with_files(move |files| files.adopt(draft, lease)).await {
+        if let Err(cause) = node.part_log.parts().with_files(move |files| files.adopt(draft, lease)).await {
             self.report_unstored(write, Error::disk("storing a part", &cause));
         }
         Ok(Some(Supply::Here((Some(peer), ready))))
@@ -74,6 +74,7 @@ impl ReplicaDriver {
         let (shard, number) = (self.replica.shard_ref, env.random());
         let begun = self
             .node
+            .part_log
             .parts()
             .with_files(move |it| it.begin_draft(shard, write.part, write.bytes as usize, number));
         let (mut draft, mut offset) = (begun.await.map_err(failure)?, 0);
@@ -98,6 +99,6 @@ impl ReplicaDriver {
         // For the first piece the peer reads the whole part.
         let work_bytes = if offset == 0 { bytes.max(write.bytes / 8) } else { bytes };
         let request = Request::PieceOfPart { name: write.part, offset, bytes };
-        self.node.ask(peer, request, work_bytes).await.unwrap_or(Supply::Unknown)
+        self.node.peers.ask(peer, request, work_bytes).await.unwrap_or(Supply::Unknown)
     }
 }
