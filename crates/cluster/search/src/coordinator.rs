@@ -473,7 +473,7 @@ impl<'a> Coordinator<'a> {
         without_ids(first..first + self.shard_count())
     }
 
-    /// Like [`Self::every_shard`], with those of several collections in groups. It is only for scans and statistics.
+    /// Like [`Self::every_shard`], with those of several collections in groups. It is only for scans, statistics and tallies.
     pub fn every_group(&self) -> impl Iterator<Item = (ShardId, Vec<DocId>)> + use<> {
         let first = self.collection.shard_id(0).0;
         without_ids(self.several.as_ref().map_or(first..first + self.shard_count(), |it| it.groups()))

@@ -97,6 +97,8 @@ pub struct Settings {
     pub max_attempts: usize,
     /// A shard's answer to a fetch ends with the document that takes it past this size.
     pub fetch_bytes: usize,
+    /// A group's small shards are counted as one, up to so many rows.
+    pub rows_a_run: u64,
     /// The most bytes that one answer's documents may hold, since `k` alone would allow terabytes. All
     /// answers that are being fetched may hold twice that together.
     pub content_bytes: usize,
@@ -138,6 +140,7 @@ impl Default for Settings {
             latency_goal: Duration::from_secs(1),
             max_attempts: 8192,
             fetch_bytes: 256 << 10,
+            rows_a_run: 1 << 18,
             content_bytes: 1 << 30,
             page_hits: 1024,
             reporting_rows: 1 << 18,
@@ -169,6 +172,7 @@ impl Settings {
             max_searches: 16,
             max_attempts: 32,
             fetch_bytes: 256,
+            rows_a_run: 48,
             content_bytes: 32 << 20,
             page_hits: 4,
             reporting_rows: 0,

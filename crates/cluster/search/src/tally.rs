@@ -106,7 +106,7 @@ impl Coordinator<'_> {
         while !open.is_empty() {
             let columns = open.iter().map(|(place, count)| column(&facets[*place], count)).collect();
             let (answers, _held) =
-                self.tallies(TallyQuery { columns, ..query.clone() }, self.every_shard()).await?;
+                self.tallies(TallyQuery { columns, ..query.clone() }, self.every_group()).await?;
             for ((place, mut count), tallies) in std::mem::take(&mut open).into_iter().zip(answers) {
                 let bytes_before = count.key_bytes();
                 let take = move |tallies: &[Tally]| {
@@ -131,8 +131,8 @@ impl Coordinator<'_> {
         Ok(finished)
     }
 
-    /// For each of the query's columns, the tally of every shard. Their memory is reserved twice
-    /// over, so that they can be added up.
+    /// For each of the query's columns, the tally of every shard in order. A group may give several. Their memory is
+    /// reserved twice over, so that they can be added up.
     pub async fn tallies(
         &self,
         query: TallyQuery,
@@ -141,13 +141,18 @@ impl Coordinator<'_> {
         let mut columns = vec![Vec::new(); query.columns.len()];
         let task = Task::Tally(TallyQuery { is_salvage: self.salvage.is_some(), ..query.clone() });
         let (answers, mut held) = self.gather_held::<Vec<Tally>>(&task, shards).await?;
-        for tallies in answers.into_values() {
+        for (shard, tallies) in answers {
             held.add(COPIES * ENTRY_BYTES * tallies.iter().map(|tally| tally.counts.len()).sum::<usize>())?;
             let fits = |(tally, column): (&Tally, &TallyColumn)| tally.makes_progress(&column.selection);
-            if tallies.len() != columns.len() || !tallies.iter().zip(&query.columns).all(fits) {
+            let is_whole = match &self.several {
+                Some(layout) if layout.is_group(shard) => tallies.len().is_multiple_of(columns.len()),
+                _ => tallies.len() == columns.len(),
+            };
+            if !is_whole || tallies.is_empty() || !tallies.iter().zip(query.columns.iter().cycle()).all(fits)
+            {
                 return Err(unreadable());
             }
-            columns.iter_mut().zip(tallies).for_each(|(column, tally)| column.push(tally));
+            (0..columns.len()).cycle().zip(tallies).for_each(|(place, tally)| columns[place].push(tally));
         }
         Ok((columns, held))
     }
@@ -204,7 +209,7 @@ fn column((source, facet): &(TallySource, Facet), count: &FacetCount) -> TallyCo
     TallyColumn { source: source.clone(), period: facet.period(), selection }
 }
 
-fn unreadable() -> Error {
+pub(crate) fn unreadable() -> Error {
     Error::new(ErrorCode::ShardUnavailable, "a shard gave an unreadable tally")
 }
 

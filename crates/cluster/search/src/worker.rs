@@ -2,6 +2,7 @@
 //! many shards it is for.
 
 mod answers;
+mod group_tallies;
 mod groups;
 mod pasts;
 
@@ -300,6 +301,7 @@ impl LeafTask {
             Task::Scan(query) if self.has_groups() => Box::pin(self.scan_groups(query, false)).await,
             Task::ScanWhole(query) if self.has_groups() => Box::pin(self.scan_groups(query, true)).await,
             Task::Statistics(ref text) if self.has_groups() => Box::pin(self.sum_groups(text)).await,
+            Task::Tally(query) if self.has_groups() => Box::pin(self.tally_groups(query)).await,
             Task::Scan(query) => self.scan(self.members(&query).await, query).await,
             Task::ScanWhole(mut query) => {
                 let members = self.members(&query).await;

@@ -14,6 +14,10 @@ pub struct TallyQuery {
     /// Whether to count the documents that purges have left of the snapshot, instead of failing.
     /// Only a rerun does this, and its receipt then checks the result.
     pub is_salvage: bool,
+    /// Whether each shard of a group answers the columns by itself, in the group's order. Otherwise a node may add up
+    /// some of them, and answers the columns for each sum.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_shard: bool,
 }
 
 /// Describes which documents a ranking matches: those that hold a term of its text, and, if it has

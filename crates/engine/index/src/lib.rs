@@ -63,7 +63,7 @@ pub use folder::{FileListing, MANIFEST, Progress, SavedLog, SavedLogs, SegmentFi
 pub use history_files::HistoryFile;
 pub use report::{TermCounter, TermHits};
 pub use segment::{Cluster, CommittedWrite, Dots, PreparedWrite, prepare};
-pub use selection::Selection;
+pub use selection::{Selection, Sieve};
 pub use settings::Settings;
 pub use shard::{Division, HistoryEnd, RemovalBytes, ShardStore};
 pub use sorted::SortedPage;

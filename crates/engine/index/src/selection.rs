@@ -3,6 +3,7 @@
 //! needs to.
 
 mod recent;
+mod sieve;
 mod similar;
 
 use tideline_model::{Filter, Held, Related, Result, Written};
@@ -10,6 +11,7 @@ use tideline_postings::{Condition, DocSet, DocSetBuilder, Matcher, Pacer, run_st
 
 use crate::SegmentView;
 use crate::filter::AttributeFilter;
+pub use sieve::Sieve;
 
 /// A filter that is partly evaluated. The documents that pass are those of `within` that `matcher`
 /// matches, or all of `within` if there is no matcher.

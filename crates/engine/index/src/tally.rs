@@ -12,13 +12,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tideline_model::{
-    Counts, Expandable, Filter, Held, Matching, Result, Tally, TallyColumn, TallyQuery, TallySelection,
-    TallySource, Value,
+    Counts, Error, Expandable, Filter, Held, Matching, Result, Tally, TallyColumn, TallyQuery,
+    TallySelection, TallySource, Value,
 };
 use tideline_postings::{DocSet, Pacer};
 
 use self::counter::Counter;
-use crate::{SegmentView, View};
+use crate::{SegmentView, Sieve, View};
 
 /// A page ends with the first key that takes its size past this.
 const PAGE_BYTES: usize = 16 << 20;
@@ -26,6 +26,8 @@ const PAGE_BYTES: usize = 16 << 20;
 /// The effort of merging or hashing one value, in the units of [`Pacer::spend`]. Looking at one
 /// document counts as 1.
 const VALUE_EFFORT: usize = 50;
+/// The effort of turning to a segment, most of which is cache misses.
+const SEGMENT_EFFORT: usize = 2000;
 /// A tally is held this many times: as it is, encoded, and in its frame.
 const COPIES: usize = 3;
 
@@ -33,47 +35,101 @@ type Counted<'a> = (&'a [u8], u64);
 /// Keys with their counts. The keys are distinct and in ascending order.
 type List<'a> = Box<dyn Iterator<Item = Counted<'a>> + Send + 'a>;
 
+/// A failure, and the place of the view that caused it.
+type Failure = (usize, Error);
+
+/// The documents of one segment that a query counts, of which there are some.
+struct Found<'a> {
+    /// The place of the segment's view.
+    owner: usize,
+    segment: &'a SegmentView,
+    documents: DocSet,
+}
+
 impl View {
     /// Returns one tally for each of the query's columns. `held` grows by the memory of the tallies.
     pub async fn tally(&self, query: &TallyQuery, held: &mut Held, pace: &mut Pacer) -> Result<Vec<Tally>> {
-        let filter = query.filter.as_ref().map(|filter| filter.for_collection(self.qualifier()));
-        let counted = self.counted(filter.as_deref(), &query.matching, pace).await?;
-        let mut tallies = Vec::new();
-        for column in &query.columns {
-            tallies.push(match &column.source {
-                TallySource::Attribute(name) => {
-                    let (mut counters, mut held_for_counters) = (Vec::new(), pace.room.held());
-                    for (segment, documents) in &counted {
-                        counters
-                            .extend(segment.counters(name, documents, &mut held_for_counters, pace).await?);
-                    }
-                    tally(&counters, column, held, pace).await?
-                }
-                TallySource::Tokens(word) => {
-                    let mut held_for_tokens = pace.room.held();
-                    let tokens = [tokens(&counted, word, &mut held_for_tokens, pace).await?];
-                    select(sum_of(&tokens), &column.selection, held, pace).await?
-                }
-            });
+        Self::tally_together(std::slice::from_ref(self), query, held, pace).await.map_err(|it| it.1)
+    }
+
+    /// Like [`Self::tally`], for one shard with all their documents. If the query is [`TallyQuery::by_shard`], it
+    /// returns the tallies of each in turn.
+    pub async fn tally_together(
+        views: &[View],
+        query: &TallyQuery,
+        held: &mut Held,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Tally>, Failure> {
+        let counted = counted(views, query.filter.as_ref(), &query.matching, pace).await?;
+        let (mut tallies, mut rest) = (Vec::new(), &counted[..]);
+        for owner in 0..if query.by_shard { views.len() } else { 1 } {
+            let own;
+            (own, rest) = rest.split_at(rest.partition_point(|it| !query.by_shard || it.owner == owner));
+            for column in &query.columns {
+                tallies.push(tally_of(own, column, held, pace).await?);
+            }
         }
         Ok(tallies)
     }
+}
 
-    async fn counted(
-        &self,
-        filter: Option<&Filter>,
-        matching: &Matching,
-        pace: &mut Pacer,
-    ) -> Result<Vec<(&SegmentView, DocSet)>> {
-        let (mut counted, digest) = (Vec::new(), filter.and_then(SegmentView::digest_to_remember));
-        for segment in self.segments()? {
-            let passing = segment.passing_once(filter, digest, pace).await?;
-            pace.spend(passing.bounds().len()).await;
-            let documents = segment.matching(matching, passing)?;
-            counted.extend((!documents.is_empty()).then_some((segment, documents)));
-        }
-        Ok(counted)
+/// In the order of the views.
+async fn counted<'a>(
+    views: &'a [View],
+    filter: Option<&Filter>,
+    matching: &Matching,
+    pace: &mut Pacer,
+) -> Result<Vec<Found<'a>>, Failure> {
+    let mut segments = Vec::new();
+    for (owner, view) in views.iter().enumerate() {
+        segments.extend(view.segments().map_err(|error| (owner, error))?.iter().map(|it| (owner, it)));
     }
+    let differs = filter.is_some_and(Filter::differs_by_collection);
+    let (mut counted, mut sieve, mut prepared) = (Vec::new(), Sieve::of(filter), None::<(usize, _, _)>);
+    for some in segments.chunks(Sieve::SEGMENTS) {
+        let mut some = some.to_vec();
+        sieve.sift(&mut some, pace).await;
+        for (owner, segment) in some {
+            prepared.take_if(|(first, ..)| differs && *first != owner);
+            let (_, filter, digest) = prepared.get_or_insert_with(|| {
+                let filter = filter.map(|filter| filter.for_collection(views[owner].qualifier()));
+                let digest = filter.as_deref().and_then(SegmentView::digest_to_remember);
+                (owner, filter, digest)
+            });
+            let blame = |error| (owner, error);
+            let passing = segment.passing_once(filter.as_deref(), *digest, pace).await.map_err(blame)?;
+            pace.spend(SEGMENT_EFFORT + passing.bounds().len()).await;
+            let documents = segment.matching(matching, passing).map_err(blame)?;
+            counted.extend((!documents.is_empty()).then_some(Found { owner, segment, documents }));
+        }
+    }
+    Ok(counted)
+}
+
+async fn tally_of(
+    counted: &[Found<'_>],
+    column: &TallyColumn,
+    held: &mut Held,
+    pace: &mut Pacer,
+) -> Result<Tally, Failure> {
+    let mut held_meanwhile = pace.room.held();
+    let tally = match &column.source {
+        TallySource::Attribute(name) => {
+            let mut counters = Vec::new();
+            for Found { owner, segment, documents } in counted {
+                let more = segment.counters(name, documents, &mut held_meanwhile, pace).await;
+                counters.extend(more.map_err(|error| (*owner, error))?);
+                pace.spend(SEGMENT_EFFORT).await;
+            }
+            tally(&counters, column, held, pace).await
+        }
+        TallySource::Tokens(word) => {
+            let tokens = [tokens(counted, word, &mut held_meanwhile, pace).await?];
+            select(sum_of(&tokens), &column.selection, held, pace).await
+        }
+    };
+    // Adding up reads nothing, and can only lack memory.
+    tally.map_err(|error| (counted.first().map_or(0, |it| it.owner), error))
 }
 
 impl SegmentView {
@@ -94,6 +150,9 @@ impl SegmentView {
     }
 
     fn matching(&self, matching: &Matching, within: DocSet) -> Result<DocSet> {
+        if within.is_empty() || *matching == Matching::default() {
+            return Ok(within);
+        }
         let row_map = self.segment.row_map()?;
         let has_vector = |ordinal| !row_map.rows_of(ordinal).is_empty();
         let with_vector = matching.vector.then(|| DocSet::from_fn(within.bounds(), has_vector).and(&within));
@@ -107,18 +166,19 @@ impl SegmentView {
 
 /// For each token that fits the pattern, how many of the counted documents hold it.
 async fn tokens(
-    counted: &[(&SegmentView, DocSet)],
+    counted: &[Found<'_>],
     word: &Expandable,
     held: &mut Held,
     pace: &mut Pacer,
-) -> Result<Counts> {
+) -> Result<Counts, Failure> {
     let Expandable { attribute, pattern } = word;
     let mut counts = BTreeMap::new();
-    for (segment, documents) in counted {
+    for Found { owner, segment, documents } in counted {
         segment
             .postings()
             .count_fitting_tokens(attribute.as_deref(), pattern, documents, &mut counts, held, pace)
-            .await?;
+            .await
+            .map_err(|error| (*owner, error))?;
     }
     let mut listed = Counts::default();
     for (token, count) in counts {

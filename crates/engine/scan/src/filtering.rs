@@ -5,10 +5,11 @@
 //! a task for every few thousand candidates, to read their positions. A turn runs a worker, which takes
 //! tasks until the turn is over, and is then put aside in the middle of whatever it was doing.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tideline_index::{SegmentView, Selection};
+use tideline_index::{SegmentView, Selection, Sieve};
 use tideline_model::{Digest, Filter, Ranking, Result, Room, ShardQuery, Sort};
 use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
@@ -20,6 +21,8 @@ pub const STEPS_PER_TURN: usize = 6;
 /// Each task opens every term's list anew, so they must not be too small. A stretch has the rows of this
 /// many slices of vectors, and a task that reads positions has about half a slice of candidates.
 const SLICES_PER_STRETCH: u32 = 16;
+/// Small segments share a task, up to the rows of this many slices.
+const SLICES_SIFTED_TOGETHER: u64 = 2;
 
 /// One segment's documents that pass the filter.
 #[derive(Clone, Default)]
@@ -79,7 +82,8 @@ struct State {
 }
 
 enum Task {
-    Segment(usize),
+    /// One segment, or some small ones.
+    Segments(Range<usize>),
     Stretch(Stretch),
 }
 
@@ -128,28 +132,16 @@ impl Shared {
         let is_shared = || !segments.are_qualified() || !filter.differs_by_collection();
         let digest =
             *self.digest.get_or_init(|| is_shared().then(|| SegmentView::digest_to_remember(filter))?);
-        while let Some(task) = self.begin_task(segments.len()) {
+        let mut sieve = Sieve::of(Some(filter));
+        while let Some(task) = self.begin_task(segments) {
             let mut state = match task {
-                Task::Segment(segment) => {
-                    let reader = &segments[segment];
-                    let known = digest.and_then(|it| reader.recall_passing(it));
-                    let is_new = known.is_none();
-                    let selection = match known {
-                        Some(within) => Selection { within, matcher: None },
-                        None => {
-                            reader
-                                .select(&filter.for_collection(segments.qualifier(segment as u32)), pace)
-                                .await?
-                        }
-                    };
-                    if let Some(attribute) = self.sorted_attribute() {
-                        reader.fold_patches(attribute, &selection.within, pace).await?;
+                Task::Segments(places) => {
+                    let mut left = Vec::from_iter(places.map(|place| (place, &segments[place])));
+                    sieve.sift(&mut left, pace).await;
+                    for (segment, _) in left {
+                        self.begin_segment(segments, segment, (filter, digest), pace).await?;
                     }
-                    let candidates = digest.filter(|_| is_new).and_then(|it| reader.recall_candidates(it));
-                    let mut state = self.state.lock();
-                    state.evaluated.extend(is_new.then_some(segment));
-                    self.add_selection(&mut state, segment, selection, candidates);
-                    state
+                    self.state.lock()
                 }
                 Task::Stretch(mut stretch) => {
                     let postings = segments[stretch.segment].postings();
@@ -176,6 +168,31 @@ impl Shared {
         Ok(None)
     }
 
+    async fn begin_segment(
+        &self,
+        segments: &Segments,
+        segment: usize,
+        (filter, digest): (&Filter, Option<Digest>),
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let reader = &segments[segment];
+        let known = digest.and_then(|it| reader.recall_passing(it));
+        let is_new = known.is_none();
+        let selection = match known {
+            Some(within) => Selection { within, matcher: None },
+            None => reader.select(&filter.for_collection(segments.qualifier(segment as u32)), pace).await?,
+        };
+        if let Some(attribute) = self.sorted_attribute() {
+            reader.fold_patches(attribute, &selection.within, pace).await?;
+        }
+        let wants_candidates = is_new && self.may_defer_positions();
+        let candidates = digest.filter(|_| wants_candidates).and_then(|it| reader.recall_candidates(it));
+        let mut state = self.state.lock();
+        state.evaluated.extend(is_new.then_some(segment));
+        self.add_selection(&mut state, segment, selection, candidates);
+        Ok(())
+    }
+
     /// A sort can't pause, so the patches of its attribute are folded here, even if there is no filter. Once
     /// that has begun, the workers must be run to their end.
     fn has_work(&self, segments: &Segments) -> bool {
@@ -194,14 +211,21 @@ impl Shared {
         }
     }
 
-    fn begin_task(&self, segments: usize) -> Option<Task> {
+    fn begin_task(&self, segments: &Segments) -> Option<Task> {
         let mut state = self.state.lock();
         let task = match state.stretches.pop() {
             Some(stretch) => Task::Stretch(stretch),
-            None if state.next_segment < segments => {
-                state.passing.resize(segments, Passing::default());
-                state.next_segment += 1;
-                Task::Segment(state.next_segment - 1)
+            None if state.next_segment < segments.len() => {
+                state.passing.resize(segments.len(), Passing::default());
+                let first = state.next_segment;
+                let mut rows = 0;
+                let are_small = |&place: &usize| {
+                    rows += u64::from(segments[place].postings().documents());
+                    rows <= SLICES_SIFTED_TOGETHER * u64::from(self.slice_rows)
+                };
+                state.next_segment +=
+                    (first..segments.len()).take(Sieve::SEGMENTS).take_while(are_small).count().max(1);
+                Task::Segments(first..state.next_segment)
             }
             None => return None,
         };

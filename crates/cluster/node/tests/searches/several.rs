@@ -9,7 +9,7 @@ use tideline_model::{
     AccessFilter, Answer, AttributeKind, Change, DocId, Document, Error, ErrorCode, Filter, Grant, NodeId,
     Ranking, Result, Schema, Search, Snapshot, Value, Write,
 };
-use tideline_protocol::{Frame, Order, Reply};
+use tideline_protocol::{Frame, Order, Reply, Task};
 use tideline_reference::{History, search_several};
 use tideline_search::{Options, Several};
 use tideline_state::CollectionSpec;
@@ -141,6 +141,28 @@ async fn a_node_gets_one_request_with_no_more_groups_than_there_are_replicas() {
     let shards = firm.search(0, listing()).await.unwrap().profile.shards;
     let [groups] = &requests.lock().clone()[..] else { panic!("{requests:?}") };
     assert_eq!((groups.len(), groups.iter().sum::<usize>()), (3, shards as usize));
+}
+
+#[tokio::test(start_paused = true)]
+async fn facets_and_related_are_counted_by_groups_as_the_reference_counts_them() {
+    let mut firm = Firm::start(3, 4, 3).await;
+    let sizes = Arc::new(Mutex::new(Vec::new()));
+    let seen = sizes.clone();
+    firm.cluster.tamper(move |packet| {
+        if let Frame::Order(_, Order::Ask(ask)) = &packet.frame
+            && let Some(Task::Tally(query)) = tideline_transport::decode(&ask.task)
+        {
+            seen.lock().extend(ask.shard_requests.iter().map(|it| (query.by_shard, it.group.iter().len())));
+        }
+        packet.pass()
+    });
+    for _ in 0..60 {
+        let search = firm.cluster.adversary.review_search();
+        firm.search(0, Search { scope: None, after: None, after_sort: None, ..search }).await.unwrap();
+    }
+    for by_shard in [false, true] {
+        assert!(sizes.lock().iter().any(|&it| it.0 == by_shard && it.1 > 1), "{by_shard}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

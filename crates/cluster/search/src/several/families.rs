@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tideline_model::{Counts, Filter, Held, Qualifier, Related, Result, Tally, Value};
+use tideline_model::{Counts, Filter, Held, Qualifier, Related, Result, ShardId, Tally, TallyQuery, Value};
 use tideline_protocol::{add_page, first_page};
 
 use crate::coordinator::Coordinator;
-use crate::tally::{RelatedBudget, query_for_values};
+use crate::tally::{RelatedBudget, query_for_values, unreadable};
 
 type ByCollection = BTreeMap<Qualifier, Arc<Counts>>;
 
@@ -20,12 +20,19 @@ impl Coordinator<'_> {
         held: &mut Held,
     ) -> Result<ByCollection> {
         let (layout, first) = (self.layout(), first_page(self.tally_sizes().page));
-        let (mut columns, _page) =
-            self.tallies(query_for_values(related, &first), self.every_shard()).await?;
+        let query = TallyQuery { by_shard: true, ..query_for_values(related, &first) };
+        let (mut columns, _page) = self.tallies(query, self.every_group()).await?;
+        let (tallies, shards) =
+            (columns.swap_remove(0), layout.members(&Vec::from_iter(layout.groups().map(ShardId))));
+        if tallies.len() != shards.len() {
+            return Err(unreadable());
+        }
+        let mut by_index = BTreeMap::<usize, Vec<Tally>>::new();
+        for (shard, tally) in shards.iter().zip(tallies).filter(|(_, tally)| *tally != Tally::default()) {
+            by_index.entry(shard.index.into()).or_default().push(tally);
+        }
         let mut all = ByCollection::new();
-        let mut tallies = columns.swap_remove(0).into_iter();
-        for (index, collection) in layout.collections.iter().enumerate() {
-            let own = Vec::from_iter(tallies.by_ref().take(collection.shards.len()));
+        for (index, own) in by_index {
             let (mut values, asked) = (Counts::default(), Some(first.clone()));
             let add = move |tallies: &[Tally]| (add_page(&mut values, tallies, asked), values);
             let (next, mut values) = self.add_up(own, add).await;

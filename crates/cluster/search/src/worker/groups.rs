@@ -13,7 +13,6 @@ use tideline_state::ShardRef;
 use tideline_transport::encode;
 
 use super::{HIT_BYTES, LeafTask, is_quick};
-use crate::tally;
 use crate::turns::in_turns;
 
 /// The statistics of so many small shards make a short turn.
@@ -27,7 +26,12 @@ struct Group<'a> {
 }
 
 /// A failure, and the shard that caused it.
-type Refusal = (GroupedShard, Error);
+pub(super) type Refusal = (GroupedShard, Error);
+
+/// For a failure that comes with the place of its shard in the group.
+pub(super) fn blame(part: &ShardRequest, (place, error): (usize, Error)) -> Refusal {
+    (part.group.iter().nth(place).expect("each view has its shard"), error)
+}
 
 pub(super) fn key_of(shard: GroupedShard) -> ShardRef {
     ShardRef { collection: shard.collection, shard: shard.shard }
@@ -111,15 +115,13 @@ impl LeafTask {
         related: Option<&Arc<Filter>>,
     ) -> Result<Group<'a>, Refusal> {
         let views = self.views_of(part).await?;
-        let blame = |(place, error)| (part.group.iter().nth(place).expect("each view has its shard"), error);
         let mut share = Statistics::default();
         for (turn, views) in views.chunks(SHARDS_A_TURN).enumerate() {
             let shares = self.shares_of(views, text).await;
-            share.add(&shares.map_err(|(place, error)| blame((turn * SHARDS_A_TURN + place, error)))?);
+            share.add(&shares.map_err(|(place, error)| blame(part, (turn * SHARDS_A_TURN + place, error)))?);
         }
-        for (place, view) in views.iter().enumerate().filter(|_| related.is_some()) {
-            let own = tally::related_share(&self.worker.env, &self.room, view, related).await;
-            share.related = share.related.wrapping_add(own.map_err(|error| blame((place, error)))?);
+        if let Some(filter) = related {
+            share.related = self.related_share_of(&views, filter).await.map_err(|it| blame(part, it))?;
         }
         Ok(Group { part, views, share })
     }
@@ -161,7 +163,7 @@ impl LeafTask {
         if is_quick { tideline_scheduler::charged(sum) } else { self.worker.env.compute(0, sum).await }
     }
 
-    async fn views_of(&self, part: &ShardRequest) -> Result<Vec<View>, Refusal> {
+    pub(super) async fn views_of(&self, part: &ShardRequest) -> Result<Vec<View>, Refusal> {
         let wanted = part.group.iter().map(|shard| (key_of(shard), shard.needs));
         let mut views = self.worker.replication.replicas.views_at_once(wanted, self.ask.snapshot);
         let is_usable = self.check_lineage().is_ok();

@@ -3,7 +3,7 @@
 use tideline_model::{Counts, Digest, Filter, Matching, Result};
 use tideline_postings::{DocSet, Pacer};
 
-use super::{COPIES, Counted, VALUE_EFFORT};
+use super::{COPIES, Counted, SEGMENT_EFFORT, VALUE_EFFORT, counted};
 use crate::segment::recent::Found;
 use crate::{SegmentView, View};
 
@@ -52,15 +52,16 @@ impl View {
         most: u64,
         pace: &mut Pacer,
     ) -> Result<Option<Vec<u8>>> {
-        let counted = self.counted(Some(filter), &Matching::default(), pace).await?;
-        let count: usize = counted.iter().map(|(_, documents)| documents.len() as usize).sum();
+        let counted = counted(std::slice::from_ref(self), Some(filter), &Matching::default(), pace).await;
+        let counted = counted.map_err(|it| it.1)?;
+        let count: usize = counted.iter().map(|it| it.documents.len() as usize).sum();
         if count as u64 > most {
             return Ok(None);
         }
         let _held = pace.room.hold(COPIES * size_of::<u32>() * count)?;
         let question = Summand::ShortHash.question(attribute, filter.local_digest());
         let mut hashes = Vec::with_capacity(count);
-        for (segment, documents) in counted {
+        for super::Found { segment, documents, .. } in counted {
             let first = hashes.len();
             let list = |(key, count): Counted| {
                 hashes.extend(std::iter::repeat_n(Counts::short_hash(key).to_le_bytes(), count as usize));
@@ -87,6 +88,7 @@ impl View {
                 segment.remember(question, Found::Share(own));
             }
             sum = sum.wrapping_add(own);
+            pace.spend(SEGMENT_EFFORT).await;
         }
         Ok(sum)
     }
