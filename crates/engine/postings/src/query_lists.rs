@@ -56,10 +56,9 @@ impl QueryLists {
     }
 
     /// The most units that a document can get, as far as is known without opening a list, or `None` if none matches.
-    /// Nothing is rounded but what every score rounds, since a damping is never below 0.
     pub fn ceiling(terms: &[Term], bm25: &Bm25, required: &[usize]) -> Option<u64> {
         let present = terms.iter().zip(&bm25.weights).filter(|(term, _)| term.entry().is_some());
-        let bounds = present.map(|(_, &weight)| TermWeight { weight, norm: Norm::of(bm25) }.damped(0.0));
+        let bounds = present.map(|(_, &weight)| TermWeight { weight, norm: Norm::of(bm25) }.ceiling());
         required.iter().all(|&place| terms[place].entry().is_some()).then(|| bounds.reduce(|a, b| a + b))?
     }
 

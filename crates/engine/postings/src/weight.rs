@@ -40,6 +40,12 @@ impl TermWeight {
         self.damped(self.norm.damping(frequency, length))
     }
 
+    /// No document gets more units. Nothing is rounded but what every score rounds, since a damping is never below 0.
+    #[inline(always)]
+    pub fn ceiling(self) -> u64 {
+        self.damped(0.0)
+    }
+
     #[inline(always)]
     pub fn damped(self, damping: f32) -> u64 {
         truncate(self.unrounded(damping))

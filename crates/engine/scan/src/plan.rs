@@ -68,7 +68,7 @@ impl ScanPosition {
 impl Plan {
     /// `passing` has an entry for each segment.
     pub fn new(shards: &Shards, query: &ShardQuery, slice_rows: u32, passing: Vec<Passing>) -> Result<Self> {
-        shards.views.iter().try_for_each(|view| check_shape(view, query))?;
+        check_shape(&shards.views, query)?;
         let is_confirmed = passing.iter().all(|it| it.unconfirmed.is_none());
         let span = match query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(Sort::Sample(_)) => slice_rows,
@@ -124,11 +124,13 @@ impl Slicer<'_> {
 }
 
 /// The query came over the network, so a mismatch is an error and not a panic.
-fn check_shape(view: &View, query: &ShardQuery) -> Result<()> {
+fn check_shape(views: &[View], query: &ShardQuery) -> Result<()> {
     if query.ranking.text().is_some_and(|text| text.terms.len() != query.statistics.holding.len()) {
         return Err(Error::invalid("the statistics are not of this query's terms"));
     }
-    view.schema().check_ranking(&query.ranking)
+    // A ranking's check depends on nothing else in the schema.
+    let mut alike = views.chunk_by(|a, b| a.schema().dimensions == b.schema().dimensions);
+    alike.try_for_each(|views| views[0].schema().check_ranking(&query.ranking))
 }
 
 #[cfg(test)]

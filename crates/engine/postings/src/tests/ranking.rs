@@ -19,7 +19,7 @@ use crate::max_score::{MOST_UNITED_POSTINGS, WINDOW};
 use crate::query_lists::own_norm;
 use crate::union::Union;
 use crate::weight::{Norm, TermWeight};
-use crate::{DocSet, Postings, QueryLists, Scored, Scorer, least_units};
+use crate::{DocSet, FewCandidates, Postings, QueryLists, Scored, Scorer, least_units};
 
 /// A random query, scored under statistics that have nothing to do with the segment's own.
 fn random_query(rng: &mut ChaCha8Rng) -> (TextQuery, Bm25) {
@@ -91,6 +91,14 @@ fn check_windows(rng: &mut ChaCha8Rng, corpus: &Corpus, query: &TextQuery, bm25:
     everything
         .retain(|hit| required.iter().all(|&it| corpus.frequency(hit.ordinal, &query.terms[it].term) > 0));
     let allowed = random_set(rng, corpus.all());
+    let matches = Vec::from_iter(everything.iter().filter(|hit| allowed.contains(hit.ordinal)));
+    let [best, any] = [matches.iter().map(|hit| hit.units).max(), matches.choose(rng).map(|hit| hit.units)];
+    for least in [best, any].into_iter().flatten().flat_map(|it| [it, it + 1]).chain([0, 1]) {
+        if let Some(few) = FewCandidates::new(&terms, bm25, &required, least) {
+            let expected = matches.iter().copied().filter(|hit| hit.units >= least);
+            assert!(few.score(&corpus.postings, &allowed).unwrap().iter().eq(expected), "few at {least}");
+        }
+    }
     let size = *[WINDOW, 4096, 1000, 128, 37].choose(rng).unwrap();
     let mut starts: Vec<u32> = corpus.all().step_by(size as usize).collect();
     if rng.random() {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use tideline_index::SegmentView;
 use tideline_model::score::{self, Bm25};
-use tideline_model::{Held, Result, Room, ShardQuery, TextQuery};
-use tideline_postings::{DocSet, QueryLists, Scorer, Term, least_units};
-use tideline_runtime::{read_many, with_neighbours};
+use tideline_model::{Held, Ranking, Result, Room, ShardQuery, TextQuery};
+use tideline_postings::{DocSet, FewCandidates, QueryLists, Scored, Scorer, Term, least_units};
+use tideline_runtime::{read_many, read_many_here, with_neighbours};
 
 use super::Job;
 use super::collector::Collector;
@@ -16,6 +17,8 @@ use crate::plan::Slice;
 
 /// A search of more terms and segments than this reads the other lists as it opens them.
 const MOST_FETCHED_LISTS: usize = 2048;
+/// Among more segments than this, a ranking by text reads few of the small ones' lists, and fetches those as it goes.
+const MOST_FETCHED_SEGMENTS: usize = 64;
 /// A search keeps its lists open until they take this much.
 const MOST_KEPT_BYTES: usize = 8 << 20;
 
@@ -51,7 +54,14 @@ impl Job {
         let is_first = |_: &&TextQuery| !self.text_side.has_fetched.swap(true, Relaxed);
         let Some(text) = self.query.ranking.text().filter(is_first) else { return Ok(false) };
         let segments = self.shards.segments()?;
-        let stored = (0..segments.len() as u32).filter(|&it| segments[it as usize].postings().is_stored());
+        let is_wanted = |&it: &u32| {
+            segments.len() <= MOST_FETCHED_SEGMENTS
+                || !self.is_small(it)
+                || !matches!(self.query.ranking, Ranking::Text(_))
+        };
+        let stored = (0..segments.len() as u32)
+            .filter(is_wanted)
+            .filter(|&it| segments[it as usize].postings().is_stored());
         let terms = segments.terms(stored.take(MOST_FETCHED_LISTS / text.terms.len().max(1)), text);
         terms.iter().filter(|_| !self.has_many_terms()).for_each(Term::prefetch_list);
         let reads = with_neighbours(terms.iter().filter_map(Term::uncached_list).collect());
@@ -76,7 +86,12 @@ impl Job {
     }
 
     fn keeps_lists(&self, segment: u32) -> bool {
-        self.counts_terms || self.segments()[segment as usize].rows() > self.settings.slice_rows
+        self.counts_terms || !self.is_small(segment)
+    }
+
+    /// Whether every kind of search has it in one slice.
+    fn is_small(&self, segment: u32) -> bool {
+        self.segments()[segment as usize].postings().documents() <= self.settings.slice_rows
     }
 
     fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<QueryLists>> {
@@ -115,56 +130,90 @@ impl Job {
         if let [slice] = slices
             && let Some(lists) = self.kept_lists(slice.segment)
         {
-            return self.scan_text(text, slice, u64::MAX, || Ok(lists));
+            return self.scan_text(text, slice, |_, collector| self.score_by(&lists, slice, collector));
         }
         // Small segments have their terms looked up together, so that the cache misses overlap.
         let terms = self.segments().terms(slices.iter().map(|slice| slice.segment), text);
+        let TextSide { bm25, required, .. } = &self.text_side;
+        // The floor covers this cutoff, as it does a collector's.
+        let least = self.exchange(&[], self.segments()).map_or(0, |cutoff| least_units(cutoff.score));
+        let (mut left, mut uncached) = (Vec::new(), Vec::new());
         for (place, slice) in slices.iter().enumerate() {
             let terms = &terms[place * text.terms.len()..][..text.terms.len()];
-            let open = || self.open_lists(slice.segment, terms);
-            let lists = || self.kept_lists(slice.segment).map_or_else(open, Ok);
             // Most small segments hold none of the terms, or only the common ones.
-            if let Some(ceiling) = QueryLists::ceiling(terms, &self.text_side.bm25, &self.text_side.required)
-            {
-                self.scan_text(text, slice, ceiling, lists)?;
-            } else {
-                self.count_scanned(slice, 0);
-                self.report_progress();
+            match QueryLists::ceiling(terms, bm25, required) {
+                Some(ceiling) if ceiling >= least => {
+                    let few = self
+                        .is_small(slice.segment)
+                        .then(|| FewCandidates::new(terms, bm25, required, least))
+                        .flatten();
+                    uncached
+                        .extend(few.iter().filter(|_| slices.len() > 1).flat_map(FewCandidates::prefetch));
+                    left.push((slice, terms, ceiling, few));
+                }
+                Some(_) if self.query.count => self.count_scanned(slice, self.count_matches(text, slice)?),
+                _ => self.count_scanned(slice, 0),
             }
         }
-        Ok(())
+        if uncached.len() > 1 {
+            read_many_here(with_neighbours(uncached));
+        }
+        if left.is_empty() {
+            self.report_progress();
+        }
+        left.into_iter().try_for_each(|(slice, terms, ceiling, few)| {
+            self.scan_text(text, slice, |segment, collector| match few {
+                _ if ceiling < least_units(collector.least_score()) => Ok(()),
+                Some(few) => {
+                    offer(&few.score(segment.postings(), &slice.passing)?, collector);
+                    Ok(())
+                }
+                None => {
+                    let lists = self
+                        .kept_lists(slice.segment)
+                        .map_or_else(|| self.open_lists(slice.segment, terms), Ok)?;
+                    self.score_by(&lists, slice, collector)
+                }
+            })
+        })
     }
 
-    /// No document gets more units than `ceiling`.
+    /// `score` offers every match that the cutoff may admit.
     fn scan_text(
         &self,
         text: &TextQuery,
         slice: &Slice,
-        ceiling: u64,
-        lists: impl FnOnce() -> Result<Arc<QueryLists>>,
+        score: impl FnOnce(&SegmentView, &mut Collector) -> Result<()>,
     ) -> Result<()> {
         self.collect(slice, |segment, collector| {
-            if ceiling >= least_units(collector.least_score()) {
-                let lists = lists()?;
-                let scorer = self.scorer(slice.segment, &lists, &slice.passing, slice.documents)?;
-                offer_scores(scorer.after(self.scanned.load(Relaxed)), collector)?;
-            }
-            let count = || segment.postings().holding_any(text, &slice.passing);
-            Ok(match self.query.count {
-                true if self.text_side.required.is_empty() => count()?.len().into(),
-                // The whole filter has been applied, and lets only holders of the required terms pass.
-                true => slice.documents.into(),
-                false => 0,
-            })
+            score(segment, collector)?;
+            if self.query.count { self.count_matches(text, slice) } else { Ok(0) }
         })
+    }
+
+    fn score_by(&self, lists: &QueryLists, slice: &Slice, collector: &mut Collector) -> Result<()> {
+        let scorer = self.scorer(slice.segment, lists, &slice.passing, slice.documents)?;
+        offer_scores(scorer.after(self.scanned.load(Relaxed)), collector)
+    }
+
+    fn count_matches(&self, text: &TextQuery, slice: &Slice) -> Result<u64> {
+        if !self.text_side.required.is_empty() {
+            // The whole filter has been applied, and lets only holders of the required terms pass.
+            return Ok(slice.documents.into());
+        }
+        Ok(self.segments()[slice.segment as usize].postings().holding_any(text, &slice.passing)?.len().into())
     }
 }
 
 /// Offers every match that the cutoff may admit.
 pub fn offer_scores(mut scorer: Scorer, collector: &mut Collector) -> Result<()> {
     while let Some((_, scored)) = scorer.next_window(least_units(collector.least_score())) {
-        collector.offer_all(scored.iter().map(|found| (found.ordinal, score::text(found.units))));
+        offer(scored, collector);
         collector.refresh()?;
     }
     Ok(())
+}
+
+fn offer(scored: &[Scored], collector: &mut Collector) {
+    collector.offer_all(scored.iter().map(|found| (found.ordinal, score::text(found.units))));
 }
