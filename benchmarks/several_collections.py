@@ -18,10 +18,21 @@ from typing import Any
 from harness import rig
 
 WHOLE, APART = "/v1/collections/whole/search", "/v1/search"
+ONE_MATTER = "/v1/collections/apart-m20/search"
 MATTERS = {"collections": ["apart-*"]}
 SAMPLED = 500
 SUM = {"sum": {"text": 1, "vector": 10}}
-KINDS = ["keywords", "keywords, k 1,000", "vector", "vector, k 1,000", "sum", "rank fusion", "Boolean", "facets"]
+KINDS = [
+    "keywords",
+    "keywords, k 1,000",
+    "vector",
+    "vector, k 1,000",
+    "sum",
+    "rank fusion",
+    "Boolean",
+    "facets",
+    "related",
+]
 
 
 def load(node: rig.Node, options: argparse.Namespace) -> None:
@@ -51,16 +62,19 @@ def searches(kind: str, sample: list[dict[str, Any]]) -> Iterator[dict[str, Any]
         listed: dict[str, dict[str, Any]] = {
             "Boolean": boolean,
             "facets": boolean | {"facets": {"custodian": {"top": 10}}},
+            "related": boolean | {"filter": {"related": {"by": "family", "to": boolean["filter"]}}},
         }
         yield (ranked | listed)[kind.split(",")[0]] | {"k": 1000 if "," in kind else 10}
 
 
 def measure(node: rig.Node, path: str, bodies: list[dict[str, Any]], clients: int) -> tuple[float, list[Any]]:
     """Returns the node's milliseconds for each search, and what must not depend on the layout."""
-    before = node.cpu_seconds()
+    # This is the id of the process's clock of CPU time, which is finer than /proc's.
+    clock = ~node.pid << 3 | 2
+    before = time.clock_gettime(clock)
     with ThreadPoolExecutor(clients) as pool:
         replies = list(pool.map(lambda body: node.ask(path, body | MATTERS if path == APART else body), bodies))
-    spent = node.cpu_seconds() - before
+    spent = time.clock_gettime(clock) - before
     answers = map(json.loads, replies)
     return 1e3 * spent / len(bodies), [
         ([hit["score_bits"] for hit in it["hits"]], it.get("count"), it.get("facets")) for it in answers
@@ -97,8 +111,9 @@ def main() -> None:
                 )
                 # The two layouts break ties in different ways, and rank fusion turns that into scores.
                 assert found == expected or kind == "rank fusion"
-                rounds.append(f"{whole:.1f} and {apart:.1f} ({apart / whole:.1f}x)")
-            print(f"{kind}, ms:", ", ".join(rounds[1:]), flush=True)
+                alone = measure(node, ONE_MATTER, bodies, options.clients)[0]
+                rounds.append(f"{whole:.2f} and {apart:.2f} ({apart / whole:.1f}x), {alone:.3f} in one matter")
+            print(f"{kind}, ms:", "; ".join(rounds[1:]), flush=True)
 
 
 if __name__ == "__main__":
