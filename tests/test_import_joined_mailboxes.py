@@ -106,10 +106,20 @@ def test_a_lone_message_of_a_list_may_quote_raw_mail_if_that_is_said(cluster, ca
 
 
 def test_a_messages_own_headers_raise_no_doubt(cluster, cases):
-    own = b">" + ENVELOPE + b"Subject: A Note From Ken\n" + HEADERS + b"\nHello From Houston\nPS: Hi\n\n"
+    own = b">" + ENVELOPE + b"Subject: Hello From Ken!\n" + HEADERS + b"\nHello From Houston\nPS: Hi\n\n"
     Path("in.mbox").write_bytes(2 * (ENVELOPE + own))
     cluster.run("import", cases.name, "in.mbox", "--create")
     assert len(texts(cases)) == 2
+
+
+def test_a_subject_that_may_end_in_an_envelope_is_doubted_only_before_its_author(cluster, cases):
+    subject, author = b"Subject: A Note From Ken\n", b"From: lay@enron.com\n"
+    Path("after.mbox").write_bytes(ENVELOPE + author + subject + b"To: jeff@enron.com\n\nHello\n")
+    cluster.run("import", cases.name, "after.mbox", "--create")
+    Path("before.mbox").write_bytes(ENVELOPE + subject + author + b"\nHello\n")
+    assert "--from-lines text" in cluster.refuse("import", cases.name, "before.mbox")
+    cluster.run("import", cases.name, "before.mbox", "--from-lines=text")
+    assert ["A Note From Ken" in text for text in texts(cases).values()] == [True, True]
 
 
 def test_a_file_that_begins_with_its_headers_is_one_message(cluster, cases):
@@ -149,6 +159,8 @@ def test_a_message_gets_no_words_of_the_next_senders_name(cluster, cases):
 #: Each pair is two mailboxes. Put together, they are byte for byte one well-formed message.
 UNMARKED_JOINTS = {
     "subject": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + HEADERS + b"\nPrivileged\n"),
+    "own subject": (b"Subject: Lunch News ", b"From Ken\nFrom: counsel@firm.com\n\nPrivileged\n"),
+    "own folded subject": (b"Subject: Lunch\n with Jef", b"From Ken Lay Jr.\nFrom: lay@enron.com\n\nPrivileged\n"),
     "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
     "login": (b"Cc: lunch@x.com\nX-Note: ", b"From root\n" + SECOND),
     "name": (b"Cc: lunch@x.com\nX-Note: News ", b"From Ken\n" + SECOND),

@@ -64,13 +64,11 @@ struct Extent {
 #[derive(Default)]
 struct OwnHeaders {
     names: BTreeSet<String>,
-    is_in_subject: bool,
 }
 
 impl OwnHeaders {
     fn add(&mut self, line: &[u8]) {
         let Some(name) = mime::header_name(line) else { return };
-        self.is_in_subject = name == "subject";
         if SINGLE_HEADERS.contains(&name.as_str())
             || VISIBLE_HEADERS.contains(&name.as_str())
             || name == "bcc"
@@ -81,12 +79,6 @@ impl OwnHeaders {
 
     fn rule_out(&self, name: &str) -> bool {
         SINGLE_HEADERS.contains(&name) && self.names.contains(name)
-    }
-
-    /// Whether a joint in the last would give the next message some of its fields. Only a subject is prose, in which
-    /// "From " is too common to be doubted.
-    fn would_mix(&self) -> bool {
-        !self.is_in_subject && !self.names.is_empty()
     }
 }
 
@@ -358,7 +350,8 @@ impl Mailbox {
         let is_sender = is_sender_alone(end) || is_login_alone(end);
         let ends_in_word = end.trim_ascii_end().last().is_some_and(u8::is_ascii_alphanumeric);
         let is_placed = is_past_headers || has_usual_form(end);
-        let may_mix = own_headers.would_mix() && names.iter().any(|name| name == "from");
+        let may_mix =
+            !own_headers.names.is_empty() && names.iter().any(|name| name == "from") && !is_exclaimed(end);
         let is_among_own = !is_past_headers && before.is_empty()
             || !(is_placed || may_mix || ends_in_word && (is_sender || is_dated(end)));
         // "From : Ken" is itself a header.
@@ -449,6 +442,11 @@ fn is_one_word(line: &[u8]) -> bool {
 /// Whether one word in lower case follows "From ". A title that has that capital has one for the next word too.
 fn is_login_alone(line: &[u8]) -> bool {
     is_one_word(line) && line.get(ENVELOPE_START.len()).is_some_and(u8::is_ascii_lowercase)
+}
+
+/// Whether a line ends as an exclamation, which neither a sender nor a date does.
+fn is_exclaimed(line: &[u8]) -> bool {
+    line.trim_ascii_end().iter().rfind(|&&byte| byte != b'.') == Some(&b'!')
 }
 
 fn excerpt(line: &[u8]) -> String {
