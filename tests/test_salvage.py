@@ -1,6 +1,5 @@
 """The runbook's steps that get documents out of the nodes when the log has lost their writes."""
 
-import itertools
 import json
 import os
 import shutil
@@ -136,15 +135,9 @@ def test_commit_notes_stop_a_cluster_whose_logs_and_marks_went_back_and_purges_r
         shutil.move(f"copy{place}", folder)
     for index in range(3):
         own_cluster.start(index)
-    statuses = (own_cluster.run("status", "--url", url) for url in itertools.cycle(own_cluster.urls))
-    eventually("the objection", lambda: "that the log has lost" in next(statuses))
-    # A voter that first hears the objection of another refuses too, but raises none of its own.
+    eventually("the objection", lambda: "that the log has lost" in own_cluster.run("status"))
     logs = [Path(node["log"]) for node in own_cluster.nodes]
     marks = [own_cluster.folder / f"n{number}/marks/seen" for number in (1, 2, 3)]
-    marks = [
-        mark for mark, log in zip(marks, logs, strict=True) if "that the log has lost" in log.read_text()
-    ]
-    assert marks
     eventually("its record", lambda: all(b"objection\xc0" not in mark.read_bytes() for mark in marks))
     for index in range(3):
         own_cluster.stop(index)

@@ -135,9 +135,10 @@ impl Voter {
         self.context.tail.disks.refusal().is_some()
     }
 
+    /// Takes up the alarm of another node of its cluster, even while it recovers, so that its mark has the alarm too.
     pub fn hear_alarm(&self, cluster: Option<ClusterId>, alarm: Alarm) {
         let tail = &self.context.tail;
-        if !tail.is_foreign(cluster) && self.raft().is_some() {
+        if cluster.is_some() && cluster == tail.cluster_id() {
             tail.disks.raise(alarm);
         }
     }
