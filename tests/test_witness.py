@@ -86,9 +86,10 @@ def test_a_bare_number_is_a_witness_until_the_log_has_passed_it(copied):
 
 def test_a_place_that_is_made_up_stops_only_its_own_request(cluster):
     url = f"{cluster.urls[0]}/v1/collections"
-    number, log, _ = cluster.http.get(url).headers[HEADER].split(".")
+    number, log, *_ = cluster.http.get(url).headers[HEADER].split(".")
+    rest = 2 * f".{0:016}"
     later_lineage = f"{int(log, 16) + 1:016x}"
-    for place in (2**64 - 1, f"{number}.{log}.{0:016}", f"1.{later_lineage}.{0:016}"):
+    for place in (2**64 - 1, f"{number}.{log}{rest}", f"1.{later_lineage}{rest}"):
         assert cluster.http.get(url, headers={HEADER: str(place)}).status_code == 409
     for place in ("-1", "null", f"{number}.{log}", 2**64):
         assert cluster.http.get(url, headers={HEADER: str(place)}).status_code == 400

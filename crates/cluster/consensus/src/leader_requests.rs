@@ -78,7 +78,8 @@ impl Log {
     pub(crate) async fn submit(&self, commands: Vec<Command>) -> Result<Vec<Outcome>> {
         let count = commands.len();
         let awaited = self.tickets.issue(&self.context, count);
-        let request = LeaderRequest::Commit(awaited.wrap(commands).into_iter().map(Arc::new).collect());
+        let commands = awaited.wrap(commands, self.cluster_state().version());
+        let request = LeaderRequest::Commit(commands.into_iter().map(Arc::new).collect());
         let outcomes = self.run(&PendingRequest::new(request, Some(awaited.first))).await?;
         assert_eq!(outcomes.len(), count, "each command has an outcome");
         Ok(outcomes)

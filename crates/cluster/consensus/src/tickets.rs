@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use tideline_model::{Digest, Version};
 use tideline_state::{Command, Ticket};
 
 use crate::context::Context;
@@ -36,19 +37,28 @@ impl Tickets {
         numbers.next += count.max(1) as u64;
         numbers.awaited.insert(number);
         let oldest = *numbers.awaited.first().expect("one was just added");
-        Awaited { tickets: self, first: Ticket { sender: context.me, session, number, oldest } }
+        Awaited { tickets: self, first: Ticket { sender: context.me, session, number, oldest, digest: None } }
     }
 }
 
 impl Awaited<'_> {
     /// Wraps each command with its ticket.
-    pub fn wrap(&self, commands: Vec<Command>) -> Vec<Command> {
+    pub fn wrap(&self, commands: Vec<Command>, version: Version) -> Vec<Command> {
         let wrap = |(number, command)| Command::Once {
-            ticket: Ticket { number, ..self.first },
+            ticket: Ticket {
+                number,
+                digest: (version >= Version::V7).then(|| digest(&command)),
+                ..self.first
+            },
             command: Box::new(command),
         };
         (self.first.number..).zip(commands).map(wrap).collect()
     }
+}
+
+fn digest(command: &Command) -> u32 {
+    let digest = Digest::of(&tideline_transport::encode(command));
+    u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
 impl Drop for Awaited<'_> {

@@ -15,6 +15,7 @@ use crate::collection::Namesakes;
 use crate::credentials::ApiKeys;
 use crate::moment::LeaderEpochs;
 use crate::recent_ids::RecentIds;
+use crate::trail::Trail;
 use crate::{
     ChainLink, Collection, Incarnation, NodeState, Safeguard, ShardRef, ShardState, SignerRecord,
     SnapshotRange, Stage,
@@ -86,6 +87,8 @@ pub struct ClusterState {
     pub(crate) expired_through: Snapshot,
     #[serde(rename = "reigns", default, skip_serializing_if = "Option::is_none")]
     pub(crate) leader_epochs: Option<Arc<LeaderEpochs>>,
+    #[serde(default, skip_serializing_if = "Trail::is_empty")]
+    pub(crate) trail: Trail,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) recent_ids: Option<Arc<RecentIds>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -386,6 +386,9 @@ pub struct Ticket {
     pub number: u64,
     /// The sender no longer waits for the outcome of any ticket before this one.
     pub oldest: u64,
+    /// A digest of the command, from version 7 on. The sender works it out, since later programs may encode it otherwise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<u32>,
 }
 
 /// Consecutive writes of an archive, under their old numbers. Each part of the commit holds one shard's

@@ -108,7 +108,7 @@ impl IdempotencyTable {
         if let Command::Once { ticket, command } = command {
             self.intents.retain(|(intended, _)| intended != ticket);
             return self.tickets.recall(ticket).unwrap_or_else(|| {
-                let outcome = self.apply(state, at, command);
+                let outcome = self.apply(state, at, command).inspect(|_| state.extend_trail(at, ticket));
                 self.tickets.remember(ticket, outcome.clone());
                 outcome
             });

@@ -80,6 +80,7 @@ impl ClusterState {
         let tag = |cluster| HistoryTag {
             log: cluster_tag(cluster).wrapping_add(lineage.0.into()),
             moment: moment_tag(cluster, self.moment()),
+            trail: self.trail.word() ^ trail_mask(cluster, self.moment()),
         };
         Place { position: self.position, history: cluster.map(tag) }
     }
@@ -90,7 +91,11 @@ impl ClusterState {
         let Some(tag) = history else { return (position <= self.position).then_some(position) };
         let cluster = self.cluster_id()?;
         let (stated, own) = (tag.log.wrapping_sub(cluster_tag(cluster)), u64::from(lineage.0));
-        let is_same = |moment| moment_tag(cluster, moment) == tag.moment && self.includes(moment);
+        let is_same = |moment| {
+            moment_tag(cluster, moment) == tag.moment
+                && self.includes(moment)
+                && !self.trail.contradicts(position, tag.trail ^ trail_mask(cluster, moment))
+        };
         if self.moment_at(position).is_some_and(is_same) && stated <= own {
             return Some(position);
         }
@@ -163,15 +168,22 @@ fn moment_tag(cluster: ClusterId, moment: Moment) -> u64 {
     tag_of(&[cluster.0, moment.leader_epoch.map_or(0, |it| it.0), moment.position.0])
 }
 
-fn tag_of(words: &[u64]) -> u64 {
+/// Without it, a client could confirm a guess at another's command.
+fn trail_mask(cluster: ClusterId, moment: Moment) -> u64 {
+    tag_of(&[moment.position.0, moment.leader_epoch.map_or(0, |it| it.0), cluster.0, 0])
+}
+
+pub(crate) fn tag_of(words: &[u64]) -> u64 {
     let digest = Digest::of_each(words.iter(), |word, bytes| bytes.extend(word.to_le_bytes()));
     u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
 #[cfg(test)]
 mod tests {
+    use tideline_model::NodeId;
+
     use super::*;
-    use crate::Command;
+    use crate::{Command, Ticket};
 
     fn history(leader_epochs: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
         let mut state = ClusterState::default();
@@ -219,14 +231,19 @@ mod tests {
         assert_eq!(history([(2, 1)].into_iter().chain(later)).locate(Lineage(0), lost), None);
     }
 
-    /// A known issue: see docs/known-issues.md.
     #[test]
-    #[should_panic(expected = "the client is served")]
     fn a_place_is_lacked_by_a_leader_that_was_resumed_from_its_memory() {
-        let [mut lost, mut resumed] = [history([(2, 1)]), history([(2, 1)])];
-        lost.apply(Snapshot(3), &Command::Tick(1)).unwrap();
-        resumed.apply(Snapshot(4), &Command::Tick(1)).unwrap();
-        assert!(resumed.locate(Lineage(0), place_in(lost, 0)).is_none(), "the client is served");
+        let with_command = |at, digest| {
+            let ticket = Ticket { sender: NodeId(1), session: 1, number: 0, oldest: 0, digest: Some(digest) };
+            let mut state = history([(2, 1)]);
+            state
+                .apply(Snapshot(at), &Command::Once { ticket, command: Box::new(Command::Tick(1)) })
+                .unwrap();
+            state
+        };
+        let seen = place_in(with_command(3, 7), 0);
+        let is_served = |(at, digest)| with_command(at, digest).locate(Lineage(0), seen).is_some();
+        assert_eq!([(3, 7), (3, 8), (4, 7)].map(is_served), [true, false, false]);
     }
 
     #[test]

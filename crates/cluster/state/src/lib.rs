@@ -52,6 +52,7 @@ mod shard;
 mod split;
 mod split_records;
 mod tickets;
+mod trail;
 mod uid;
 mod version;
 mod written_bounds;

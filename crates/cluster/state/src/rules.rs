@@ -24,7 +24,9 @@ impl ClusterState {
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
-            Command::Once { command, .. } => self.apply(at, command),
+            Command::Once { ticket, command } => {
+                self.apply(at, command).inspect(|_| self.extend_trail(at, ticket))
+            }
             Command::Intend(_) => Ok(self.position),
             Command::AddNodes(specs) => self.add_nodes(at, specs),
             Command::DrainNode { node, draining } => self.drain_node(at, *node, *draining),

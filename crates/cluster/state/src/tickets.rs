@@ -62,7 +62,8 @@ mod tests {
 
     #[test]
     fn outcomes_are_forgotten_once_their_tickets_are_void() {
-        let ticket = |session, number, oldest| Ticket { sender: NodeId(1), session, number, oldest };
+        let ticket =
+            |session, number, oldest| Ticket { sender: NodeId(1), session, number, oldest, digest: None };
         let mut table = TicketTable::default();
         table.remember(&ticket(7, 1, 0), Err(Refusal::Expired));
         table.remember(&ticket(8, 5, 5), Ok(Snapshot(2)));

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use crate::{Error, Snapshot};
 
-/// A position in the log, written as `50` or, with its history, as `50.` and two words of 16 hex digits.
+/// A position in the log, written as `50` or, with its history, as `50.` and three words of 16 hex digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Place {
     pub position: Snapshot,
@@ -17,8 +17,10 @@ pub struct Place {
 pub struct HistoryTag {
     /// It differs between clusters, and changes with each forced recovery.
     pub log: u64,
-    /// It differs between logs that have come to the position by different commands.
+    /// It differs between logs that have come to the position under different leaders.
     pub moment: u64,
+    /// It differs between logs in which one leader has come there by different commands.
+    pub trail: u64,
 }
 
 impl Place {
@@ -44,7 +46,9 @@ impl Place {
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.position.0)?;
-        self.history.map_or(Ok(()), |HistoryTag { log, moment }| write!(f, ".{log:016x}.{moment:016x}"))
+        self.history.map_or(Ok(()), |HistoryTag { log, moment, trail }| {
+            write!(f, ".{log:016x}.{moment:016x}.{trail:016x}")
+        })
     }
 }
 
@@ -57,8 +61,9 @@ impl FromStr for Place {
             let Some((position, tag)) = text.split_once('.') else {
                 return Some(Self::bare(Snapshot(text.parse().ok()?)));
             };
-            let (log, moment) = tag.split_once('.')?;
-            let history = Some(HistoryTag { log: word(log)?, moment: word(moment)? });
+            let (log, rest) = tag.split_once('.')?;
+            let (moment, trail) = rest.split_once('.')?;
+            let history = Some(HistoryTag { log: word(log)?, moment: word(moment)?, trail: word(trail)? });
             Some(Self { position: Snapshot(position.parse().ok()?), history })
         };
         read().ok_or_else(|| Error::invalid("Tideline-Position: must be as an answer gave it, or 0"))
@@ -70,7 +75,7 @@ mod tests {
     use super::*;
 
     fn place(position: u64, log: u64) -> Place {
-        Place { position: Snapshot(position), history: Some(HistoryTag { log, moment: position }) }
+        Place { position: Snapshot(position), history: Some(HistoryTag { log, moment: position, trail: 9 }) }
     }
 
     #[test]

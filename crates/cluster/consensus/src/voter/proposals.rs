@@ -60,7 +60,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(10)).await;
                 result.map(|at| vec![Ok(Snapshot(at))])
             };
-            let ticket = Ticket { sender: NodeId(1), session: 1, number, oldest: 0 };
+            let ticket = Ticket { sender: NodeId(1), session: 1, number, oldest: 0, digest: None };
             proposals.share((1, ticket), propose).await.map(|outcomes| outcomes[0].clone().unwrap().0)
         };
         let results = tokio::join!(biased; copy(1, Err(())), copy(1, Ok(7)), copy(1, Ok(8)), copy(2, Ok(9)));

@@ -51,7 +51,8 @@ fn a_refusal_is_final_only_with_a_ticket() {
     // The sender may or may not have stopped waiting for the drop when it sends the release.
     for oldest in [0, 1] {
         assert!(is_refusal_final(|number, command| {
-            let ticket = Ticket { sender: NodeId(1), session: 7, number, oldest: number.min(oldest) };
+            let ticket =
+                Ticket { sender: NodeId(1), session: 7, digest: None, number, oldest: number.min(oldest) };
             Command::Once { ticket, command: Box::new(command) }
         }));
     }
