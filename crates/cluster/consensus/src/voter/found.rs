@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::{BasicNode, EntryPayload};
-use tideline_model::{NodeId, Version};
+use tideline_model::NodeId;
 use tideline_state::{Command, LeaderEpoch};
 use tokio::time::Instant;
 
@@ -28,8 +28,6 @@ pub(super) struct Founder {
     asked_until: Option<Instant>,
     /// The last node that took this one for a voter of a cluster that exists.
     pub caller: Option<NodeId>,
-    /// Whether the log names one voter, and is from when such a cluster could grow. A request then founds it as a cluster of one.
-    pub may_have_grown: bool,
     has_founded: bool,
     /// Whether an operator has been told so. Any later request is a repeat.
     has_said_so: bool,
@@ -41,7 +39,6 @@ impl Default for Founder {
             started: Instant::now(),
             asked_until: None,
             caller: None,
-            may_have_grown: false,
             has_founded: false,
             has_said_so: false,
         }
@@ -57,7 +54,7 @@ impl Voter {
             Some(first) if *first != self.context.me => {
                 Err(format!("only node {first}, the first seed, can"))
             }
-            _ if is_founded && (founder.has_said_so || !founder.has_founded && !founder.may_have_grown) => {
+            _ if is_founded && (founder.has_said_so || !founder.has_founded) => {
                 Err("it belongs to a cluster that has been founded already".into())
             }
             _ => {
@@ -83,13 +80,6 @@ impl Voter {
         let is_awaited = self.founder.lock().asked_until.is_some_and(|until| Instant::now() < until);
         let is_listening = self.heeds_callers() && self.founder.lock().started.elapsed() < LISTENING_IF_NEW;
         (self.context.config.is_asked_to_found || is_awaited) && !is_listening && self.objector().is_none()
-    }
-
-    /// A program of version 6 needs no such word.
-    pub(super) fn is_told_to_stay_alone(&self) -> bool {
-        let is_asked = self.is_asked_to_found();
-        self.founder.lock().has_founded |= is_asked;
-        is_asked || self.context.config.settings.versions.newest < Version::V7
     }
 
     /// Only a caller can show a lone seed that its cluster exists. Several seeds would hear that from each other.

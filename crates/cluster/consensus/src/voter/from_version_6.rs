@@ -1,5 +1,5 @@
 //! Up to cluster version 6, a cluster of one could grow. So a log of that time which names one voter may be an old copy,
-//! and its node gives the others time to call. It then goes on alone only at an operator's word, which no copy has.
+//! and its node gives the others time to call before it goes on alone.
 
 use std::time::Duration;
 
@@ -16,8 +16,6 @@ const LISTENING: Duration =
 /// A leader takes up to about ten seconds to tell a silent voter who the members are. A caller that has not done
 /// so by this time is a former voter.
 const LISTENING_IF_CALLED: Duration = Duration::from_secs(20);
-const NEEDS_A_WORD: &str = "an operator: its log is of a cluster of one node, which may have grown since. If it never has, \
-                            run `tideline cluster found` on this node. It can take no other node after that";
 const PAUSE: Duration = Duration::from_millis(50);
 
 impl Voter {
@@ -27,7 +25,6 @@ impl Voter {
         if !self.votes_alone_below(Version::V7).await {
             return;
         }
-        self.founder.lock().may_have_grown = true;
         let began = Instant::now();
         let contacts = self.context.contacts();
         while self.context.contacts() == contacts && !self.progress.lock().is_forced {
@@ -37,7 +34,6 @@ impl Voter {
                 Some(node) if node != self.context.me && contacts.contains(&node) => return,
                 None if began.elapsed() < LISTENING => "a moment, in case another node calls".into(),
                 Some(node) if began.elapsed() < LISTENING_IF_CALLED || self.is_new() => called_by(node),
-                _ if !self.is_told_to_stay_alone() => NEEDS_A_WORD.into(),
                 _ => return,
             };
             self.progress.lock().waiting_for = Some(reason);
