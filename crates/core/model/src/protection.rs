@@ -12,6 +12,8 @@ use crate::{AttributeKind, Change, Filter, Grant, Operation, Schema, Value};
 /// A list of which filters name more keywords is protected as a whole, and so many values of one attribute are
 /// presumed to hold a mark without being read.
 const MANY_VALUES: usize = 256;
+/// So are values of so many bytes, which would take the vocabulary milliseconds.
+const MANY_BYTES: usize = 16 << 10;
 
 /// Which values of one collection protect a document.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,8 +152,9 @@ impl Protections {
 
     fn may_have_mark(&self, name: &str, texts: impl Iterator<Item = String>) -> bool {
         let texts = Vec::from_iter(texts.take(MANY_VALUES));
-        self.markable.contains(name) && texts.len() == MANY_VALUES
-            || !self.marks_among(name, texts.into_iter()).is_empty()
+        let is_much =
+            texts.len() == MANY_VALUES || texts.iter().map(String::len).sum::<usize>() >= MANY_BYTES;
+        self.markable.contains(name) && is_much || !self.marks_among(name, texts.into_iter()).is_empty()
     }
 }
 
@@ -251,6 +254,12 @@ mod tests {
         assert_eq!(reach("tags", amend(&["Work Product"], &[])), (false, true));
         assert_eq!(reach("tags", amend(&[], &["sealed"])), (true, true));
         assert_eq!(reach("privileged", Operation::Set(Value::Boolean(false))), (false, true));
+    }
+
+    #[test]
+    fn a_very_long_tag_is_presumed_to_be_a_mark() {
+        let adding = |bytes| reach("tags", amend(&[], &[&"x".repeat(bytes)]));
+        assert_eq!([MANY_BYTES - 1, MANY_BYTES].map(adding), [(false, false), (true, false)]);
     }
 
     #[test]
