@@ -38,6 +38,10 @@ impl Collection {
     /// Fails unless the collection can be searched.
     pub fn require_whole(&self) -> Result<(), Error> {
         let (code, state) = match self.life.stage {
+            _ if self.is_restoring && self.life.follows.is_some() => (
+                ErrorCode::Conflict,
+                "is only partly restored: it serves once it has a whole backup of the site that it follows",
+            ),
             _ if self.is_restoring => {
                 (ErrorCode::Conflict, "is only partly restored: finish the restore, or drop it")
             }
