@@ -10,7 +10,7 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, RaftMetrics, ReadPolicy, ServerState};
 use parking_lot::Mutex;
-use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
 use tideline_state::{Command, Health, LeaderEpoch, Outcome, Refusal, Ticket, TicketTable};
 use tokio::time::{Instant, sleep};
 
@@ -146,9 +146,7 @@ impl Voter {
     async fn propose(&self, raft: &Raft, commands: Vec<Arc<Command>>) -> Result<Vec<Outcome>, LeaderError> {
         let destroying = commands.iter().filter(|it| it.destroys());
         let intents = Vec::from_iter(destroying.map(|it| Arc::new(Command::Intend(it.clone()))));
-        let needs_intents = !intents.is_empty()
-            && self.context.tail.cluster_state().version() >= Version::V6
-            && metrics(raft).membership_config.voter_ids().count() > 1;
+        let needs_intents = !intents.is_empty() && metrics(raft).membership_config.voter_ids().count() > 1;
         if needs_intents {
             self.append(raft, intents).boxed().await?;
         }
