@@ -83,13 +83,13 @@ async fn a_purge_reaches_every_disk_and_the_archive_and_changes_no_rerun() {
     let unchanged = ask_all(&client, unchanged).await;
     let changed = ask_all(&client, changed).await;
     tideline(&backup).await.unwrap();
-    assert!(
-        disks.iter().chain([&archive]).all(|disk| !leaks(disk).is_empty()),
-        "the test can see the content"
-    );
+    // A write waits for only two of the three disks, and a look may miss a file that is being replaced.
+    let has_content = || async { disks.iter().all(|disk| !leaks(disk).is_empty()).then_some(()) };
+    eventually("the content to be on every disk", has_content).await;
 
     cluster.kill(2);
     copy_folder(&disks[2], &old_disk);
+    assert!([&old_disk, &archive].iter().all(|it| !leaks(it).is_empty()), "the test can see the content");
     with_retries(|| async { client.purge("cases", &["memo".into()]).await }).await.unwrap();
     require_purged(&cluster.client(1), &changed).await;
     require_reruns(&cluster.clients()[..2], &unchanged).await;
