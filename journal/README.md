@@ -5,7 +5,7 @@ how things stood when it was written; [ARCHITECTURE.md](../ARCHITECTURE.md) and 
 Commits are named so that what lost can still be read. "The design" is the plan that came before the code. It and
 its throwaway experiments are not in this repository, so their figures can't be reproduced from here.
 
-This page lists the design decisions. Single bugs have [an index of their own](bugs/README.md).
+This page lists the design decisions. Bugs have [an index of their own](bugs/README.md), which begins with a page for each family.
 
 ## Searching across shards
 
@@ -230,6 +230,7 @@ This page lists the design decisions. Single bugs have [an index of their own](b
 - [Fault runs](fault-runs.md): real processes and machines, failing under load.
 - [Checks of the promises](checks-of-the-promises.md): the runs behind each verdict, with their seeds.
 - [The fixed list of promises](the-fixed-list-of-promises.md): the numbered promises that each release is checked against, and their latest verdicts.
+- [How recovery and the write path are checked](checks-of-recovery.md): the models and scenarios, and what they leave out.
 - [The faults of recovery](faults-of-recovery.md): what the simulation finds when each cure is taken out.
 - [Planted pruning bugs](planted-pruning-bugs.md): other engines' bugs, put into ours to try the tests.
 - [Mutation testing](mutation-testing.md): over a thousand small breakages, a majority that was only ever of three, a flood that was none, and constructors that the tool skipped.

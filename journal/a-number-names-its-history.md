@@ -73,7 +73,7 @@ would need no refusal, but a cluster doesn't know where a history that it never 
 
 A place from before the 1,024 leader epochs that are kept used to be believed. It is now refused, at the price of a false alarm for a client that was away for so long.
 
-A leader that is resumed from a copy of its memory goes on in the same leader epoch, and gives the lost positions out again. These cures were worked through on paper, and none was built:
+A leader that is resumed from a copy of its memory goes on in the same leader epoch, and gives the lost positions out again. These cures were first worked through on paper:
 
 | idea | why it fails |
 |---|---|
@@ -82,7 +82,7 @@ A leader that is resumed from a copy of its memory goes on in the same leader ep
 | A new leader epoch every few seconds | The epoch in which the copy was made stays shared, and the 1,024 would last an hour. |
 | A new epoch when the time of day jumps | The clock is resumed with the memory, and is put right only later, if at all. |
 
-Keeping 8 bytes for every command for good, on every node, would cure it. That is a new store with its own recovery, so the issue stays open.
+Keeping 8 bytes for every command for good, on every node, would cure it. That is a new store with its own recovery.
 
 A second attempt looked for a cure with a state of fixed size, and found why there is none. The memory can be copied between any two commands, and the two histories then differ only in what comes after.
 So a node must tell, for each position that a client may hold, the command that it had there from any other. The client's place is fixed when it is given out, and can't carry a proof against a state that didn't exist yet.
@@ -97,3 +97,19 @@ Accumulators don't escape this: their proofs must be renewed as they grow, by so
 | The hypervisor's generation id | It would do, but only some hypervisors give one, and we have no machine on which to test it. |
 
 A receipt has its collection's chain, so a rerun does notice this case.
+
+### The trail
+
+The third attempt built the first row of that table, because its miss can be put a number on. Each ticket has a digest of its command, and the cluster state keeps a running hash of them: 16 bits after each of the last 1,024 commands,
+and after every 16th, 256th and 4,096th of as many again. A place has the latest value of each level. So a client is refused until the log has gone on for about 1,000 commands beyond its place, or for 60 times as many as it saw of the lost stretch, up to four million.
+Before, it was served as soon as the log had reached its position. The state grows by at most about 50 KB, and the header by one word.
+
+| choice | why |
+|---|---|
+| The sender works the digest out | Each node could hash the command itself. But a later program may encode it with one more field, and the nodes of a rolling upgrade would then refuse each other's places. |
+| A digest of the content, and no random number | A resumed process may repeat its random numbers. Two histories with the same commands are the same history. |
+| The word is masked by the leader epoch | A confined key could otherwise test a guess at another's command. |
+| A level that has forgotten a position accepts any value | Refusing would turn away every client that has paused for 1,000 commands. |
+| Four levels, and no plain window | A window of 65,536 commands takes five times the room, and a busy cluster passes it in minutes however much was lost. |
+
+What is open is the client that saw few lost commands and stays away for long. By the argument above, only a store that grows with every command can close that. Where one level decides, it also misses by chance, once in 65,536 times.

@@ -26,7 +26,7 @@ and its past, because no structure was ordered by document. A node shared its sh
 
 | fact | where it is recorded | what it replaces or allows |
 |---|---|---|
-| Which history a number belongs to | In the number: each force or restore skips to a random one. `Tideline-Position` also names the log and its leader epoch. | Skipping to numbers that a clock gave |
+| Which history a number belongs to | In the number: each force or restore skips to a random one. `Tideline-Position` also names the log, its leader epoch and its commands, by `Ticket::digest` and `ClusterState::trail`. | Skipping to numbers that a clock gave |
 | That a cluster was founded, and whether it may grow | The founding entry | Permits, setup ids, and listening for a former cluster |
 | The first answer of a load | Beside its idempotency key, or derived from what is | Judging a resend's records anew |
 | That a hold or a grant has had an earlier life | `Collection::earlier_holds`, `GroupRecord::is_renewed` | Estimating the age of an undated request |

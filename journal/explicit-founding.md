@@ -44,6 +44,17 @@ A lone node must restart without an operator, and its old copy is the same resta
   A third look tried the other side. The grown cluster could record in each `cluster-id` that it has peers, but a copy of the machine takes that file back too. It could change its certificates, but clients trust the authority,
   which signed the old ones. What does reach such a copy is a client's place: the new program refuses one that it lacks. A copy that still runs 0.8.0 is beyond any release.
 
+### A word at the upgrade
+
+It was then built (`WORD`), and taken out again (`UNWORD`). A lone voter whose log is below version 7 listened as before, and then waited for `tideline cluster found`, whose request no copy has. It took 15 lines.
+The copy that was cut off served nothing once it ran the new program, and a cluster of one went on at the word. Two things spoke against it:
+
+- The manual of 0.8.0 upgrades a node by replacing the program, restarting it, and waiting for `/readyz`. For every cluster of one node that wait never ended. `cluster up` could give the word itself only by giving it to its own copies too.
+- The known issue's test starts the copy with the program that it was made with, as an image of a machine does. That is 0.8.0, which asks for no word. So the cure reached only folders that are put back under the new program, and the row would have stayed.
+
+A mark that the upgrade has and no copy does would need no operator. But 0.8.0 leaves nothing outside its folders. The files' times can show that it ran there since the last boot, which is also true of a restored image that has booted, and false
+of a rightful upgrade that includes a reboot or a move of the folders.
+
 ## Whose folders they are
 
 `cluster-id` existed, as the third of three records. Alone it suffices if a lone voter *needs* it. The node writes it before `data/identity`, so a power cut leaves no lone voter with data and without the file.

@@ -63,8 +63,19 @@ The rule is now about the harm: a `From ` is in doubt wherever the headers befor
 | the rest has a `From:` | 1 |
 | **the same, unless it is in the subject** | 0 |
 
-One in 6,000 would stop most real imports. Their users would learn to give `--from-lines text` always, which also turns off the doubts that find real joints. So one case stays open: the cut is within a subject, and the next
-message has no subject, no date or address in its envelope, and no header that the first had. Asking whether the file's other envelopes have dates fails too, since the second mailbox may have only that message.
+One in 6,000 would stop most real imports, and their users would learn to give `--from-lines text` always, which also turns off the doubts that find real joints. So the subject was at first exempt, and one case stayed open: the cut is within a subject, and the next
+message has no subject, no date or address in its envelope, and no header that the first had.
+
+The exemption has since gone. The same subject was in doubt already wherever a message forwards it, so mail with such subjects needed the flag anyway. These would have spared more mail, and each leaves a joint open:
+
+| a subject is not doubted if | what is still mixed |
+|---|---|
+| the `From:` after it is the sender that the envelope names | Two messages of one sender |
+| a dated envelope follows the message | Three mailboxes, of which the second has one message |
+| **it ends as an exclamation** | Nothing, since no sender or date ends so. Chosen. |
+
+The tutorial's one such message ends in `From Your Home!....`, so all 6,046 still import without a flag. That is luck: 10 of them have `From ` in their subject, and 897 have the subject before `From:`.
+So expect about one sound message in 4,000 to ask for `--from-lines text`.
 
 Pasted mail with an unescaped envelope stays split. Take any two plain messages in a mailbox, without lengths: the same bytes are one message whose author pasted the second. So whatever refuses or keeps the one does so for every mailbox.
 

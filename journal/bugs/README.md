@@ -3,6 +3,21 @@
 Each entry is about one bug that was found at `bcd56c1` or later: its cause, and its cure or the reason why it has none.
 [Bugs found](../bugs-found.md) has the earlier ones. The letter in a file's name is that of the group in which the bug was mended.
 
+## The families
+
+Begin here. Each page has a family's invariant, the attempts to keep it, and what is open.
+
+- [Disks that go back](families/disks-that-go-back.md)
+- [Numbers that two histories share](families/numbers-of-two-histories.md)
+- [The last copy of a write](families/the-last-copy.md)
+- [Late and resent requests](families/late-and-resent-requests.md)
+- [Loads that overwrite](families/loads-that-overwrite.md)
+- [Where a message ends, and which it is](families/mail.md)
+- [What a key or a production must not show](families/what-is-withheld.md)
+- [Purges that miss a copy](families/purges-that-miss-a-copy.md)
+- [Keys and signers that come back](families/keys-and-signers.md)
+- [Memory and overload](families/memory-and-overload.md)
+
 ## The log and the replicas
 
 - [A1: One loss of power destroyed acknowledged writes](log-and-replicas/bug-a1-torn-copy.md)
