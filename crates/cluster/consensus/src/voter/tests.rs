@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{BasicNode, EntryPayload};
 use tideline_model::NodeId;
 use tideline_runtime::{DiskFault, Env, MemoryDisk};
 use tideline_state::{Command, LeaderEpoch, NodeSpec};
-use tideline_transport::{LocalHub, decode, encode};
+use tideline_transport::{Handler, LocalHub, Service, decode, encode};
 
 use super::*;
 use crate::disks::{Identity, Mark};
@@ -26,6 +27,10 @@ fn log_id(index: u64) -> LogId {
 
 /// Node 1, on an empty disk, with itself as the only seed.
 async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
+    new_voter_on(&LocalHub::default()).await
+}
+
+async fn new_voter_on(hub: &LocalHub) -> (Arc<Voter>, MemoryDisk) {
     let me = NodeId(1);
     let disk = MemoryDisk::default();
     let config = Config {
@@ -38,8 +43,7 @@ async fn new_voter() -> (Arc<Voter>, MemoryDisk) {
         bootstrap_disk: Arc::new(MemoryDisk::default()),
         settings: Settings::small(),
     };
-    let context =
-        Context::new(Env::simulated(Arc::new(disk.clone()), 0), LocalHub::default().join(me), config);
+    let context = Context::new(Env::simulated(Arc::new(disk.clone()), 0), hub.join(me), config);
     (Voter::open(Arc::new(context)).await.unwrap(), disk)
 }
 
@@ -314,4 +318,50 @@ async fn a_forced_leader_that_is_asked_at_once_still_begins_its_lineage() {
     let tick = LeaderRequest::Commit(vec![Arc::new(Command::Tick(1))]);
     assert!(voter.serve(tick, None).await.is_ok());
     assert!(voter.context.tail.cluster_state().position().0 > 1 << 32);
+}
+
+/// Notes the commit that each request to append names, and answers none.
+#[derive(Default)]
+struct ToldCommits(Mutex<Vec<Option<LogId>>>);
+
+#[async_trait::async_trait]
+impl Handler for ToldCommits {
+    async fn call(self: Arc<Self>, _: NodeId, _: Service, request: Bytes) -> Option<Bytes> {
+        if let Some(LogRequest::RaftFor(_, RaftRequest::Append(request))) = decode(&request) {
+            self.0.lock().push(request.leader_commit);
+        }
+        None
+    }
+
+    fn frame(&self, _: NodeId, _: Bytes) {}
+
+    fn link_lost(&self, _: NodeId) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_passes_on_only_a_commit_that_its_log_has() {
+    let (hub, told) = (LocalHub::default(), Arc::new(ToldCommits::default()));
+    hub.join(NodeId(2)).serve(told.clone());
+    let (voter, _) = new_voter_on(&hub).await;
+    voter.store.write([JournalRecord::Entry(Entry { log_id: log_id(0), payload: EntryPayload::Blank })]);
+    let mut peer = outbound::Peers(voter).new_client(NodeId(2), &BasicNode::default()).await;
+    for commit in [0, 136] {
+        let (vote, leader_commit) = (Vote::new_committed(2, NodeId(1)), Some(log_id(commit)));
+        let heartbeat = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit };
+        _ = peer.append_entries(heartbeat, RPCOption::new(ANNOUNCE_INTERVAL)).await;
+    }
+    assert_eq!(*told.0.lock(), [Some(log_id(0)), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_runs_no_raft_takes_up_the_alarm_of_its_own_cluster_alone() {
+    let (voter, _) = new_voter().await;
+    let alarm = Alarm { lineage: Default::default(), node: NodeId(2) };
+    let is_raised_by = |cluster: Option<u64>| {
+        voter.hear_alarm(cluster.map(ClusterId), alarm);
+        voter.context.tail.alarm().is_some()
+    };
+    assert_eq!([None, Some(7)].map(is_raised_by), [false; 2], "it has joined no cluster");
+    assert!(voter.context.tail.join(ClusterId(7)));
+    assert_eq!([None, Some(8), Some(7)].map(is_raised_by), [false, false, true]);
 }

@@ -95,3 +95,14 @@ async fn a_cluster_below_the_oldest_version_takes_no_command_until_all_its_nodes
     cluster.create(1, 1).await.unwrap();
     cluster.expect_collections(1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_just_started_asks_for_no_upgrade_of_one_that_has_never_registered() {
+    let mut cluster = Cluster::ready(3, 4, 0).await;
+    let state = cluster.log(1).read_index().await.unwrap();
+    assert!(state.version() == TODAY && state.require_support_for(TODAY).is_err());
+    cluster.crash(4);
+    cluster.start(4);
+    assert!(cluster.log(4).cluster_state().version() < TODAY);
+    cluster.log(4).require_version(TODAY, "sorting").await.unwrap();
+}
