@@ -39,7 +39,7 @@ POSITION_HEADER = "Tideline-Position"
 #: How a node of release 0.8.0 refuses a name in the query. It has done nothing, and another may be upgraded.
 NO_ROUTE = re.compile("there is no route /|the Allow header says what it takes")
 #: A position in the log, perhaps with the names of that log and of its moment.
-PLACE = re.compile(r"[0-9]+(\.\w+\.\w+)?")
+PLACE = re.compile(r"[0-9]+(\.\w+)*")
 #: A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
 RESENDS_IF_LATE = 3
 FIRST_PAUSE_S = 0.05
