@@ -160,7 +160,10 @@ def test_a_message_gets_no_words_of_the_next_senders_name(cluster, cases):
 UNMARKED_JOINTS = {
     "subject": (HEADERS + b"\nLunch?\nSubject: A Note ", b"From root\n" + HEADERS + b"\nPrivileged\n"),
     "own subject": (b"Subject: Lunch News ", b"From Ken\nFrom: counsel@firm.com\n\nPrivileged\n"),
-    "own folded subject": (b"Subject: Lunch\n with Jef", b"From Ken Lay Jr.\nFrom: lay@enron.com\n\nPrivileged\n"),
+    "own folded subject": (
+        b"Subject: Lunch\n with Jef",
+        b"From Ken Lay Jr.\nFrom: lay@enron.com\n\nPrivileged\n",
+    ),
     "headers": (b"Cc: lunch@x.com\nX-Mailbox-Line: ", ENVELOPE + SECOND),
     "login": (b"Cc: lunch@x.com\nX-Note: ", b"From root\n" + SECOND),
     "name": (b"Cc: lunch@x.com\nX-Note: News ", b"From Ken\n" + SECOND),
