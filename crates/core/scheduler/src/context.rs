@@ -57,6 +57,7 @@ pub struct RequestContext {
     /// Set once the request has been admitted as a write. The searches that it makes on the way, such as
     /// the one for a patch by filter, are then never shed.
     pub(crate) is_write: AtomicBool,
+    pub(crate) is_expected_long: AtomicBool,
     nanoseconds: [AtomicU64; Phase::ALL.len()],
     /// The request's CPU time on this node, and the part of that which the scheduler has yet to charge.
     local_cpu_ns: AtomicU64,
@@ -79,11 +80,17 @@ impl RequestContext {
             memory: Arc::default(),
             deadline: Mutex::default(),
             is_write: AtomicBool::new(false),
+            is_expected_long: AtomicBool::new(false),
             local_cpu_ns: AtomicU64::new(0),
             nanoseconds: Default::default(),
             uncharged_ns: AtomicU64::new(0),
             disk_reads: AtomicU64::new(0),
         })
+    }
+
+    /// Queues its further turns with its user's long requests, although it has not had much time yet.
+    pub fn expect_long(&self) {
+        self.is_expected_long.store(true, Relaxed);
     }
 
     /// The context of the running task. Outside any request, this makes a new one for the default account.

@@ -27,7 +27,7 @@ const ALONE_AFTER: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Length {
     Short,
-    /// The request has already had more CPU time than `MAX_LEAD`.
+    /// The request has already had more CPU time than `MAX_LEAD`, or is expected to.
     Long,
 }
 

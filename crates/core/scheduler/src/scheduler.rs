@@ -262,7 +262,8 @@ impl Task {
 }
 
 fn length_of(context: &RequestContext) -> Length {
-    if context.local_cpu() > MAX_LEAD { Length::Long } else { Length::Short }
+    let is_long = context.local_cpu() > MAX_LEAD || context.is_expected_long.load(Relaxed);
+    if is_long { Length::Long } else { Length::Short }
 }
 
 impl Pool {
@@ -422,4 +423,13 @@ pub fn hand_over_core<T>(wait: impl FnOnce() -> T) -> T {
 /// to the system only when the thread that allocated it next looks.
 pub fn call_on_idle_threads(hook: fn()) {
     _ = IDLE_HOOK.set(hook);
+}
+
+#[cfg(test)]
+#[test]
+fn a_request_that_is_expected_to_be_long_queues_as_long_from_the_start() {
+    let context = RequestContext::new(crate::Account::default());
+    assert_eq!(length_of(&context), Length::Short);
+    context.expect_long();
+    assert_eq!(length_of(&context), Length::Long);
 }

@@ -28,7 +28,7 @@ pub use planes::{
     PlaneQuery, PlaneRequest, Probe, RoughLimits, Survivor,
 };
 pub use query::Query;
-pub use reading::{READ_ROWS, Reading};
+pub use reading::{Check, READ_ROWS, Reading};
 pub use rounding::round_up;
 use tiles::{Kernel, Tiles};
 pub use tiles::{Line, Multiplier};

@@ -98,12 +98,17 @@ proptest! {
         let padded = rows.each_ref().map(|row| [&vec![0; offset], bytemuck::cast_slice(row)].concat());
         let bytes = padded.each_ref().map(|row| &row[offset..]);
         for isa in Isa::available() {
-            for (row, reading) in rows.iter().zip(isa.read_rows(&query, bytes, bytes)) {
+            let mut copies = vec![1.0; rows.len() * query.len()];
+            let checks = isa.copy_rows(bytes, bytes, &mut copies);
+            prop_assert_eq!(bytemuck::cast_slice::<_, u8>(&copies), bytes.concat(), "{:?}", isa);
+            for ((row, reading), of_copy) in rows.iter().zip(isa.read_rows(&query, bytes, bytes)).zip(checks) {
                 let dot = isa.exact_dot(&query, row);
                 prop_assert!(reading.dot.to_bits() == dot.to_bits() || dot.is_nan(), "{:?}", isa);
-                prop_assert_eq!(reading.checksum, crc32fast::hash(bytemuck::cast_slice(row)), "{:?}", isa);
                 let largest = row.iter().map(|x| x.abs()).max_by(f32::total_cmp).unwrap_or(0.0);
-                prop_assert_eq!(reading.largest.to_bits(), largest.to_bits(), "{:?}", isa);
+                for check in [reading.check, of_copy] {
+                    prop_assert_eq!(check.checksum, crc32fast::hash(bytemuck::cast_slice(row)), "{:?}", isa);
+                    prop_assert_eq!(check.largest.to_bits(), largest.to_bits(), "{:?}", isa);
+                }
             }
         }
     }

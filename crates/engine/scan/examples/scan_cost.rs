@@ -1,10 +1,11 @@
 //! What each kind of search of one shard costs, alone and in company.
 //!
-//!     cargo run --release -p tideline-scan --example scan_cost -- FOLDER SHAPE DOCUMENTS THREADS [WORDS [ROWS.f32 QUERIES.f32]]
+//!     cargo run --release -p tideline-scan --example scan_cost -- FOLDER SHAPE DOCUMENTS THREADS [LINES [ROWS.f32 QUERIES.f32]]
 //!
 //! The shard is built in the folder once and then used again. Only lines with one of the words, which `|` separates, are
 //! run, and `&` joins words that a line must all have. `TIMES=5` runs five times as many searches. The files replace the shape's vectors. They are raw, as `benchmarks/embeddings/` makes them. All planes are pinned,
-//! unless `NO_SPARE_MEMORY` is set. `PASSAGES=7` gives each document seven vectors.
+//! unless `NO_SPARE_MEMORY` is set. `PASSAGES=7` gives each document seven vectors, and `WORDS=70` makes a query's
+//! text the first words of a document.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -16,7 +17,8 @@ use tideline_corpus::{Corpus, Kind, Mix, Settings};
 use tideline_index::{ShardStore, View, prepare};
 use tideline_kernels::{Isa, PLANE_DIMENSIONS};
 use tideline_model::{
-    Change, Filter, NoAdvice, Passage, Query, Ranking, Result, ShardHits, ShardQuery, Snapshot, Value,
+    Change, Filter, NoAdvice, Passage, Query, Ranking, Result, ShardHits, ShardQuery, Snapshot, TextQuery,
+    Value,
 };
 use tideline_runtime::RealDisk;
 use tideline_scan::Engine;
@@ -47,7 +49,7 @@ async fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).unwrap_or_default();
     let shape = argument(2).parse().expect("a shape");
     let documents = argument(3).parse().expect("a number");
-    let corpus = Corpus::new(Settings { shape, documents, words: 50, ..Settings::default() });
+    let corpus = Corpus::new(Settings { shape, documents, words: 100, ..Settings::default() });
     let [rows, queries] =
         [6, 7].map(|place| Vectors(std::env::args().nth(place).map(|it| File::open(it).expect("a file"))));
     let shard = load(&corpus, &rows, argument(1))?;
@@ -167,6 +169,13 @@ fn query(
         (&mut ranking, queries.get(corpus, number))
     {
         *vector = other;
+    }
+    if let (Ranking::Sum { text, .. } | Ranking::Text(text), Ok(words)) =
+        (&mut ranking, std::env::var("WORDS"))
+    {
+        let passage = corpus.document(number).text;
+        let words = passage.split_whitespace().take(words.parse().expect("a number"));
+        *text = TextQuery::new(&Vec::from_iter(words).join(" "));
     }
     let statistics = ranking.text().map(|text| view.statistics(text)).transpose()?.unwrap_or_default();
     Ok(ShardQuery { ranking, statistics, filter, after: None, limit, count: false })

@@ -30,6 +30,12 @@ pub struct Survivor {
 }
 
 impl Survivor {
+    /// Whether its bounds have met, so that its vector need not be read.
+    #[inline]
+    pub fn is_scored(&self) -> bool {
+        self.lower >= self.upper
+    }
+
     /// A score that it very likely reaches: the point this `share` of the way from its lower bound to its upper, less a
     /// little for rounding.
     #[inline]
@@ -49,6 +55,8 @@ pub struct Shortlist {
     pruned_len: usize,
     /// The highest lower bounds of distinct candidates, including those that were taken out for reading.
     lowers: Vec<f32>,
+    /// How many of the last survivors have yet to be counted among those. By then a deep search may have their exact scores.
+    uncounted: usize,
     /// If there are leaders, their estimates raise `threshold` speculatively. The share says where between its
     /// bounds a survivor's estimate lies.
     leaders: Option<(Leaders, f32)>,
@@ -98,8 +106,14 @@ impl Leaders {
 impl Shortlist {
     /// `threshold` is a cutoff that the floor already covers.
     pub fn new(limit: u32, threshold: f32) -> Self {
-        let (speculative_up_to, survivors, pruned_len, lowers, leaders) = Default::default();
-        Self { limit: limit as usize, threshold, speculative_up_to, survivors, pruned_len, lowers, leaders }
+        let (speculative_up_to, survivors, pruned_len, lowers, uncounted, leaders) = Default::default();
+        let limit = limit as usize;
+        Self { limit, threshold, speculative_up_to, survivors, pruned_len, lowers, uncounted, leaders }
+    }
+
+    pub fn with_room_for(mut self, survivors: usize) -> Self {
+        self.survivors.reserve(survivors);
+        self
     }
 
     /// A list whose `threshold` proves nothing until it has risen.
@@ -149,7 +163,8 @@ impl Shortlist {
             .then_some(self.threshold)
     }
 
-    #[inline]
+    /// A call would pass the survivor through memory, and wait for it there.
+    #[inline(always)]
     pub fn push(&mut self, survivor: Survivor) {
         self.survivors.push(survivor);
         if let Some((leaders, share)) = &mut self.leaders
@@ -158,14 +173,35 @@ impl Shortlist {
         {
             (self.threshold, self.speculative_up_to) = (reached, Some(reached));
         }
-        self.lowers.push(survivor.lower);
-        self.lowers.truncate(self.lowers.len() - usize::from(survivor.lower <= self.threshold));
+        self.uncounted += 1;
+        if self.is_loose() {
+            self.tighten_if_still_loose();
+        }
+    }
+
+    #[inline(never)]
+    fn tighten_if_still_loose(&mut self) {
+        self.count_lowers();
         if self.is_loose() {
             self.tighten();
         }
     }
 
+    /// Takes out those whose score is known. Their scores still count for `threshold`.
+    pub fn take_scored(&mut self) -> Vec<Survivor> {
+        self.count_lowers();
+        if !self.survivors.iter().any(Survivor::is_scored) {
+            return Vec::new();
+        }
+        let unscored = Vec::from_iter(self.survivors.iter().copied().filter(|it| !it.is_scored()));
+        let mut scored = std::mem::replace(&mut self.survivors, unscored);
+        scored.retain(Survivor::is_scored);
+        scored
+    }
+
     pub fn append(&mut self, mut other: Self) {
+        self.count_lowers();
+        other.count_lowers();
         self.lowers.append(&mut other.lowers);
         if other.speculative_threshold().is_none() {
             self.threshold = self.threshold.max(other.threshold);
@@ -212,7 +248,18 @@ impl Shortlist {
 
     #[inline]
     fn is_loose(&self) -> bool {
-        self.lowers.len() > MIN_TIGHTENED + self.limit + self.limit / 2
+        self.lowers.len() + self.uncounted > MIN_TIGHTENED + self.limit + self.limit / 2
+    }
+
+    fn count_lowers(&mut self) {
+        let new = &self.survivors[self.survivors.len() - std::mem::take(&mut self.uncounted)..];
+        let mut counted = self.lowers.len();
+        self.lowers.resize(counted + new.len(), 0.0);
+        for survivor in new {
+            self.lowers[counted] = survivor.lower;
+            counted += usize::from(survivor.lower > self.threshold);
+        }
+        self.lowers.truncate(counted);
     }
 
     fn tighten(&mut self) {
@@ -221,6 +268,7 @@ impl Shortlist {
     }
 
     fn prune(&mut self) {
+        self.count_lowers();
         let threshold = self.threshold;
         keep(&mut self.survivors, |survivor| survivor.upper >= threshold);
         self.pruned_len = self.survivors.len();
@@ -280,6 +328,18 @@ pub mod tests {
             rises.extend((list.threshold() != before).then_some((ordinal, list.threshold())));
         }
         assert_eq!(rises, [(23, 13.0), (36, 26.0)]);
+    }
+
+    #[test]
+    fn scores_that_are_found_during_a_sweep_count_once_for_the_cutoff_although_they_are_taken_out() {
+        let mut list = list_of((0..13).map(|ordinal| (ordinal as f32 - 50.0, 100.0)));
+        list.survivors_mut()[1..]
+            .iter_mut()
+            .for_each(|it| (it.lower, it.upper) = (it.ordinal as f32, it.ordinal as f32));
+        assert_eq!(Vec::from_iter(list.take_scored().iter().map(|it| it.ordinal)), Vec::from_iter(1..13));
+        let mut waiting = Shortlist::new(10, NO_CUTOFF);
+        waiting.append(list);
+        assert_eq!((waiting.threshold(), waiting.survivors().len()), (2.0, 1));
     }
 
     #[test]

@@ -9,6 +9,10 @@
 //! other speculative cutoff. It is too high only if every slice swept so far was richer in hits than the average.
 //! Until there is such a score, a sample of the slice stands in for it.
 //!
+//! The poorest of many slices is far poorer than the average, though. So from a few slices on, a third speculative cutoff
+//! is the lower of two scores: that which most slices' shares have reached, and that at which the share of all of them
+//! together ends. A few rich slices can mislead only the second, and a few empty ones only the first.
+//!
 //! Before the first sweep, a job scouts for seeds, or else for an estimate to begin with.
 //!
 //! **A speculative cutoff proves nothing, and never becomes part of the floor.** A slice that was swept
@@ -29,6 +33,14 @@ const SAMPLED_EXCESS: f64 = 1.5;
 /// The slices so far are taken to hold at most this many times their share of the hits, and so many more.
 const EARLY_EXCESS: f64 = 4.0;
 const EARLY_SPARE_HITS: usize = 2;
+/// A typical level needs so many slices, and one in so many of them may be poorer. It leaves room for this many times
+/// their share of the hits, and is found anew whenever they have become so much more.
+const MIN_TYPICAL_SLICES: usize = 8;
+const POORER_ONE_IN: usize = 3;
+const TYPICAL_EXCESS: f64 = 1.1;
+const TYPICAL_GROWTH: f64 = 1.25;
+/// An estimate of a lower rank in one slice would seldom beat the level that the slice began with.
+const MAX_FOLLOWED_RANK: usize = 512;
 /// The most slices that one round sweeps again. Their survivors may raise the cutoff for the next round.
 const MAX_SWEPT_AGAIN: usize = 8;
 
@@ -45,6 +57,11 @@ pub struct Speculation {
     scouted: Option<(f32, f64)>,
     /// The lowest score at which any slice's share of the hits has ended.
     lowest: Option<f32>,
+    /// That score for each slice, or minus infinity if it fell short.
+    levels: Vec<f32>,
+    /// The third cutoff, and the expected hits at which it is next found.
+    typical: Option<f32>,
+    typical_until: f64,
     /// Set if a slice fell short of the speculative cutoff by an unknown amount.
     is_suspended: bool,
     /// Set once all slices are swept. A second sweep must be final.
@@ -125,6 +142,7 @@ impl Speculation {
             .filter(|_| !is_off)
             .into_iter()
             .chain(self.reached)
+            .chain(self.typical)
             .chain(self.early.or(self.scouted.map(|(estimate, _)| estimate)))
             .reduce(f32::max)
         {
@@ -135,13 +153,16 @@ impl Speculation {
 
     /// The rank in a slice whose estimate may raise its speculative cutoff during its sweep.
     pub fn rank_to_follow(&self, limit: u32, expected_hits: f64) -> Option<usize> {
-        (!self.is_over).then(|| early_rank(self.expected_hits + expected_hits).min(limit as usize))
+        let rank = early_rank(self.expected_hits + expected_hits).min(limit as usize);
+        let has_level = self.lowest.is_some() && expected_hits >= MIN_EXPECTED_HITS;
+        (!self.is_over && (rank <= MAX_FOLLOWED_RANK || !has_level)).then_some(rank)
     }
 
     /// If a sample of the slice is to set its speculative cutoff, the rank in that sample whose estimate does.
     pub fn rank_to_sample(&self, limit: u32, expected_hits: f64) -> Option<u32> {
         let rank = likely_hits(SAMPLED_EXCESS * expected_hits / f64::from(SAMPLED_ONE_IN)) as u32;
         let lacks_level = (self.lowest.is_none() || self.is_suspended)
+            && self.typical.is_none()
             && self.scouted.is_none()
             && self.seeded.is_none()
             && !self.is_over;
@@ -173,11 +194,24 @@ impl Speculation {
             return;
         }
         let hits = likely_hits(expected_hits);
-        match (hits < estimates.len()).then(|| nth_highest(estimates, hits)) {
+        let level = (hits < estimates.len()).then(|| nth_highest(estimates, hits));
+        self.levels.push(level.unwrap_or(f32::NEG_INFINITY));
+        if self.levels.len() >= MIN_TYPICAL_SLICES && self.expected_hits >= self.typical_until {
+            (self.typical, self.typical_until) = (self.typical_level(), TYPICAL_GROWTH * self.expected_hits);
+        }
+        match level {
             None => self.is_suspended = true,
             Some(level) if self.lowest.is_some_and(|lowest| lowest < level) => {}
             level => (self.lowest, self.is_suspended) = (level, false),
         }
+    }
+
+    fn typical_level(&mut self) -> Option<f32> {
+        let richer = self.levels.len() - 1 - self.levels.len() / POORER_ONE_IN;
+        let of_most = Some(nth_highest(&mut self.levels, richer)).filter(|level| level.is_finite())?;
+        let rank = likely_hits(TYPICAL_EXCESS * self.expected_hits);
+        let of_all = if rank < self.leaders.rank() { self.leaders.at(rank) } else { self.reached };
+        Some(of_most.min(of_all?))
     }
 
     pub fn has_unproven_slices(&self) -> bool {
@@ -188,6 +222,7 @@ impl Speculation {
     /// nothing, every slice is proven. It may be called only after every slice has been swept once.
     pub fn take_missed(&mut self, threshold: f32, slices: &[Slice]) -> Vec<Slice> {
         (self.is_over, self.reached, self.early, self.scouted) = (true, None, None, None);
+        self.typical = None;
         self.unproven.retain(|slice| slice.speculative > threshold);
         let missed = self.unproven.drain(..MAX_SWEPT_AGAIN.min(self.unproven.len()));
         let unlisted = |UnprovenSlice { position, listed, .. }| {
@@ -336,6 +371,32 @@ mod tests {
     }
 
     #[test]
+    fn a_typical_level_follows_most_slices_and_neither_the_poorest_nor_the_richest() {
+        let after = |bests: [f32; MIN_TYPICAL_SLICES]| {
+            let mut speculation = Speculation::new(LIMIT);
+            bests.into_iter().for_each(|best| sweep(&mut speculation, MIN_EXPECTED_HITS, best));
+            let typical = speculation.typical.map(f32::round);
+            speculation.take_missed(NO_CUTOFF, &[slice()]);
+            assert_eq!(speculative(&speculation), None, "a second sweep is final");
+            typical
+        };
+        // A slice's own share ends 14 below its best.
+        assert_eq!(after([84.0, 114.0, 114.0, 114.0, 114.0, 114.0, 114.0, 114.0]), Some(100.0));
+        assert_eq!(after([114.0, 114.0, 114.0, 114.0, 114.0, 114.0, 114.0, 500.0]), Some(100.0));
+        assert_eq!(after([14.0, 14.0, 14.0, 114.0, 114.0, 114.0, 114.0, 114.0]), Some(0.0));
+    }
+
+    #[test]
+    fn a_typical_level_leaves_room_for_the_share_of_all_slices_together() {
+        let mut speculation = Speculation::new(1000);
+        for best in [0.0, 0.0, 200.0, 200.0, 200.0, 200.0, 200.0, 200.0] {
+            sweep(&mut speculation, 60.0, best);
+        }
+        // Six slices have their own share by 124, but only 105 has the 574 that are likely in all.
+        assert_eq!(speculation.typical.map(f32::round), Some(105.0));
+    }
+
+    #[test]
     fn a_speculative_cutoff_never_replaces_a_true_cutoff_that_has_reached_it() {
         let speculation = Speculation { lowest: Some(5.0), ..Speculation::new(u32::MAX) };
         let lists =
@@ -350,7 +411,8 @@ mod tests {
     fn all_that_a_speculative_cutoff_left_out_is_swept_again_unless_a_true_cutoff_has_reached_it() {
         let slices = MAX_SWEPT_AGAIN + 1;
         for (threshold, missed) in [(100f32.next_down(), slices), (100.0, 0), (101.0, 0)] {
-            let mut speculation = Speculation { lowest: Some(100.0), ..Speculation::new(u32::MAX) };
+            let mut speculation =
+                Speculation { lowest: Some(100.0), typical_until: f64::MAX, ..Speculation::new(u32::MAX) };
             (0..slices).for_each(|_| sweep(&mut speculation, MIN_EXPECTED_HITS, 150.0));
             let mut again = Vec::new();
             for _ in 0..missed.div_ceil(MAX_SWEPT_AGAIN).max(1) {

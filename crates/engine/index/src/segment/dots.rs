@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tideline_container::StoredSection;
-use tideline_kernels::{Isa, READ_ROWS, prefetch};
+use tideline_kernels::{Check, Isa, READ_ROWS, Reading, prefetch};
 use tideline_model::{Document, Result};
 use tideline_runtime::{FileRange, read_many_here};
 use tideline_vectors::Contenders;
@@ -25,7 +25,7 @@ const LOOKED_UP_ROWS: usize = 64;
 const RUN_BYTES: usize = 64 << 10;
 const RUNS_AT_ONCE: usize = 64;
 /// A row that several queries share is fetched this many rows before it is scored.
-const ROWS_AHEAD: usize = 2;
+const ROWS_AHEAD: usize = 2 * READ_ROWS;
 /// A document with more passages is left to each query's own reads.
 const MAX_COPIED_ROWS: usize = 64;
 
@@ -145,20 +145,39 @@ impl Segment {
             let store = self.store(&stores, &locator, store).ok();
             rows.extend(store.and_then(|it| it.at_hand(all, place)).into_iter().flatten());
         }
-        let (dimensions, mut copies, mut passed) = (row_bytes / size_of::<f32>(), Vec::new(), 0);
-        for own in rows.chunk_by(|a, b| a.place == b.place) {
-            copies.resize(own.len() * dimensions, 0.0);
-            let are_sound = own.iter().zip(copies.chunks_exact_mut(dimensions)).all(|(row, copy)| {
-                let (checksum, largest) = isa.copy_row(row.bytes, copy);
-                row.stored.is_none_or(|it| it.checksums().get(row.number) == Some(&checksum))
-                    && Document::can_score(&[largest])
-            });
-            passed += own.len();
-            if are_sound {
-                let later = rows.get(passed + ROWS_AHEAD - 1).unwrap_or(&own[0]);
-                visit(ordinals[own[0].place], &copies, later.bytes);
+        let dimensions = row_bytes / size_of::<f32>();
+        // The rows from `visited` to `copied` are in `copies`, and those are of one document at most between two groups.
+        let (mut copies, mut are_sound, mut visited, mut copied) = (Vec::new(), Vec::new(), 0, 0);
+        let mut documents = rows.chunk_by(|a, b| a.place == b.place).peekable();
+        for (some, group, next) in groups(&rows) {
+            let kept = (copied - visited) * dimensions;
+            copies.resize(copies.len().max(kept + READ_ROWS * dimensions), 0.0);
+            let checks = isa.copy_rows(group, next, &mut copies[kept..][..READ_ROWS * dimensions]);
+            are_sound.extend(some.iter().zip(checks).map(|(row, it)| row.verify(it).is_ok()));
+            let first = visited;
+            copied += some.len();
+            while let Some(own) = documents.next_if(|own| visited + own.len() <= copied) {
+                if !are_sound[visited..][..own.len()].contains(&false) {
+                    let later = rows.get(visited + ROWS_AHEAD).unwrap_or(&own[0]);
+                    let passages = &copies[(visited - first) * dimensions..][..own.len() * dimensions];
+                    visit(ordinals[own[0].place], passages, later.bytes);
+                }
+                visited += own.len();
+            }
+            if visited > first {
+                copies.copy_within((visited - first) * dimensions..(copied - first) * dimensions, 0);
             }
         }
+    }
+}
+
+impl Row<'_> {
+    #[inline]
+    fn verify(&self, Check { checksum, largest }: Check) -> Result<()> {
+        if let Some(stored) = self.stored.filter(|it| it.checksums()[self.number] != checksum) {
+            return Err(stored.mismatch(self.number));
+        }
+        Document::can_score(&[largest]).then_some(()).ok_or_else(out_of_range)
     }
 }
 
@@ -217,24 +236,29 @@ fn rows_in<'a>(
 
 /// Raises each row's entry of `dots` to its product, and verifies the row.
 fn score(rows: &[Row], isa: Isa, query: &[f32], dots: &mut [Option<f64>]) -> Result<()> {
-    // The kernel takes a fixed number of rows, so the last group is padded with copies of the
-    // last row.
+    for (some, group, next) in groups(rows) {
+        for (row, Reading { dot, check }) in some.iter().zip(isa.read_rows(query, group, next)) {
+            row.verify(check)?;
+            if dots[row.place].is_none_or(|best| dot > best) {
+                dots[row.place] = Some(dot);
+            }
+        }
+    }
+    Ok(())
+}
+
+type Group<'a> = [&'a [u8]; READ_ROWS];
+
+/// The rows as the kernels take them: a few, their bytes, and the bytes of the next few. Later rows' pages are looked up on the way.
+fn groups<'a>(rows: &'a [Row<'a>]) -> impl Iterator<Item = (&'a [Row<'a>], Group<'a>, Group<'a>)> {
+    // The kernels take a fixed number of rows, so the last group is padded with copies of the last row.
     let group = |first: usize| std::array::from_fn(|i| rows[(first + i).min(rows.len() - 1)].bytes);
-    for (first, some) in (0..rows.len()).step_by(READ_ROWS).zip(rows.chunks(READ_ROWS)) {
+    (0usize..).step_by(READ_ROWS).zip(rows.chunks(READ_ROWS)).map(move |(first, some)| {
         if first.is_multiple_of(LOOKED_UP_ROWS) {
             for far in rows.iter().skip(first + 2 * READ_ROWS).take(LOOKED_UP_ROWS) {
                 far.bytes.first().into_iter().chain(far.bytes.last()).for_each(prefetch);
             }
         }
-        for (row, reading) in some.iter().zip(isa.read_rows(query, group(first), group(first + READ_ROWS))) {
-            if let Some(stored) = row.stored.filter(|it| it.checksums()[row.number] != reading.checksum) {
-                return Err(stored.mismatch(row.number));
-            }
-            Document::can_score(&[reading.largest]).then_some(()).ok_or_else(out_of_range)?;
-            if dots[row.place].is_none_or(|best| reading.dot > best) {
-                dots[row.place] = Some(reading.dot);
-            }
-        }
-    }
-    Ok(())
+        (some, group(first), group(first + READ_ROWS))
+    })
 }

@@ -108,12 +108,18 @@ impl<'a> RowLocator<'a> {
         store.checked_sub(1).map_or(self.own, |file| Some(&self.segment.vector_files.files[file].section))
     }
 
-    /// The location of each of these documents that has rows, after its index among them. Nothing comes between
-    /// the look-ups, so their cache misses overlap.
+    /// The location of each of these documents that has rows, after its index among them. The places are read
+    /// first, with no branch that depends on one, so their cache misses overlap.
     pub fn locate_all(&mut self, ordinals: &[u32]) -> Result<Vec<(usize, Location)>> {
+        let mut places = vec![0; ordinals.len()];
+        if !self.places.is_absent() {
+            for (place, &ordinal) in places.iter_mut().zip(ordinals) {
+                *place = self.places.get(ordinal)?;
+            }
+        }
         let mut all = Vec::with_capacity(ordinals.len());
-        for (index, &ordinal) in ordinals.iter().enumerate() {
-            all.extend(self.locate(ordinal)?.map(|location| (index, location)));
+        for (index, (&ordinal, place)) in ordinals.iter().zip(places).enumerate() {
+            all.extend(self.locate_at(ordinal, place)?.map(|location| (index, location)));
         }
         Ok(all)
     }
@@ -121,12 +127,18 @@ impl<'a> RowLocator<'a> {
     /// It is `None` if the document has no rows.
     #[inline]
     pub fn locate(&mut self, ordinal: u32) -> Result<Option<Location>> {
+        let place = if self.places.is_absent() { 0 } else { self.places.get(ordinal)? };
+        self.locate_at(ordinal, place)
+    }
+
+    /// `stored` is the document's place, if the segment stores those.
+    #[inline]
+    fn locate_at(&self, ordinal: u32, stored: u64) -> Result<Option<Location>> {
         let (rows, row_bytes) = (self.row_map.rows_of(ordinal), self.segment.rows.vector_bytes());
         if rows.is_empty() || row_bytes == 0 {
             return Ok(None);
         }
-        let place =
-            if self.places.is_absent() { rows.start } else { self.places.get(ordinal)? as u32 } as usize;
+        let place = if self.places.is_absent() { rows.start } else { stored as u32 } as usize;
         let starts = &self.segment.vector_files.starts;
         let store = starts.partition_point(|&start| start <= place);
         let first = place - store.checked_sub(1).map_or(0, |file| starts[file]);

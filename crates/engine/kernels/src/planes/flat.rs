@@ -33,7 +33,8 @@ pub(super) struct Flat {
     pub slots: Vec<FlatSlot>,
     pack: usize,
     fetched: Vec<*const Line>,
-    passing: Vec<Pair>,
+    /// For each pack, the pairs that have passed in this window. Showing them together keeps their requests in the cache.
+    passing: Vec<Vec<Pair>>,
 }
 
 impl Flat {
@@ -44,7 +45,7 @@ impl Flat {
             pack.iter_mut().for_each(|it| it.planes = deepest);
         }
         let fetched = slots.first().map_or(Vec::new(), |it| first_lines(&planes[..it.planes]).collect());
-        Self { slots, pack, fetched, passing: Vec::new() }
+        Self { passing: vec![Vec::new(); slots.len().div_ceil(pack)], slots, pack, fetched }
     }
 
     pub fn arrange(&self, kernel: &mut dyn Kernel, requests: &[PlaneRequest]) {
@@ -99,11 +100,17 @@ impl Flat {
                     slot.passed += passing.count_ones();
                     for_each_bit(group, passing, |row| {
                         let sum = sums[row % GROUP_ROWS][side];
-                        self.passing.push(Pair { request: slot.request as u16, row: row as u16, sum });
+                        self.passing[number].push(Pair {
+                            request: slot.request as u16,
+                            row: row as u16,
+                            sum,
+                        });
                     });
                 }
-                pairs.pass_on(&mut self.passing, last);
             }
+        }
+        for (pack, passing) in self.slots.chunks(self.pack).zip(&mut self.passing) {
+            pairs.pass_on(passing, pack[0].planes - 1);
             pairs.advance();
         }
     }

@@ -22,6 +22,12 @@ pub const READ_ROWS: usize = 4;
 pub struct Reading {
     /// The dot product with the query, exactly as [`Isa::exact_dot`] gives it.
     pub dot: f64,
+    pub check: Check,
+}
+
+/// What tells whether the bytes that were read are sound.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Check {
     pub checksum: u32,
     /// The size of its largest component, or NaN if one is.
     pub largest: f32,
@@ -38,23 +44,36 @@ impl Isa {
         }
         let mut copy = vec![0.0; query.len()];
         std::array::from_fn(|place| {
-            // In two halves, since a processor stalls once too many fetches are open.
-            let (front, back) = next[place].split_at(next[place].len() / 2);
-            front.iter().step_by(LINE_BYTES).for_each(prefetch);
-            let (checksum, largest) = self.copy_row(rows[place], &mut copy);
-            back.iter().step_by(LINE_BYTES).for_each(prefetch);
-            Reading { dot: self.exact_dot(query, &copy), checksum, largest }
+            let check = self.copy_row(rows[place], next[place], &mut copy);
+            Reading { dot: self.exact_dot(query, &copy), check }
         })
     }
 
-    /// Copies a stored row. Returns the CRC-32 of the copy, and the size of its largest component.
-    pub fn copy_row(self, row: &[u8], copy: &mut [f32]) -> (u32, f32) {
+    /// Like [`Self::read_rows`], but it copies the rows end to end and scores none. What is checked is what was copied.
+    pub fn copy_rows(self, rows: Rows, next: Rows, copies: &mut [f32]) -> [Check; READ_ROWS] {
+        let dimensions = copies.len() / READ_ROWS;
+        assert!(rows.iter().all(|row| row.len() == dimensions * size_of::<f32>()), "rows fill their copies");
+        #[cfg(target_arch = "x86_64")]
+        if let Some(checks) = folding::copy_rows(self, rows, next, copies) {
+            return checks;
+        }
+        std::array::from_fn(|place| {
+            self.copy_row(rows[place], next[place], &mut copies[place * dimensions..][..dimensions])
+        })
+    }
+
+    fn copy_row(self, row: &[u8], next: &[u8], copy: &mut [f32]) -> Check {
+        // In two halves, since a processor stalls once too many fetches are open.
+        let (front, back) = next.split_at(next.len() / 2);
+        front.iter().step_by(LINE_BYTES).for_each(prefetch);
         bytemuck::cast_slice_mut(copy).copy_from_slice(row);
         let largest = self.vectorize(
             #[inline(always)]
             || largest(copy),
         );
-        (crc32fast::hash(bytemuck::cast_slice(copy)), largest)
+        let checksum = crc32fast::hash(bytemuck::cast_slice(copy));
+        back.iter().step_by(LINE_BYTES).for_each(prefetch);
+        Check { checksum, largest }
     }
 }
 

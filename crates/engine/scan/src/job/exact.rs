@@ -28,17 +28,8 @@ impl Job {
         survivors.sort_by_key(|survivor| survivor.segment);
         let mut unread = Vec::new();
         for survivors in survivors.chunk_by(|a, b| a.segment == b.segment) {
-            let mut collector = Collector::new(self, self.segments(), survivors[0].segment);
-            let unscored = Vec::from_iter(survivors.iter().copied().filter(|it| it.lower < it.upper));
-            if unscored.len() < survivors.len() {
-                let scored = survivors.iter().filter(|it| it.lower >= it.upper);
-                scored.for_each(|it| collector.offer(it.ordinal, Score::new(it.upper)));
-                collector.refresh()?;
-            }
-            if unscored.is_empty() {
-                continue;
-            }
-            match self.begin_rescoring(&unscored, &collector)? {
+            let collector = Collector::new(self, self.segments(), survivors[0].segment);
+            match self.begin_rescoring(survivors, &collector)? {
                 rescoring if rescoring.dots.are_complete() => self.offer_exact(&rescoring, collector)?,
                 rescoring => unread.push(rescoring),
             }

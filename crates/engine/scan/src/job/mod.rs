@@ -49,10 +49,14 @@ pub use sweep::{Sweep, Swept};
 use text::TextSide;
 
 const SMALL_SLICES_AT_ONCE: usize = 16;
-/// With more terms, a search takes too long to be tiny, or to share a sweep with others.
-const MAX_SHARED_TERMS: usize = 32;
+/// With more terms, a search takes too long to be tiny.
+const MAX_FEW_TERMS: usize = 32;
+/// With more, looking up its survivors' texts would hold up the others in a sweep for longer than the sweep itself does.
+const MAX_SHARED_TERMS: usize = 128;
 /// With more, one slice takes too long for a short turn.
 const MAX_SHORT_TURN_TERMS: usize = 256;
+/// A search for so many hits by vector soon uses more time than a short request may.
+const LEAST_LONG_HITS: u64 = 4096;
 
 /// What a job needs after a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,8 +167,7 @@ impl Job {
     }
 
     pub fn lane(&self) -> Lane {
-        let terms = self.query.ranking.text().map_or(0, |text| text.terms.len());
-        if terms > MAX_SHORT_TURN_TERMS { Lane::Long } else { Lane::Short }
+        if self.terms() > MAX_SHORT_TURN_TERMS { Lane::Long } else { Lane::Short }
     }
 
     /// Does a bounded amount of work. The first turn must end before another begins.
@@ -298,7 +301,11 @@ impl Job {
     }
 
     fn has_many_terms(&self) -> bool {
-        self.query.ranking.text().is_some_and(|text| text.terms.len() > MAX_SHARED_TERMS)
+        self.terms() > MAX_FEW_TERMS
+    }
+
+    fn terms(&self) -> usize {
+        self.query.ranking.text().map_or(0, |text| text.terms.len())
     }
 
     fn work(&self) -> Result<Next> {
@@ -327,12 +334,16 @@ impl Job {
             let is_shared = self.settings.threads > 0
                 && sweeps
                 && is_long
-                && !self.has_many_terms()
+                && self.terms() <= MAX_SHARED_TERMS
                 && !self.may_stream();
             // This is set before the plan, since a turn that was queued for the filter may begin at any time.
             self.next_slice.store(if is_shared { plan.slices.len() } else { 0 }, Relaxed);
             assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");
             if is_shared {
+                // Among short requests, it would lead a thin pass while older ones of its kind still read their vectors.
+                if self.plan().documents.min(self.query.limit.into()) >= LEAST_LONG_HITS {
+                    self.context.expect_long();
+                }
                 return Ok(Next::SharedScan);
             }
         }

@@ -13,6 +13,7 @@
 use tideline_model::{RankKey, Ranking, Result, Score, score};
 
 use super::Job;
+use super::collector::Collector;
 use super::sweep::sweep;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
@@ -21,6 +22,11 @@ use crate::speculation::{Scouted, Speculation, estimate_share};
 /// A job may keep this many survivors waiting, and so many more for each hit that it wants.
 const MAX_WAITING: usize = 16_384;
 const MAX_WAITING_PER_HIT: usize = 8;
+/// Wide bounds bring a few poor documents into the first round. Without some reads to spare, the worst of those would set the
+/// cutoff for the second. Over this many more are usually read in any case.
+const HITS_PER_SPARE_READ: usize = 16;
+/// A slice's list seldom has more than this many survivors for each hit that it is expected to hold.
+const LISTED_PER_HIT: usize = 2;
 const READS_PER_TURN: usize = 1024;
 /// This many parts keep the disk busy. More would only hold memory.
 const MAX_PARKED_PARTS: usize = 2;
@@ -82,6 +88,17 @@ impl RescoreQueue {
         if self.parked_parts < MAX_PARKED_PARTS { turns } else { 0 }
     }
 
+    /// Takes one slice's survivors. Those that have been scored already need not wait for a round.
+    fn accept(&mut self, job: &Job, mut new: Shortlist) -> Result<()> {
+        let scored = new.take_scored();
+        self.waiting.append(new);
+        let Some(first) = scored.first() else { return Ok(()) };
+        self.taken += scored.len();
+        let mut collector = Collector::new(job, job.segments(), first.segment);
+        scored.iter().for_each(|it| collector.offer(it.ordinal, Score::new(it.upper)));
+        collector.refresh()
+    }
+
     fn end_part(&mut self, job: &Job) {
         self.readers -= 1;
         self.waiting.raise(threshold_of(job.exchange(&[], job.segments())));
@@ -113,7 +130,7 @@ impl RescoreQueue {
         }
         if self.stage == Stage::ReadingRest || self.stage == Stage::Sweeping && self.is_overfull() {
             // Enough for a cutoff of exact scores, and then ever more at a time.
-            let total = (self.limit + 1).max(2 * self.taken);
+            let total = (self.limit + self.limit / HITS_PER_SPARE_READ + 1).max(2 * self.taken);
             self.due = self.waiting.take_best(total - self.taken, threshold_of(job.tightest_cutoff()));
         }
         if self.stage == Stage::ReadingRest && self.due.is_empty() {
@@ -162,6 +179,7 @@ pub struct SliceStart {
     /// If a sample of the slice is to set the cutoff, the rank in that sample whose estimate does.
     pub rank_to_sample: Option<u32>,
     rank_to_follow: Option<usize>,
+    expected_hits: f64,
 }
 
 impl SliceStart {
@@ -172,9 +190,10 @@ impl SliceStart {
     }
 
     pub fn into_list(self, job: &Job) -> Shortlist {
+        let list = self.list.with_room_for(LISTED_PER_HIT * self.expected_hits as usize);
         match self.rank_to_follow {
-            Some(rank) => self.list.following_estimates(rank, estimate_share(job.vector().len())),
-            None => self.list,
+            Some(rank) => list.following_estimates(rank, estimate_share(job.vector().len())),
+            None => list,
         }
     }
 }
@@ -193,6 +212,7 @@ impl Job {
             list: speculation.shortlist(limit, threshold, expected_hits),
             rank_to_sample: speculation.rank_to_sample(limit, expected_hits),
             rank_to_follow: speculation.rank_to_follow(limit, expected_hits),
+            expected_hits: expected_hits.min(slice.documents.into()),
         }
     }
 
@@ -219,7 +239,7 @@ impl Job {
             rescore_queue.put_off.push(slice.clone());
         } else {
             rescore_queue.speculation.learn(slice, self.expected_hits(slice), &new, &mut estimates);
-            rescore_queue.waiting.append(new);
+            rescore_queue.accept(self, new)?;
         }
         self.count_scanned(slice, matches);
         self.advisor.report(&mut estimates.into_iter().map(Score::new), self.share_scanned() as f32);
@@ -263,7 +283,7 @@ impl Job {
     fn sweep_again(&self, slice: &Slice) -> Result<()> {
         for (query, output) in sweep(self, slice) {
             let survivors = query.finish(output)?;
-            self.rescore_queue.lock().waiting.append(survivors);
+            self.rescore_queue.lock().accept(self, survivors)?;
         }
         self.check_wanted()
     }

@@ -5,7 +5,7 @@ use tideline_index::View;
 use tideline_model::{Filter, Ranking, ShardQuery};
 use tideline_postings::DocSet;
 
-use super::MAX_SHARED_TERMS;
+use super::MAX_FEW_TERMS;
 use crate::shards::Shards;
 
 const MAX_LIMIT: u32 = 100;
@@ -22,7 +22,7 @@ const MAX_ROWS_BESIDE_A_MATTER: u64 = 1 << 21;
 pub fn is_short(shards: &Shards, query: &ShardQuery, required: &[usize]) -> bool {
     let has_short_ranking = match &query.ranking {
         Ranking::Listing => true,
-        Ranking::Text(text) => text.terms.len() <= MAX_SHARED_TERMS,
+        Ranking::Text(text) => text.terms.len() <= MAX_FEW_TERMS,
         Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(_) => false,
     };
     if !(has_short_ranking && query.limit <= MAX_LIMIT && shards.views.iter().all(View::is_in_memory)) {

@@ -9,8 +9,10 @@ use futures::future::join_all;
 use tideline_corpus::{Corpus, Kind, Mix, Shape};
 use tideline_kernels::Isa;
 use tideline_model::{
-    Advisor, Change, Document, ErrorCode, Filter, Passage, RankKey, Score, Search, Snapshot,
+    Advisor, Change, Document, ErrorCode, Filter, NoAdvice, Passage, Query, RankKey, Ranking, Score, Search,
+    Snapshot, TextQuery,
 };
+use tideline_runtime::Disk;
 use tideline_scan::{Engine, Settings};
 use tideline_scheduler::{Account, RequestContext};
 
@@ -43,6 +45,10 @@ async fn deep_searches_that_share_their_sweeps_lose_no_hit() {
         if number % 5 == 0 {
             search.filter = Some(Filter::Range { attribute: "date".into(), min: 0, max: 16_400 });
         }
+        if let (Query::Ranked(Ranking::Sum { text, .. }), 0) = (&mut search.query, number % 2) {
+            let texts = (number..number + 8).map(|it| corpus.document(it).text);
+            *text = TextQuery::new(&Vec::from_iter(texts).join(" "));
+        }
         let search = schema.validate_search(search).unwrap();
         let first = twin.case(&search, Snapshot(1))?;
         let after = first.all.hits.get(100).filter(|_| number % 7 == 0).cloned();
@@ -52,6 +58,40 @@ async fn deep_searches_that_share_their_sweeps_lose_no_hit() {
         let (threads, slice_rows) = [(1, 4096), (3, 1024)][seed as usize % 2];
         let engine = Engine::with_settings(Settings { threads, isa, slice_rows, ..Settings::small() });
         run_together(&engine, &cases, seed).await;
+    }
+}
+
+/// A sweep of one search scores its survivors together too, if they are all hits.
+#[tokio::test]
+async fn a_damaged_vector_is_not_scored_with_those_that_are_read_together() {
+    let corpus =
+        Corpus::new(tideline_corpus::Settings { documents: DOCUMENTS, dimensions: 40, ..Default::default() });
+    let (schema, mut write) = (corpus.schema(), corpus.write(0..DOCUMENTS));
+    let Change::Upsert(Document { vector, passages, .. }) = &mut write.changes[7] else { unreachable!() };
+    let vectors = (DOCUMENTS..DOCUMENTS + 6).filter_map(|number| corpus.document(number).vector);
+    (*vector, *passages) = (None, vectors.map(|vector| Passage { start: 0, end: 0, vector }).collect());
+    let write = schema.validate_write(write).unwrap();
+    let Change::Upsert(long) = &write.changes[7] else { unreachable!("the corpus only upserts") };
+    for passage in [0, 5] {
+        let mut twin = Twin::new(&schema);
+        twin.write(&write);
+        twin.reopen();
+        let vector = long.passages[passage].vector.clone();
+        let bytes = Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes()));
+        let engine = Engine::with_settings(Settings { slice_rows: 4096, ..Settings::small() });
+        let search = Search::top(5000, Ranking::Vector(vector));
+        let case = twin.case(&search, Snapshot(1)).unwrap();
+        let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
+        assert!(answer.unwrap() == case.unadvised());
+        for (path, _) in twin.disk.files() {
+            let file = twin.disk.read(&path).unwrap().unwrap();
+            if let Some(offset) = file.windows(bytes.len()).position(|it| it == bytes) {
+                twin.disk.flip_bit(&path, 8 * offset as u64);
+            }
+        }
+        twin.reopen();
+        let answer = engine.search(twin.shard.view(Snapshot(1)), case.query, Arc::new(NoAdvice)).await;
+        assert_eq!(answer.err().map(|it| it.code), Some(ErrorCode::CorruptData), "passage {passage}");
     }
 }
 

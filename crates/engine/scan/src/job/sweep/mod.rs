@@ -183,7 +183,7 @@ impl<'a> SweepQuery<'a> {
     }
 
     /// Takes a matching document, once, with its text score and the close bounds of its vector's.
-    #[inline]
+    #[inline(always)]
     fn list(&self, ordinal: u32, text: Score, [lower, upper]: [f32; 2], shortlist: &mut Shortlist) {
         let mut lower = self.job.blend(text, lower);
         let upper = self.job.blend(text, upper);

@@ -13,9 +13,9 @@ use crate::shortlist::Survivor;
 
 /// What it costs, in nanoseconds on a Zen 5, to read and score a row for one search at its end, to read a row here, and to
 /// score it here for one search. See `journal/scoring-together.md`.
-const LATE_READ_NS: f64 = 240.0;
+const LATE_READ_NS: f64 = 420.0;
 const SHARED_READ_NS: f64 = 300.0;
-const SCORE_NS: f64 = 55.0;
+const SCORE_NS: f64 = 65.0;
 /// Bounding a passage, by which a search at its end finds the one or two of a document that it must read.
 const BOUND_NS: f64 = 40.0;
 /// A search would read about this many rows at its end, for each hit.
