@@ -12,8 +12,8 @@ COPY --from=build /source/target/release/tideline /source/target/release/tidelin
 USER 10001
 WORKDIR /data
 VOLUME /data
-ENV TIDELINE_DATA=/data TIDELINE_LISTEN=0.0.0.0:7700
+ENV TIDELINE_DATA=/data
 EXPOSE 7700 7701
 HEALTHCHECK --start-period=60s CMD curl -fs http://localhost:7700/readyz || curl -fsk https://localhost:7700/readyz
 ENTRYPOINT ["tideline"]
-CMD ["serve"]
+CMD ["serve", "--listen", "0.0.0.0:7700"]

@@ -17,6 +17,8 @@ T = TypeVar("T")
 
 #: aiohttp wants a larger body as a stream, so that other tasks run while it is sent.
 LARGEST_PLAIN_BODY = 1 << 20
+#: Further calls wait for a connection. This leaves a quarter of the usual limit on open files.
+MOST_CONNECTIONS = 768
 
 
 @contextmanager
@@ -54,7 +56,7 @@ class AsyncIo:
         return self._sessions[loop]
 
     def _new_session(self) -> aiohttp.ClientSession:
-        connector = aiohttp.TCPConnector(ssl=self._trust)
+        connector = aiohttp.TCPConnector(ssl=self._trust, limit=MOST_CONNECTIONS)
         jar = aiohttp.DummyCookieJar()
         return aiohttp.ClientSession(connector=connector, cookie_jar=jar, middlewares=[_send_once])
 

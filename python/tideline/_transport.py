@@ -29,6 +29,7 @@ from .errors import (
     NotFound,
     NotSent,
     OutcomeUnknown,
+    TooLarge,
 )
 
 DEFAULT_URL = "http://127.0.0.1:7700"
@@ -247,7 +248,11 @@ class Transport:
                 error["message"], error.get("shards", ()), error.get("ids", ())
             )
         except (ValueError, LookupError, TypeError) as fault:
-            raise NoAnswer(f"status {status} from {url}, but not from a node") from fault
+            message = f"status {status} from {url}, but not from a node"
+            # A proxy may give other statuses although the node got the request.
+            if status == 413:
+                raise TooLarge(f"{message}: raise the proxy's limit on a request's body to 64 MiB") from None
+            raise NoAnswer(message) from fault
 
 
 def _log_of(place: str) -> list[str]:

@@ -78,7 +78,12 @@ impl Request {
             if response.status().is_redirection() {
                 return Err(Failure::Refused(redirected(&response)));
             }
-            let refusal: ErrorBody = response.json().await?;
+            let (status, origin) = (response.status(), response.url().origin().ascii_serialization());
+            let refusal: ErrorBody = match response.json().await {
+                Ok(refusal) => refusal,
+                Err(error) if error.is_decode() => return Err(not_from_a_node(status, &origin)),
+                Err(error) => return Err(error.into()),
+            };
             // A new collection of the same name doesn't know the first try's idempotency key.
             if refusal.error.dropped && in_doubt_since.is_some() {
                 let message = "the collection may have been dropped since a try that got no answer";
@@ -95,6 +100,16 @@ impl Request {
             builder = copy;
         }
     }
+}
+
+/// A proxy may give other statuses although the node got the request, but passes on no body that it finds too large.
+fn not_from_a_node(status: StatusCode, origin: &str) -> Failure {
+    let message = format!("status {} from {origin}, but not from a node", status.as_u16());
+    if status == StatusCode::PAYLOAD_TOO_LARGE {
+        let advice = "raise the proxy's limit on a request's body to 64 MiB";
+        return Failure::Refused(Error::new(ErrorCode::TooLarge, format!("{message}: {advice}")));
+    }
+    Failure::NoAnswer(message)
 }
 
 /// No node redirects. To follow could change the method, or take the body to someone else.

@@ -104,7 +104,7 @@ impl Metrics {
 
     pub fn render(&self, node: &Node, audit: Option<&AuditLog>) -> String {
         let mut scrape = Scrape(self.registry.gather());
-        scrape.process();
+        scrape.process(node);
         scrape.searches(node);
         scrape.busiest(self.busiest());
         scrape.cluster(node);
@@ -144,11 +144,12 @@ impl Scrape {
 
     /// The library's own `ProcessCollector` is not used, because it counts CPU time in whole seconds,
     /// and `tideline bench` measures steps that are shorter than one.
-    fn process(&mut self) {
+    fn process(&mut self, node: &Node) {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         self.put("process_cpu_seconds_total", cpu.as_secs_f64(), "User and system CPU time");
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.put("tideline_cores", cores, "Cores that this process may run on");
+        self.put("tideline_machine_cores", cores, "Cores that this process may run on");
+        self.put("tideline_cores", node.replication.cores().min(cores), "Cores that this node works on");
         let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
         if let Some(pages) = statm.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()) {
             self.put("process_resident_memory_bytes", pages * rustix::param::page_size(), "Resident memory");

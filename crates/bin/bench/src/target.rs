@@ -125,9 +125,11 @@ impl Target {
     /// once.
     pub(crate) async fn cores(&self) -> Result<f64> {
         let mut by_machine = BTreeMap::new();
-        for ((_, machine), cores) in self.nodes.iter().zip(self.scrape("tideline_cores").await) {
-            let most = by_machine.entry(machine).or_insert(0.0f64);
-            *most = most.max(cores.unwrap_or(0.0));
+        for metric in ["tideline_machine_cores", "tideline_cores"] {
+            for ((_, machine), cores) in self.nodes.iter().zip(self.scrape(metric).await) {
+                let most = by_machine.entry(machine).or_insert(0.0f64);
+                *most = most.max(cores.unwrap_or(0.0));
+            }
         }
         ensure!(
             by_machine.values().all(|&cores| cores > 0.0),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use tideline_node::Settings;
-use tideline_runtime::{Env, available_memory_bytes};
+use tideline_runtime::{Env, Memory, available_memory_bytes};
 
 use crate::process::{release_free_pages_now, return_memory_promptly_when_short};
 
@@ -55,6 +55,9 @@ impl Tuning {
     pub fn env(&self, data: &Path) -> Result<Env> {
         let env = Env::real(data).with_context(|| format!("can't open {}", data.display()))?;
         env.memory.set_limit(self.memory_limit());
+        if self.memory_limit.is_none() {
+            tokio::spawn(follow_available_memory(env.memory.clone()));
+        }
         tideline_runtime::keep_a_bulk_thread();
         tokio::spawn(env.memory.clone().keep_measuring(release_free_pages_now));
         tokio::spawn(return_memory_promptly_when_short(env.memory.clone()));
@@ -91,5 +94,16 @@ fn parse_memory_limit(text: &str) -> Result<u64, String> {
             Err("no node runs in so little; give a unit, as in 16GiB".into())
         }
         limit => Ok(limit.as_u64()),
+    }
+}
+
+/// A container can be resized while it runs. The node's queues were sized at its start, so it takes no more than it had then.
+async fn follow_available_memory(memory: Memory) {
+    let at_start = memory.limit_bytes();
+    loop {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        if let Some(bytes) = available_memory_bytes() {
+            memory.set_limit(bytes.min(at_start));
+        }
     }
 }

@@ -454,15 +454,18 @@ pub fn available_memory_bytes() -> Option<u64> {
 fn control_group_limit(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
     let limit_of = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
-        let (root, file) = match controllers {
-            "" => ("/sys/fs/cgroup", "memory.max"),
+        let (root, files): (_, &[_]) = match controllers {
+            // Above `memory.high`, the kernel all but stops the process.
+            "" => ("/sys/fs/cgroup", &["memory.max", "memory.high"]),
             _ if controllers.split(',').any(|name| name == "memory") => {
-                ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")
+                ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"])
             }
             _ => return None,
         };
         let groups = Path::new(group.trim_start_matches('/')).ancestors();
-        let settings = groups.filter_map(|group| read(&Path::new(root).join(group).join(file)));
+        let settings = groups
+            .flat_map(|group| files.iter().map(move |file| Path::new(root).join(group).join(file)))
+            .filter_map(|path| read(&path));
         settings.filter_map(|setting| setting.trim().parse::<u64>().ok()).min()
     };
     read(Path::new("/proc/self/cgroup"))?.lines().filter_map(limit_of).min()

@@ -1,4 +1,4 @@
-"""Known issues: clients should work behind an ordinary proxy, and a node under what `deploy/` gives it."""
+"""Clients work behind an ordinary proxy, and a node under what `deploy/` gives it."""
 
 import asyncio
 import json
@@ -7,7 +7,6 @@ import re
 import socket
 import subprocess
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -17,10 +16,6 @@ import pytest
 
 import tideline
 from support import PROGRAM, ROOT, TIMEOUT_S, Cluster, Proxy, eventually, reserved_port
-
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
 
 NGINX = """
 daemon off; master_process off; pid nginx.pid;
@@ -70,26 +65,24 @@ def metric(url: str, name: str) -> float:
     return next(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
 
 
-def test_an_import_gets_past_a_proxys_limit_on_bodies_or_names_it() -> None:
+def test_an_import_names_a_proxys_limit_on_bodies() -> None:
     Path("a.jsonl").write_text("".join(f"{json.dumps(record)}\n" for record in RECORDS))
     with behind_nginx() as url:
         tideline.Client(url).create_collection("c")
         command = [PROGRAM, "import", "c", "a.jsonl", "--url", url]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as child:
-            first_line = next(iter(child.stdout or ()))
-            child.kill()
-    assert re.search(r"^Imported 1,?000 |status 413", first_line)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert done.returncode == 1
+    assert "status 413" in done.stderr
 
 
 def test_a_proxys_refusal_of_a_large_body_leaves_python_in_no_doubt() -> None:
     with behind_nginx() as url:
         tideline.Client(url).create_collection("c")
-        try:
-            tideline.Client(url, retry_for_s=1).collection("c").upload(RECORDS)
-        except tideline.Error as error:
-            assert not isinstance(error, tideline.OutcomeUnknown)
+        with pytest.raises(tideline.TooLarge, match="status 413"):
+            tideline.Client(url).collection("c").upload(RECORDS)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_python_reads_the_last_answer_of_a_connection_that_a_proxy_ends() -> None:
     with behind_nginx("http2", "keepalive_requests 1;") as url:
         try:
@@ -105,7 +98,7 @@ def test_an_asynchronous_client_has_over_100_calls_under_way(
 
     def meet(path: str, request: object, answer: object) -> object:
         with suppress(threading.BrokenBarrierError):
-            together.wait(5)
+            together.wait(TIMEOUT_S)
         return answer
 
     async def search(url: str) -> None:
@@ -140,8 +133,7 @@ def test_a_node_follows_a_lowered_memory_limit(in_a_group: list[str]) -> None:
     Path("group/a/memory.max").write_text(f"{2048 << 20}\n")
     with lone_node(wrapper=in_a_group) as url:
         Path("group/a/memory.max").write_text(f"{600 << 20}\n")
-        time.sleep(5)
-        assert metric(url, "tideline_memory_limit_bytes") <= 600 << 20
+        eventually("the lower limit", lambda: metric(url, "tideline_memory_limit_bytes") <= 600 << 20)
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it needs two cores")
