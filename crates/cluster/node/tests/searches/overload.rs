@@ -166,3 +166,42 @@ async fn one_slow_coordinator_gets_no_search_refused() {
     println!("{late} late");
     assert!(late < 100, "{late} of 1,000 were late");
 }
+
+/// It is asked of one node, waits on a second, and is cancelled through a third.
+#[tokio::test(start_paused = true)]
+async fn a_search_that_waits_for_room_at_its_coordinator_can_be_cancelled() {
+    let mut cluster = Cluster::of(NODES as u32, 1, 3).await;
+    let (search, timeout) = (cluster.vector_search(), 1000 * GOAL);
+    narrow(&cluster, move |packet| {
+        if let Frame::Order(_, Order::Ask(ask)) = packet.content() {
+            let is_cancelled = Duration::from_micros(ask.client.time_left_us) > timeout / 2;
+            assert!(!is_cancelled || packet.is_delegation(), "a shard was asked");
+        }
+        false
+    });
+    let waiting = || cluster.nodes[NODES - 3..].iter().map(|node| node.searcher.counters().waiting_searches);
+    // The clock stands still meanwhile, so no other search comes or goes.
+    let waiting_once_settled = async || {
+        for _ in 0..1000 {
+            tokio::task::yield_now().await;
+        }
+        waiting().sum::<usize>()
+    };
+    let cancelled = async {
+        while waiting().any(|searches| searches == 0) {
+            sleep(SERVICE).await;
+        }
+        let before = waiting_once_settled().await;
+        let options = Options { request_id: Some("r".into()), timeout, ..Options::default() };
+        let cancel = async {
+            assert_eq!(waiting_once_settled().await, before + 1);
+            assert!(cluster.nodes[1].searcher.cancel("r").await);
+            assert_eq!(waiting_once_settled().await, before);
+        };
+        futures::join!(cluster.nodes[0].searcher.search(CASES, search.clone(), options), cancel).0
+    };
+    let (_, cancelled) =
+        futures::join!(flood(&cluster, &search, 600), tokio::time::timeout(4 * GOAL, cancelled));
+    let error = cancelled.unwrap().unwrap_err();
+    assert!(error.code == ErrorCode::Incomplete && error.message.contains("cancelled"), "{error}");
+}
