@@ -100,7 +100,7 @@ struct Assignment {
     backup: Option<(NodeId, u32)>,
     /// The snapshot of the ending that an early request brought, until that has been judged.
     early_snapshot: Option<Snapshot>,
-    /// It has answered and is asked again, so it is not late when the others are.
+    /// It has answered and is asked again, so it is late only some time after the others are.
     is_rescanned: bool,
 }
 
@@ -317,8 +317,9 @@ impl Dispatch {
         let is_late = |it: &Attempt| {
             let mut open = it.open.iter().map(|&shard| &self.shards[shard]);
             let is_unresponsive = it.probed_ticks() >= Some(PROBE_TICKS);
+            let has_had_time = it.age_ticks >= SILENCE_TICKS || !open.clone().any(|it| it.is_rescanned);
             !it.is_backup
-                && (is_unresponsive || is_slow(it.node) && !open.clone().any(|it| it.is_rescanned))
+                && (is_unresponsive || is_slow(it.node) && has_had_time)
                 && open.all(|it| it.replicas.untried_spare().is_some_and(|node| !is_absent(node)))
         };
         let late = BTreeSet::from_iter(self.attempts.iter().filter(|it| is_late(it.1)).map(|it| *it.0));

@@ -14,6 +14,9 @@ use tokio::time::Instant;
 
 const NODES_PER_COORDINATOR: usize = 50;
 const FEWEST_COORDINATORS: usize = 3;
+/// Of the nodes without replicas, so many coordinate however idle they are. More would each see too few searches to
+/// fill a tick, or to tell an overload from chance.
+const MOST_IDLE_COORDINATORS: usize = 24;
 /// At most one node in this many coordinates, or an overload would end the sharing of packets just when it is needed.
 const FEWEST_NODES_PER_COORDINATOR: usize = 4;
 /// More nodes coordinate once the async threads of those that do are busy for this share of the time. Each further
@@ -66,19 +69,25 @@ impl Traffic {
     }
 }
 
+/// The strain of a coordinator whose threads have this [busy share](Traffic::busy_share).
+pub(crate) fn strain_at(busy_share: f32) -> f32 {
+    (busy_share - BUSY_ENOUGH) / (1.0 - BUSY_ENOUGH)
+}
+
 /// The most that any traffic makes [`Traffic::coordinators_wanted`].
 pub(crate) fn most(nodes: usize) -> usize {
     (nodes / FEWEST_NODES_PER_COORDINATOR).max(FEWEST_COORDINATORS)
 }
 
-/// All of the `live` nodes that hold no replicas, and others if those are fewer than are `wanted`.
-/// The others come from each zone in turn, and are its last, since the voters are usually the first.
+/// The `live` nodes that hold no replicas, and others from each zone in turn if those are fewer than are `wanted`.
+/// The last of a zone are taken, since the voters are usually the first.
 pub(crate) fn pick<'a>(live: impl Iterator<Item = &'a NodeSpec>, wanted: usize) -> Vec<NodeId> {
     let (mut picked, mut zones) = (Vec::new(), BTreeMap::<&str, Vec<NodeId>>::new());
     for node in live {
         if node.may_hold_replicas() { zones.entry(&node.zone).or_default() } else { &mut picked }
             .push(node.id);
     }
+    picked.drain(..picked.len().saturating_sub(wanted.max(MOST_IDLE_COORDINATORS)));
     while picked.len() < wanted && zones.values().any(|zone| !zone.is_empty()) {
         picked.extend(zones.values_mut().filter_map(Vec::pop).take(wanted - picked.len()));
     }
@@ -123,6 +132,7 @@ mod tests {
     fn nodes_without_replicas_come_first_and_then_each_zone_in_turn() {
         assert_eq!(picked(90, 0), [29, 59, 89]);
         assert_eq!(picked(90, 5), [0, 1, 2, 3, 4]);
+        assert_eq!(picked(400, 100), Vec::from_iter(76..100));
         assert_eq!(picked(399, 3), [0, 1, 2, 132, 265, 398, 131, 264]);
     }
 }

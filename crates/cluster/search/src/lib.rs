@@ -275,13 +275,7 @@ impl Searcher {
                 related_summaries: Default::default(),
                 requests: Requests::new(settings.max_searches),
                 admission: Admission::new(settings.latency_goal),
-                rounds: Arc::new(Rounds::new(
-                    env.random(),
-                    network.clone(),
-                    log.clone(),
-                    own,
-                    settings.longest_tick,
-                )),
+                rounds: Arc::new(Rounds::new(env.random(), network.clone(), log.clone(), own, &settings)),
                 worker: Worker::start(
                     env.clone(),
                     searcher.clone(),

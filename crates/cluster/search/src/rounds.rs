@@ -31,7 +31,7 @@ use crate::rota::{Rotas, Work, draw_for};
 use crate::stragglers::{Hedge, Stragglers};
 use crate::ticks::{Seat, Ticks};
 use crate::trace::Trace;
-use crate::{coordinators, from_version_6};
+use crate::{Settings, coordinators, from_version_6};
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
@@ -82,6 +82,7 @@ pub(crate) struct Rounds {
     boot_id: u64,
     begun: AtomicU64,
     me: NodeId,
+    latency_goal: Duration,
     network: Arc<dyn Network>,
     own: OwnFrames,
     ticks: Arc<Ticks>,
@@ -125,14 +126,15 @@ impl Rounds {
         network: Arc<dyn Network>,
         log: Arc<Log>,
         own: OwnFrames,
-        longest_tick: Duration,
+        settings: &Settings,
     ) -> Self {
         Self {
             boot_id,
             begun: AtomicU64::new(0),
             me: network.me(),
             rotas: Rotas::new(network.me()),
-            ticks: Ticks::start(network.clone(), longest_tick),
+            ticks: Ticks::start(network.clone(), settings.longest_tick),
+            latency_goal: settings.latency_goal,
             network,
             own,
             log,
@@ -201,7 +203,7 @@ impl Rounds {
         }
     }
 
-    /// The nodes that should coordinate a search, best first, which is this one if it is among them. There are none
+    /// The nodes that should coordinate a search, best first, which is this one if it is among them and keeps up. There are none
     /// if every node coordinates its own, or if this one is cut off from the log and can't know. It also
     /// returns how many they were drawn from.
     pub fn coordinators(&self, random: u64) -> (Vec<NodeId>, usize) {
@@ -215,10 +217,16 @@ impl Rounds {
         let first = random as usize % picked.len().max(1);
         picked.rotate_left(first);
         picked.retain(|&node| node == self.me || !self.peers.is_silent(node));
-        let shares = self.rotas.paces.lock().shares(&picked, Work::Coordination, Instant::now());
+        let (paces, now) = (self.rotas.paces.lock(), Instant::now());
+        let mut shares = paces.shares(&picked, Work::Coordination, now);
+        // Its own searches cost this node work wherever they wait, so it hands them over only to relieve its threads.
+        if let Some(place) = picked.iter().position(|&node| node == self.me) {
+            shares[place] = paces.kept(&picked, Work::Coordination, now).nth(place).unwrap_or(1.0);
+        }
+        drop(paces);
         let is_slow = |(&node, share): (&NodeId, f32)| (draw_for(node, random) >= share).then_some(node);
         let slow = Vec::from_iter(picked.iter().zip(shares).filter_map(is_slow));
-        picked.sort_by_key(|node| (*node != self.me, slow.contains(node)));
+        picked.sort_by_key(|node| (slow.contains(node), *node != self.me));
         let count = picked.len();
         picked.truncate(COORDINATORS_TRIED);
         (picked, count)
@@ -440,22 +448,10 @@ impl<R: Round> Running<'_, R> {
             self.round.dispatch().hear_elsewhere(self.rounds.peers.heard_within(TICK));
         }
         self.round.tick();
-        // Work moves off a slow node only if there is capacity to spare, but off an unresponsive or fallen one in any case.
-        let may_move_any = budget.allows_a_hedge() && !self.trace.tolerates_slow_nodes;
-        // A coordinator is asked alone, but unlike a lone replica it has others that are as good.
-        let of_coordinator = (may_move_any && self.work == Work::Coordination).then_some(Hedge::Unresponsive);
-        let usual = self.rounds.rotas.paces.lock().usual_time(self.work, Instant::now());
-        if let Some(hedge) = self
-            .stragglers
-            .hedge(&self.rounds.log.router().grid(), usual)
-            .or(of_coordinator)
-            .filter(|_| !budget.is_spent())
-        {
+        if let Some(hedge) = self.judge_late_nodes().filter(|_| !budget.is_spent()) {
             let is_absent = |node| self.rounds.peers.is_silent(node) && !self.rounds.log.seems_alive(node);
-            let has_fallen = |node| hedge >= Hedge::Fallen && self.rounds.rotas.paces.lock().has_fallen(node);
-            self.round
-                .dispatch()
-                .hedge(|node| hedge == Hedge::All && may_move_any || has_fallen(node), is_absent);
+            // Work moves off a slow node only if there is capacity to spare, but off an unresponsive one in any case.
+            self.round.dispatch().hedge(|_| hedge == Hedge::All && budget.allows_a_hedge(), is_absent);
         }
         budget.spend(self.round.dispatch().failovers() - before);
         // The wait for a stuck node looks like an overload, so only the budget limits this.
@@ -464,6 +460,24 @@ impl<R: Round> Running<'_, R> {
             budget.spend(self.round.dispatch().awaited().len() as u32);
             self.round.dispatch().send_backups();
         }
+    }
+
+    /// Says which nodes this round gives up. Those that are over halfway to that get less new work.
+    fn judge_late_nodes(&self) -> Option<Hedge> {
+        let Self { rounds, stragglers, trace, .. } = self;
+        // A coordinator is asked alone, but unlike a lone replica it has others that are as good.
+        if self.work == Work::Coordination {
+            return (rounds.budget.allows_a_hedge() && !trace.tolerates_slow_nodes)
+                .then_some(Hedge::Unresponsive);
+        }
+        let (mut paces, now) = (rounds.rotas.paces.lock(), Instant::now());
+        let usual = paces.usual_time(self.work, now);
+        let lag = stragglers.lag(usual, rounds.latency_goal);
+        if lag > 0.5 {
+            stragglers.awaited().for_each(|node| paces.note_strain(node, self.work, 2.0 * lag - 1.0, now));
+        }
+        drop(paces);
+        stragglers.hedge(&rounds.log.router().grid(), usual, lag, trace.tolerates_slow_nodes)
     }
 
     /// Whether a node that was asked alone has used a third of the time that there was. It may be stuck or the

@@ -11,9 +11,17 @@ use tokio::time::Instant;
 use crate::health::GRACE;
 use crate::rota::Timing;
 
-/// A node that answers probes is a straggler once it has taken this many times as long as the median, and as long as
-/// such rounds usually take. A quick scan that finds a pass held or under way takes as long as that pass.
+/// A node that answers probes is late once it has taken this many times as long as the median, and as long as such
+/// rounds usually take. A quick scan that finds a pass held or under way takes as long as that pass.
 const STRAGGLER_FACTOR: u32 = 3;
+/// On a busy cluster that would be after the latency goal. So it is also late once it is behind by this share of the goal,
+/// which is more than a pass is held for.
+const MOST_LAG_GOALS: f32 = 0.3;
+/// A median beyond this share of the goal leaves no time for a hedge, and no other node has room. Hedges would then
+/// feed each other, so the lag that is allowed grows twice as fast as the median.
+const FULL_GOALS: f32 = 0.45;
+/// A longer goal doesn't make passes wait longer.
+const LONGEST_GOAL: Duration = Duration::from_secs(1);
 /// If more than two nodes are left, and more than one in this many, the cause is load, which a hedge would add to.
 const FEW_NODES: usize = 2;
 const NODES_PER_STRAGGLER: usize = 32;
@@ -26,21 +34,29 @@ pub(crate) struct Stragglers {
     /// How many of those have ended, and how long half took.
     ended: usize,
     pub median: Option<Duration>,
+    /// How much of the median's time was that node's own work, which a hedge would have to repeat.
+    median_work: Duration,
 }
 
-/// Which of the nodes that have yet to answer are given up. Each kind includes those before it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Which of the nodes that have yet to answer are given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hedge {
     /// Those that have left a probe unanswered. A node that is merely busy still answers probes.
     Unresponsive,
-    /// Those that have lost much of their speed since they were given their work.
-    Fallen,
     All,
 }
 
 impl Stragglers {
     pub fn new() -> Self {
-        Self { began: Instant::now(), timings: Vec::new(), open_shards: Vec::new(), ended: 0, median: None }
+        let (timings, open_shards) = (Vec::new(), Vec::new());
+        Self {
+            began: Instant::now(),
+            timings,
+            open_shards,
+            ended: 0,
+            median: None,
+            median_work: Duration::ZERO,
+        }
     }
 
     /// Takes the node and the number of shards of each attempt that the round begins with.
@@ -69,10 +85,14 @@ impl Stragglers {
         let Some((timing, open)) = self.open_attempt(node, number) else { return };
         *open -= 1;
         if *open == 0 {
-            let took = began.elapsed();
-            timing.took = took;
+            timing.took = began.elapsed();
+            let (took, spent) = (timing.took, timing.spent.unwrap_or_default());
             self.ended += 1;
-            self.median = self.median.or((2 * self.ended >= self.timings.len()).then_some(took));
+            if self.median.is_none() && 2 * self.ended >= self.timings.len() {
+                self.median = Some(took);
+                self.median_work =
+                    Duration::from_micros(spent.work_us.saturating_add(spent.disk_us)).min(took);
+            }
         }
     }
 
@@ -86,21 +106,31 @@ impl Stragglers {
         self.timings.len() == 1 && self.ended == 0
     }
 
-    pub fn hedge(&self, grid: &Grid, usual: Duration) -> Option<Hedge> {
-        let unanswered =
-            self.timings.iter().zip(&self.open_shards).filter(|it| *it.1 > 0).map(|it| it.0.node);
+    /// The nodes of the first attempts that have yet to answer.
+    pub fn awaited(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.timings.iter().zip(&self.open_shards).filter(|it| *it.1 > 0).map(|it| it.0.node)
+    }
+
+    /// How far those are behind, where 1 is as far as they may be. A round that is long by nature says nothing of them.
+    pub fn lag(&self, usual: Duration, goal: Duration) -> f32 {
+        let Some(median) = self.median.filter(|&median| median < goal) else { return 0.0 };
+        let (goal, due) = (goal.min(LONGEST_GOAL), median.max(usual));
+        let most = goal.mul_f32(MOST_LAG_GOALS) + 2 * due.saturating_sub(goal.mul_f32(FULL_GOALS));
+        let least = (STRAGGLER_FACTOR - 1) * self.median_work.max(GRACE);
+        self.began.elapsed().saturating_sub(due).div_duration_f32(most.max(least))
+    }
+
+    /// If `expects_delays`, only a node's [lag](Self::lag) can make it late.
+    pub fn hedge(&self, grid: &Grid, usual: Duration, lag: f32, expects_delays: bool) -> Option<Hedge> {
         // A zone holds a replica of every shard, so most of a round's nodes may be cut off together.
-        if self.awaits_most() && grid.are_in_one_zone(unanswered) {
+        if self.awaits_most() && grid.are_in_one_zone(self.awaited()) {
             return Some(Hedge::Unresponsive);
         }
-        let median = self.median?;
+        let (median, elapsed) = (self.median?, self.began.elapsed().checked_sub(GRACE)?);
         let are_few =
             self.timings.len() - self.ended <= FEW_NODES.max(self.timings.len() / NODES_PER_STRAGGLER);
-        match self.began.elapsed().checked_sub(GRACE)? {
-            elapsed if elapsed > median.max(usual) * STRAGGLER_FACTOR && are_few => Some(Hedge::All),
-            elapsed if elapsed > median => Some(Hedge::Fallen),
-            _ => None,
-        }
+        let is_late = lag >= 1.0 || !expects_delays && elapsed > median.max(usual) * STRAGGLER_FACTOR;
+        (elapsed > median).then_some(if is_late && are_few { Hedge::All } else { Hedge::Unresponsive })
     }
 
     /// Ends the timing. A node that has yet to answer has taken at least until now.

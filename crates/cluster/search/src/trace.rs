@@ -15,7 +15,7 @@ use crate::layout::Layout;
 pub(crate) struct Trace {
     pub is_watched: bool,
     /// Set if the search came during an overload, or is long by nature. A late node is then most likely
-    /// only busy, so only the shards of unresponsive nodes move.
+    /// only busy, so its shards move only if it is unresponsive or far behind the others.
     pub tolerates_slow_nodes: bool,
     pub began: Instant,
     /// The position of the newest cluster state that the search has gone by.

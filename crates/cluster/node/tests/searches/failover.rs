@@ -12,7 +12,7 @@ use tideline_state::ShardRef;
 use tideline_transport::Handler;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{CASES, Cluster, Packet};
+use crate::cluster::{CASES, Cluster, Packet, SHARDS};
 
 const VICTIM: NodeId = NodeId(3);
 
@@ -204,5 +204,27 @@ async fn a_node_that_was_asked_alone_and_is_stuck_is_overtaken_by_another_replic
         let began = Instant::now();
         cluster.check(0, &search).await;
         assert!(began.elapsed() > Duration::from_secs(5), "long work is not done twice for nothing");
+    }
+}
+
+/// Every node keeps its work for a quarter of a second, which admission takes for an overload. One then keeps it for good.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_probes_but_ends_no_work_is_hedged_in_an_overload_too() {
+    let mut cluster = Cluster::start(1, 3).await;
+    let search = cluster.vector_search();
+    for stuck in [None; 20].into_iter().chain([Some(VICTIM)]) {
+        cluster.tamper(move |mut packet| match &mut packet.frame {
+            Frame::Reply(_, Reply::Running(shards)) => {
+                *shards = (0..SHARDS).map(ShardId).collect();
+                packet.pass()
+            }
+            Frame::Order(..) => packet.pass(),
+            _ if Some(packet.from) == stuck => Vec::new(),
+            _ => packet.after(Duration::from_millis(250)),
+        });
+        assert!(stuck.is_none() || cluster.nodes[0].searcher.admission.is_overloaded());
+        let began = Instant::now();
+        assert_eq!(cluster.check(0, &search).await.profile.failovers > 0, stuck.is_some());
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
     }
 }

@@ -30,8 +30,9 @@ const SPEED_MEMORY: Duration = Duration::from_secs(3);
 /// they count only while searches overlap.
 const ROUND_MEMORY: Duration = Duration::from_secs(1);
 const QUICK_ROUNDS: f64 = 2.0;
-/// A node has *fallen* while it has less than this share of the cores that it lately had.
-const FALL: f32 = 0.6;
+/// How long a node's strain is remembered, and the share of its work that the greatest takes from it.
+const STRAIN_MEMORY: Duration = Duration::from_millis(1500);
+const MOST_RELIEF: f32 = 0.9;
 /// Speeds count in full from this time of a scan. For a shorter one, no move would be worth a cold cache.
 const LONG_SCAN_SECONDS: f64 = 0.05;
 /// Short work counts as at most this share of the long. Where it is more, it avoids slow nodes by their waits.
@@ -55,12 +56,21 @@ pub(crate) struct Timing {
 }
 
 struct Pace {
-    /// What it last reported, the mean of that, and when.
-    cores: Option<(f32, f32, Instant)>,
+    /// What it last reported, and when.
+    cores: Option<(f32, Instant)>,
     /// The logarithm of its CPU time for a shard, relative to the median node of each round.
     cost: FadingMean,
     /// For each kind of work, the seconds of an attempt that were neither its own work nor a wait for others.
     waits: [FadingMean; 3],
+    /// See [`Paces::note_strain`]. It is kept apart for work on shards and for coordinating, each with its time.
+    strains: [(f32, Instant); 2],
+}
+
+impl Pace {
+    fn strain(&self, work: Work, now: Instant) -> f32 {
+        let (strain, at) = self.strains[usize::from(work == Work::Coordination)];
+        strain * (-(now - at).div_duration_f32(STRAIN_MEMORY)).exp()
+    }
 }
 
 pub(crate) struct Paces {
@@ -99,25 +109,32 @@ impl Paces {
             cores: None,
             cost: FadingMean::new(SPEED_MEMORY, now),
             waits: WAITS.map(|(memory, _)| FadingMean::new(memory, now)),
+            strains: [(0.0, now); 2],
         })
     }
 
     pub fn note_cores(&mut self, node: NodeId, cores: f32, now: Instant) {
-        let known = &mut self.of(node, now).cores;
-        let (_, usual, at) = known.unwrap_or((cores, cores, now));
-        *known =
-            Some((cores, usual + (cores - usual) * (now - at).div_duration_f32(SPEED_MEMORY).min(1.0), now));
-    }
-
-    pub fn has_fallen(&self, node: NodeId) -> bool {
-        let kept = |pace: &Pace| pace.cores.map(|(cores, usual, _)| cores / usual);
-        // A burst costs all nodes some of their cores.
-        let kept_by_most = || median(self.nodes.values().filter_map(kept)).unwrap_or(1.0);
-        self.nodes.get(&node).and_then(kept).is_some_and(|kept| kept < FALL && kept < FALL * kept_by_most())
+        self.of(node, now).cores = Some((cores, now));
     }
 
     pub fn note_wait(&mut self, node: NodeId, work: Work, wait: Duration, now: Instant) {
         self.of(node, now).waits[work as usize].add(wait.min(LONGEST_WAIT).as_secs_f64(), now);
+    }
+
+    /// Says how near the node is to making searches late, from 0 to 1. Means show that only after those searches have
+    /// ended, and a node that is relieved looks faster than it is. So this counts at once, and fades slowly.
+    pub fn note_strain(&mut self, node: NodeId, work: Work, strain: f32, now: Instant) {
+        let pace = self.of(node, now);
+        pace.strains[usize::from(work == Work::Coordination)] =
+            (strain.min(1.0).max(pace.strain(work, now)), now);
+    }
+
+    /// For each node, the share of its work that it keeps for being under more strain than the median node.
+    pub fn kept(&self, nodes: &[NodeId], work: Work, now: Instant) -> impl Iterator<Item = f32> + use<> {
+        let strains =
+            Vec::from_iter(nodes.iter().map(|it| self.nodes.get(it).map_or(0.0, |it| it.strain(work, now))));
+        let usual = median(strains.iter().copied()).unwrap_or_default();
+        strains.into_iter().map(move |strain| 1.0 - MOST_RELIEF * (strain - usual).max(0.0))
     }
 
     /// How long the median node of such a round has lately taken.
@@ -163,9 +180,11 @@ impl Paces {
         waits.into_iter().map(move |wait| usual / wait)
     }
 
-    /// For each node, the share of the searches that may give it work which others could do. From 1 on, all may.
+    /// For each node, the share of the searches that may give it work which others could do.
     pub fn shares(&self, nodes: &[NodeId], work: Work, now: Instant) -> Vec<f32> {
-        self.promptness(nodes, work, now).map(|promptness| TOLERATED_WAIT * promptness).collect()
+        let by_wait =
+            self.promptness(nodes, work, now).map(|promptness| (TOLERATED_WAIT * promptness).min(1.0));
+        by_wait.zip(self.kept(nodes, work, now)).map(|(share, kept)| share * kept).collect()
     }
 
     /// How many shards each node should scan for each one of a usual node.
@@ -173,7 +192,7 @@ impl Paces {
         let paces = Vec::from_iter(nodes.iter().map(|node| self.nodes.get(node)));
         let usual_cores = median(paces.iter().filter_map(|&pace| Some(pace?.cores?.0))).unwrap_or(1.0);
         let log_speed = |pace: &Pace| {
-            let faded = |(cores, _, at): (f32, f32, Instant)| {
+            let faded = |(cores, at): (f32, Instant)| {
                 (cores / usual_cores).ln() * (-(now - at).div_duration_f32(SPEED_MEMORY)).exp()
             };
             pace.cores.map_or(0.0, faded) - pace.cost.value(PRIOR_ROUNDS, now) as f32
@@ -182,12 +201,13 @@ impl Paces {
         // Every node gets about as much short work, which leaves less of a slow one for scans, and more of a fast one.
         let [short, long] = self.cpu_seconds.map(|it| it.value(PRIOR_ROUNDS, now) as f32);
         let short_per_long = (short / long).min(MOST_SHORT_WORK);
-        let speed = |(pace, promptness): (Option<&Pace>, f32)| {
+        let speed = |((pace, promptness), kept): ((Option<&Pace>, f32), f32)| {
             let speed = (importance * pace.map_or(0.0, log_speed)).exp();
             let speed = (speed + (speed - 1.0) * short_per_long).max(speed / 2.0);
-            (speed * promptness.min(MOST_PROMPTNESS).powf(WAIT_EXPONENT)).clamp(1.0 / 64.0, 64.0)
+            (speed * kept * promptness.min(MOST_PROMPTNESS).powf(WAIT_EXPONENT)).clamp(1.0 / 64.0, 64.0)
         };
-        paces.into_iter().zip(self.promptness(nodes, Work::Long, now)).map(speed).collect()
+        let measured = paces.into_iter().zip(self.promptness(nodes, Work::Long, now));
+        measured.zip(self.kept(nodes, Work::Long, now)).map(speed).collect()
     }
 
     pub(super) fn terms(&self, now: Instant) -> Terms {
@@ -220,18 +240,33 @@ mod tests {
     }
 
     #[test]
-    fn speed_follows_cores_and_cost_and_only_a_node_that_slows_down_alone_has_fallen() {
-        for (cores, fallen) in [
-            ([1.0, 4.0, 4.0], [true, false, false]),
-            ([0.25, 1.0, 1.0], [true, false, false]),
-            ([1.0; 3], [false; 3]),
-        ] {
+    fn speed_follows_cores_and_cost() {
+        for cores in [[1.0, 4.0, 4.0], [0.25, 1.0, 1.0], [1.0; 3]] {
             let (mut paces, mut now) = (Paces::new(Instant::now()), Instant::now());
             after(&mut paces, &mut now, [4.0; 3], [8, 8, 16], 0);
             NODES.iter().zip(cores).for_each(|(&node, cores)| paces.note_cores(node, cores, now));
-            assert_eq!(NODES.map(|node| paces.has_fallen(node)), fallen);
             let percents = Vec::from_iter(paces.speeds(&NODES, now).iter().map(|it| (it * 100.0).round()));
             assert_eq!(percents, [100.0 * cores[0] / cores[1], 100.0, 50.0]);
+        }
+    }
+
+    #[test]
+    fn only_a_node_under_more_strain_than_most_is_relieved_and_only_for_a_while() {
+        for (strains, kept) in [([3.0, 0.0, -1.0], 10.0), ([1.0, 0.5, 0.5], 55.0), ([1.0; 3], 100.0)] {
+            for (work, other) in [(Work::Long, Work::Coordination), (Work::Coordination, Work::Short)] {
+                let (mut paces, now) = (Paces::new(Instant::now()), Instant::now());
+                NODES.iter().zip(strains).for_each(|(&node, it)| paces.note_strain(node, work, it, now));
+                paces.note_strain(NODES[0], work, 0.0, now);
+                let percents =
+                    |shares: Vec<f32>| Vec::from_iter(shares.iter().map(|it| (it * 100.0).round()));
+                assert_eq!(percents(paces.shares(&NODES, work, now)), [kept, 100.0, 100.0]);
+                assert_eq!(
+                    percents(paces.speeds(&NODES, now))[0],
+                    if work == Work::Long { kept } else { 100.0 }
+                );
+                assert_eq!(percents(paces.shares(&NODES, other, now)), [100.0; 3]);
+                assert_eq!(percents(paces.shares(&NODES, work, now + 6 * STRAIN_MEMORY)), [100.0; 3]);
+            }
         }
     }
 
