@@ -46,7 +46,7 @@ A lone node must restart without an operator, and its old copy is the same resta
 
 ### A word at the upgrade
 
-It was then built (`WORD`), and taken out again (`UNWORD`). A lone voter whose log is below version 7 listened as before, and then waited for `tideline cluster found`, whose request no copy has. It took 15 lines.
+It was then built (`c6929ad3`), and taken out again (`98dedf4f`). A lone voter whose log is below version 7 listened as before, and then waited for `tideline cluster found`, whose request no copy has. It took 15 lines.
 The copy that was cut off served nothing once it ran the new program, and a cluster of one went on at the word. Two things spoke against it:
 
 - The manual of 0.8.0 upgrades a node by replacing the program, restarting it, and waiting for `/readyz`. For every cluster of one node that wait never ended. `cluster up` could give the word itself only by giving it to its own copies too.

@@ -66,9 +66,9 @@ impl Log {
         if !matches!(command, Command::Register { .. } | Command::RaiseVersion(_) | Command::RemoveNode(_)) {
             self.require_serving_version().await?;
         }
-        if self.cluster_state().version() >= command.since() {
-            return Ok(());
+        match command.since().filter(|&version| self.cluster_state().version() < version) {
+            Some(version) => self.require_version(version, &command.name()).await,
+            None => Ok(()),
         }
-        self.require_version(command.since(), &command.name()).await
     }
 }

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tideline_model::Snapshot;
 use tideline_state::{CheckpointProgress, Command, ShardState};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -16,18 +14,12 @@ use crate::{Replicas, Settings};
 #[derive(Default)]
 pub(crate) struct Reporter {
     has_news: Notify,
-    purges_held_after: Mutex<Option<Snapshot>>,
 }
 
 impl Reporter {
     /// Says that some replica may have something new to report.
     pub fn wake(&self) {
         self.has_news.notify_one();
-    }
-
-    /// While this is set, no replica reports a later purge, since that has yet to reach the quarantine.
-    pub fn hold_back_purges_after(&self, position: Option<Snapshot>) {
-        *self.purges_held_after.lock() = position;
     }
 }
 
@@ -76,9 +68,9 @@ impl Replicas {
         let is_unrecorded = |it: &mut CheckpointProgress| {
             it.since.max(it.durable) > self.part_log.followed.explained_through()
         };
-        let (state, after) = (self.log.cluster_state(), *self.reporter.purges_held_after.lock());
+        let state = self.log.cluster_state();
         let is_unerased = |it: &mut CheckpointProgress| {
-            let after = after.into_iter().chain(self.divisions.may_write_purges_after(it.shard)).min();
+            let after = self.divisions.may_write_purges_after(it.shard);
             let Some((after, shard)) = after.zip(state.shard(it.shard)) else { return false };
             after < shard.last_purge && shard.last_purge <= it.durable
         };

@@ -135,6 +135,19 @@ impl ClusterState {
         self.knows_writes_after(collection, from) && self.recent_ids.as_ref().is_some_and(is_spared)
     }
 
+    /// Whether the homes of `ids`, which were looked up in `shards` at `since`, surely still hold. A parent that a split has
+    /// replaced meanwhile knows nothing of the later writes.
+    pub fn has_spared_homes(
+        &self,
+        collection: &Collection,
+        shards: impl Iterator<Item = ShardId> + Clone,
+        ids: &IdHashes,
+        since: Snapshot,
+    ) -> bool {
+        shards.clone().all(|shard| collection.serves(shard))
+            && self.has_spared_in(collection, shards, (Some(ids), Concern::Homes), since)
+    }
+
     /// Whether the commit has links, and they are certain to be up to date. `ids` are all those of its write, if known.
     pub fn links_stand(&self, commit: &Commit, ids: Option<&IdHashes>) -> bool {
         let Ok(collection) = self.collection_by_id(commit.collection) else { return false };

@@ -3,91 +3,80 @@
 //! A node can't decode a command that is newer than its program, so it is too late to refuse one when it is
 //! applied. The sender must check [`Command::since`] first, as `tideline_consensus::Log` does.
 
-use tideline_model::{AccessRole, Error, ErrorCode, Snapshot, TokenRule, Version};
+use tideline_model::{Error, ErrorCode, Snapshot, TokenRule, Version};
 
-use crate::{ClusterState, Command, NodeState, Outcome, ScopeCommand};
+use crate::{ClusterState, Command, NodeState, Outcome, ScopeCommand, SplitStep};
 
 /// How many nodes a refusal names.
 const MAX_NAMED_NODES: usize = 8;
 
 impl Command {
-    /// The cluster version that this command needs. A field that changes what an older command does counts too.
-    /// No cluster runs below version 4, so that stands for all earlier ones.
-    #[expect(clippy::too_many_lines, reason = "it has one arm for each command, and nothing else")]
-    pub fn since(&self) -> Version {
-        match self {
-            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
-                if spec.schema.token_rule == TokenRule::V3 =>
-            {
-                Version::V7
+    /// The cluster version that this command needs, unless every cluster that serves has it. A field that changes what an
+    /// older command does counts too.
+    pub fn since(&self) -> Option<Version> {
+        let is_new = match self {
+            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. } => {
+                spec.schema.token_rule == TokenRule::V3
             }
-            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. }
-                if !spec.schema.token_rule.is_first() =>
-            {
-                Version::V5
-            }
-            Command::Commit(commit) | Command::Purge(commit) if commit.ids.is_some() => Version::V5,
-            Command::Report { progress, .. } if progress.iter().any(|it| it.size.is_some()) => Version::V5,
-            Command::CreateKey(key)
-                if key.grant.role == AccessRole::Review || key.grant.expires_at.is_some() =>
-            {
-                Version::V5
-            }
-            Command::BeginRestore { origin, .. } if !origin.hold_scopes.is_empty() => Version::V5,
-            Command::SetGrant { grant: Some(grant), .. } if !grant.receives_from.is_empty() => Version::V7,
-            Command::Succession(..) | Command::InheritHolds(..) | Command::CopyAccess(..) => Version::V7,
-            Command::PlaceHoldOnScope { .. } | Command::SetGrant { .. } => Version::V5,
-            Command::BeginLineage(..) | Command::Confirm(..) | Command::AddSavedSigner { .. } => Version::V6,
-            Command::NoteForgotten(_) => Version::V6,
-            Command::PauseRepairs { .. } => Version::V5,
-            Command::EmptyReplica { .. } | Command::ReportEmptied { .. } => Version::V5,
-            Command::Split(crate::SplitStep::Arrange { .. }) => Version::V7,
-            Command::Split(_) => Version::V5,
-            Command::SkipPast(_) | Command::Intend(_) => Version::V6,
-            Command::Restore(batch) if batch.last_purge.is_some() => Version::V6,
-            Command::ScopeChains(_, ScopeCommand::BeginMask { .. } | ScopeCommand::RestoreMask { .. }) => {
-                Version::V6
-            }
-            Command::ScopeChains(_, ScopeCommand::Mend { .. } | ScopeCommand::FinishMending) => Version::V7,
-            Command::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.since(),
-            Command::ScopeChains(..) | Command::NoteSeal(..) => Version::V5,
-            Command::ReportSwept { .. } => Version::V6,
-            Command::Life { .. } | Command::Follow { .. } | Command::FollowFurther(_) => Version::V7,
-            Command::DropUnlessKept { .. } | Command::KeepCollection(_) => Version::V6,
+            Command::SetGrant { grant, .. } => grant.as_ref().is_some_and(|it| !it.receives_from.is_empty()),
+            Command::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.need_version_7(),
+            Command::ScopeChains(_, ScopeCommand::Mend { .. } | ScopeCommand::FinishMending)
+            | Command::Split(SplitStep::Arrange { .. })
+            | Command::Succession(..)
+            | Command::InheritHolds(..)
+            | Command::CopyAccess(..)
+            | Command::Life { .. }
+            | Command::Follow { .. }
+            | Command::FollowFurther(_) => true,
             Command::AddNodes(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)
             | Command::Register { .. }
+            | Command::NoteUnexplained { .. }
+            | Command::NoteForgotten(_)
+            | Command::RaiseVersion(_)
             | Command::CreateInGroups { .. }
             | Command::DropCollection(_)
+            | Command::DropUnlessKept { .. }
+            | Command::KeepCollection(_)
+            | Command::AddAttributes { .. }
             | Command::Commit(_)
+            | Command::Purge(_)
+            | Command::Expire(_)
             | Command::Report { .. }
+            | Command::ReportDeleted { .. }
+            | Command::ReportSwept { .. }
+            | Command::ReportEmptied { .. }
+            | Command::TrimPurged(_)
+            | Command::EmptyReplica { .. }
+            | Command::RaiseReplicas { .. }
+            | Command::AddReplica { .. }
             | Command::MoveReplica { .. }
             | Command::CancelMove { .. }
+            | Command::PauseRepairs { .. }
+            | Command::Split(_)
             | Command::Tick(_)
             | Command::BeginRestoreInGroups { .. }
             | Command::Restore(_)
+            | Command::RestoreKeys { .. }
+            | Command::SkipPast(_)
+            | Command::ScopeChains(..)
+            | Command::NoteSeal(..)
             | Command::PlaceHold { .. }
+            | Command::PlaceHoldOnScope { .. }
             | Command::ReleaseHold { .. }
             | Command::AddSigner { .. }
+            | Command::AddSavedSigner { .. }
             | Command::RotateSigners { .. }
             | Command::CreateKey(_)
             | Command::RevokeKey(_)
-            | Command::CreateCollection { .. }
-            | Command::BeginRestore { .. }
-            | Command::RestoreKeys { .. }
-            | Command::RaiseVersion(_)
             | Command::BeginLeaderEpoch(_)
-            | Command::AddAttributes { .. }
-            | Command::Purge(_)
-            | Command::Expire(_)
-            | Command::RaiseReplicas { .. }
-            | Command::AddReplica { .. }
-            | Command::ReportDeleted { .. }
-            | Command::NoteUnexplained { .. }
-            | Command::TrimPurged(_)
-            | Command::Once { .. } => Version::V4,
-        }
+            | Command::BeginLineage(..)
+            | Command::Confirm(..)
+            | Command::Intend(_)
+            | Command::Once { .. } => false,
+        };
+        is_new.then_some(Version::V7)
     }
 
     /// The name of its variant, for messages.
@@ -130,9 +119,8 @@ impl ClusterState {
 
     /// The token rule of a new collection that names none: the newest that every node has.
     pub fn default_token_rule(&self) -> TokenRule {
-        let has = |version| self.version >= version || self.require_support_for(version).is_ok();
-        let later = [(Version::V7, TokenRule::V3), (Version::V5, TokenRule::V2)];
-        later.into_iter().find(|&(version, _)| has(version)).map_or(TokenRule::V1, |(_, rule)| rule)
+        let has_third = self.version >= Version::V7 || self.require_support_for(Version::V7).is_ok();
+        if has_third { TokenRule::V3 } else { TokenRule::V2 }
     }
 
     pub(crate) fn raise_version(&mut self, at: Snapshot, version: Version) -> Outcome {

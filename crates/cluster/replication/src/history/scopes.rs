@@ -14,7 +14,7 @@ use tideline_model::scope_chain::{Homes, ScopeChains, WriteEvents};
 use tideline_model::{Change, CollectionId, DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_scheduler::{Lane, charged};
-use tideline_state::{Collection, Concern, IdHashes, ScopeLinks, ShardRef, ShardState};
+use tideline_state::{Collection, IdHashes, ScopeLinks, ShardRef, ShardState};
 use tideline_transport::{decode, encode};
 use tokio::time::{Instant, sleep};
 
@@ -84,9 +84,7 @@ impl History {
             let (cluster_state, shards) =
                 (log.cluster_state(), steps.of_shards.iter().map(|(shard, _)| *shard));
             let newest = cluster_state.collection_by_id(id)?;
-            // A parent that a split has replaced meanwhile knows nothing of the later writes.
-            let stand = shards.clone().all(|shard| newest.serves(shard))
-                && cluster_state.has_spared_in(newest, shards, (Some(&ids), Concern::Homes), links.homes_at);
+            let stand = cluster_state.has_spared_homes(newest, shards, &ids, links.homes_at);
             if stand {
                 Arc::make_mut(&mut links).homes_at = links.homes_at.max(newest.last_write);
             }

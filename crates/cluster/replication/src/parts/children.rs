@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tideline_model::{Digest, Result, ShardId, Version, Write};
-use tideline_state::{Collection, IdBits};
+use tideline_model::{Digest, Result, ShardId, Write};
+use tideline_state::Collection;
 
 use super::{Part, ShardChanges, Split};
 
@@ -13,7 +13,7 @@ pub(super) fn parts(
     salt: u128,
     parent: &ShardChanges,
     digests: &[Digest],
-) -> Vec<(Part, (Digest, Option<IdBits>))> {
+) -> Vec<(Part, Digest)> {
     let Some(shards) = collection.splitting_into() else { return Vec::new() };
     let mut children = BTreeMap::<u32, (Vec<_>, Vec<_>)>::new();
     for (change, &digest) in parent.changes.iter().zip(digests) {
@@ -25,7 +25,7 @@ pub(super) fn parts(
     let part = |(index, (changes, digests))| {
         let share = ShardChanges { restores: None, author: parent.author.clone(), changes };
         let part = Part::new(collection, ShardId::after_split(index, shards), salt, vec![share]);
-        (part, (Digest::of_set(digests), None))
+        (part, Digest::of_set(digests))
     };
     children.into_iter().map(part).collect()
 }
@@ -48,7 +48,7 @@ impl Split {
                 write.changes.extend(share.changes);
             }
         }
-        let Self { parts, steps, digest, .. } = Self::new(collection, write, salt, Version::V5);
+        let Self { parts, steps, digest, .. } = Self::new(collection, write, salt);
         assert_eq!(digest, self.digest, "the parts of one generation hold the whole write");
         Ok(Self { parts, steps, ..self })
     }

@@ -27,11 +27,10 @@ use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
 use tideline_model::scope_chain::{ScopeKeys, Step, Tracer};
 use tideline_model::{
-    Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, Schema, ShardId, Snapshot,
-    Version, Write,
+    Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, Schema, ShardId, Snapshot, Write,
 };
 pub(crate) use tideline_state::LogPlace;
-use tideline_state::{AttributeBits, ChainLink, Collection, IdBits, IdHashes, IdempotencyHash, ShardRef};
+use tideline_state::{AttributeBits, ChainLink, Collection, IdHashes, IdempotencyHash, ShardRef};
 
 /// The memory in which one attribute of one patch is hashed into its scope's chain.
 const BYTES_PER_EVENT: usize = 128;
@@ -124,7 +123,7 @@ pub(crate) struct Split {
     pub answer: Option<tideline_state::KeptAnswer>,
     pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
     /// The parts in the order of their shards, each with the digest of its changes and a summary of their ids.
-    pub parts: Vec<(Part, (Digest, Option<IdBits>))>,
+    pub parts: Vec<(Part, Digest)>,
     pub steps: Option<Arc<Steps>>,
 }
 
@@ -154,24 +153,22 @@ impl Steps {
 }
 
 impl Split {
-    pub fn new(collection: &Collection, write: Write, salt: u128, version: Version) -> Self {
+    pub fn new(collection: &Collection, write: Write, salt: u128) -> Self {
         let purges = write.purges();
-        let has_hashes = version >= Version::V5;
-        let ids = has_hashes.then(|| IdHashes::of(write.changes.iter().map(Change::id))).flatten();
+        let ids = IdHashes::of(write.changes.iter().map(Change::id));
         let mut parts = Vec::new();
         let mut all_digests = Vec::new();
         let mut steps = Steps::new(collection);
         let patched = patched_attributes(&write);
-        let author = write.author.clone().filter(|_| version >= Version::V5);
+        let author = write.author.clone();
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
             all_digests.extend(&digests);
             steps.iter_mut().for_each(|steps| steps.add(shard, &changes, &digests));
-            let bits = (!has_hashes).then(|| IdBits::of(changes.iter().map(Change::id)));
             let share = ShardChanges { restores: None, author: author.clone(), changes };
             parts.extend(children::parts(collection, salt, &share, &digests));
             let part = Part::new(collection, shard, salt, vec![share]);
-            parts.push((part, (Digest::of_set(digests), bits)));
+            parts.push((part, Digest::of_set(digests)));
         }
         parts.sort_by_key(|(part, _)| part.shard);
         let steps = steps.map(Arc::new);

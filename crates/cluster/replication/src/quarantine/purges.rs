@@ -40,8 +40,8 @@ pub(super) struct Contents {
 pub(super) struct Erasure {
     contents: Contents,
     /// The purges up to this position have been carried out wherever they can be.
-    pub through: Snapshot,
-    pub has_missed_some: bool,
+    through: Snapshot,
+    has_missed_some: bool,
     /// How long to wait after the next failure. A pass may read all of the data.
     pause: Duration,
 }

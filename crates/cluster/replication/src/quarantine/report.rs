@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_model::{Error, Result, Snapshot, Version};
+use tideline_model::{Error, Result, Snapshot};
 use tideline_runtime::Disk;
 use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
@@ -81,17 +81,10 @@ impl Report {
             !path.ends_with(KEPT) && (!node.has_started_replicas() || node.replica(*shard).is_some())
         };
         let has_some_in_use = contents.replicas.extract_if(.., is_in_use).count() > 0;
-        match node.log.cluster_state().version() {
-            version if self.paths.is_empty() && !has_sorted_all && version >= Version::V6 => {
-                node.reporter.hold_back_purges_after(None);
-                Ok(())
-            }
-            _ if self.paths.is_empty() => self.tell_log_and_release_reports(false).await,
-            version if version >= Version::V5 => {
-                self.erase(contents, has_some_in_use || !has_sorted_all).await
-            }
-            _ if is_unexplained => self.tell_log_and_release_reports(true).await,
-            _ => self.erase_unconfirmed_below_5(contents).await,
+        match self.paths.is_empty() {
+            true if has_sorted_all => self.tell_log(false, None).await,
+            true => Ok(()),
+            false => self.erase(contents, has_some_in_use || !has_sorted_all).await,
         }
     }
 
@@ -100,29 +93,12 @@ impl Report {
         if !node.log.cluster_state().node(node.peers.me()).is_some_and(|it| it.keeps_unexplained) {
             self.tell_log(true, None).await?;
         }
-        node.reporter.hold_back_purges_after(None);
         let erased = node.erase_from_quarantine(contents, &mut self.erasure).await;
         self.tell_log(true, self.erasure.complete_through().filter(|_| !has_some_in_use)).await?;
         if let Err(error) = erased {
             node.env.failures.report("erase", &error);
             sleep(self.erasure.next_pause()).await;
         }
-        Ok(())
-    }
-
-    /// Below version 5 the log can't be told how far the unconfirmed parts are erased. So the replicas report no purge
-    /// until it has reached them, and the node says that it keeps something only while that fails.
-    async fn erase_unconfirmed_below_5(&mut self, contents: Contents) -> Result<()> {
-        self.node.reporter.hold_back_purges_after(Some(self.erasure.complete_through().unwrap_or_default()));
-        let erased = self.node.erase_from_quarantine(contents, &mut self.erasure).await;
-        self.tell_log(erased.is_err() || self.erasure.has_missed_some, None).await?;
-        self.node.reporter.hold_back_purges_after(erased.is_ok().then_some(self.erasure.through));
-        erased
-    }
-
-    async fn tell_log_and_release_reports(&self, keeps: bool) -> Result<()> {
-        self.tell_log(keeps, None).await?;
-        self.node.reporter.hold_back_purges_after(None);
         Ok(())
     }
 

@@ -21,10 +21,7 @@ impl PartLog {
     pub(crate) async fn keep_unconfirmed_parts(&self) -> io::Result<()> {
         let (disk, cluster_state) = (self.env.disk.clone(), self.log.cluster_state());
         let Some(followed) = self.followed.get().filter(|followed| followed.version < Version::V5) else {
-            // The list stays for as long as the node may go back to 0.6.0.
-            if cluster_state.version() >= Version::V5 {
-                _ = self.env.blocking(move || disk.remove(LIST)).await;
-            }
+            _ = self.env.blocking(move || disk.remove(LIST)).await;
             return Ok(());
         };
         let listed = self.env.blocking(move || sealed::read(&*disk, LIST)).await?;

@@ -261,3 +261,43 @@ impl Version {
         if let Self::Present(document) = self { Some(document) } else { None }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tideline_index::{Settings, ShardStore, prepare};
+    use tideline_model::{Lineage, Schema};
+    use tideline_runtime::MemoryDisk;
+
+    use super::*;
+
+    /// The checkpoint of a forced history has the purge. A write of the lost one follows writes that no disk has.
+    #[test]
+    fn a_purge_before_a_gap_counts_only_if_every_history_has_it() {
+        let (id, schema) = (DocId::from("a"), Schema::default());
+        let rank = Rank { is_in_use: true, lineage: Lineage(0) };
+        let shard =
+            ShardStore::open(Arc::new(MemoryDisk::default()), "shard", schema.clone(), Settings::small())
+                .unwrap();
+        shard.apply(Snapshot(5), prepare(&schema, &[Change::Purge(id.clone())])).unwrap();
+        let checkpoints = [Checkpoint::read(shard.view(Snapshot(5)), String::new(), rank, true).unwrap()];
+        let link = |number| ChainLink { number: Snapshot(number), chain: Digest::of(&number.to_le_bytes()) };
+        let write = |after, number| {
+            let changes = vec![Change::Upsert(Document { id: id.clone(), ..Document::default() })];
+            (
+                link(number),
+                NotedWrite { after, part: link(number).chain, changes, rank, is_beside_note: true },
+            )
+        };
+        let (behind_gap, before_purge) = (write(link(8), 9), write(ChainLink::default(), 3));
+        let (mut noted, tries) = (NotedWrites::from([behind_gap]), KeptTries::default());
+        let has_missed_it = |noted: &NotedWrites| {
+            let histories = Histories::new(&checkpoints, noted, &tries);
+            histories.has_missed_a_purge(histories.all.iter().find(|it| it.gap.is_some()).unwrap(), &id)
+        };
+        assert!(!has_missed_it(&noted));
+        noted.extend([before_purge]);
+        assert!(has_missed_it(&noted));
+    }
+}

@@ -201,7 +201,7 @@ impl Writer {
             let unsalted = lacks_fingerprint.then(|| write.digest());
             seed.into_iter().for_each(|seed| write.salt_upserts(seed));
             let flags = guard.map(|guard| guard.study(&cluster_state, &collection, &write));
-            let split = Split::new(&collection, write, salt, version);
+            let split = Split::new(&collection, write, salt);
             let patched = split.patched.map(|it| it | flags.unwrap_or_default());
             Ok::<_, Error>((Split { patched, ..split }, unsalted))
         };
@@ -328,8 +328,7 @@ impl Writer {
             conditions.allow_storing(&cluster_state, split).await?;
             let expires = Snapshot(cluster_state.expiry_after(self.settings.part_lifetime).0 + margin);
             let store = self.store(&cluster_state, id, split, key, expires, group);
-            let has_rivals = cluster_state.version() >= Version::V5
-                && (conditions.check.is_some() || split.steps.is_some());
+            let has_rivals = conditions.check.is_some() || split.steps.is_some();
             let stored = async {
                 if split.bytes() < self.settings.small_write_bytes {
                     // The replicas' reasons for refusing a part say more than a failed look-up does.
@@ -433,11 +432,11 @@ impl Writer {
         let _awaited = (all_bytes >= BULK_BYTES).then(|| self.awaited.charge(all_bytes));
         group.store(self, calls);
         quorum.gather(replies).await?;
-        let parts = split.parts.iter().map(|&(ref part, (changes, ids))| {
+        let parts = split.parts.iter().map(|&(ref part, changes)| {
             let shard = part.shard.shard;
             let name = part.name;
             let bytes = part.size();
-            PartCopies { shard, name, bytes, changes, ids, holders: quorum.holders(shard) }
+            PartCopies { shard, name, bytes, changes, ids: None, holders: quorum.holders(shard) }
         });
         Ok(Commit {
             collection: id,

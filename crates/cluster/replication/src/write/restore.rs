@@ -11,7 +11,7 @@ use tideline_model::{
 use tideline_runtime::Charge;
 use tideline_scheduler::Lane;
 use tideline_state::{
-    ChainLink, ClusterState, Collection, Command, Commit, IdBits, IdempotencyHash, RestoreBatch, ShardState,
+    ChainLink, ClusterState, Collection, Command, Commit, IdempotencyHash, RestoreBatch, ShardState,
 };
 use tokio::time::timeout;
 
@@ -296,10 +296,7 @@ impl ArchivedWrites {
     /// Returns the parts, the collection's new hash chain, and the digests of each part's shares.
     fn split(self, collection: &Collection, salt: u128) -> (Split, ChainLink, Vec<(ShardId, ShareDigests)>) {
         let part = |(shard, (shares, digests))| {
-            (
-                (Part::new(collection, shard, salt, shares), (Digest::default(), Some(IdBits::default()))),
-                (shard, digests),
-            )
+            ((Part::new(collection, shard, salt, shares), Digest::default()), (shard, digests))
         };
         let (parts, shares) = self.shards.into_iter().map(part).unzip();
         (Split { purges: self.purges, parts, ..Split::default() }, self.head, shares)

@@ -346,27 +346,14 @@ async fn upgrade(cluster: &mut Cluster) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_of_version_5_is_stored_before_the_version_has_risen() {
+async fn a_replica_from_before_version_5_gets_its_collections_uid() {
     let (mut cluster, _) = with_a_lost_write_at_version_4().await;
     cluster.write(3).await;
     cluster.await_collection_of_parts().await;
-    cluster.write(1).await;
-    let is_new = |disk: &MemoryDisk| {
-        has(disk, "TLN1") || has(disk, "uid") || disk.files().iter().any(|it| it.0.contains("kept"))
-    };
-    assert!(!disks(&cluster).iter().any(is_new));
+    assert!(!disks(&cluster).iter().any(|disk| has(disk, "uid")));
     upgrade(&mut cluster).await;
     let manifests = contents(&cluster.node(1).disk, "manifest");
     assert!(manifests.len() == 2 && manifests.iter().all(|file| file.windows(3).any(|it| it == b"uid")));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_purge_reaches_unconfirmed_parts_and_ends_before_the_version_has_risen() {
-    let (mut cluster, other) = with_a_lost_write_at_version_4().await;
-    cluster.await_collection_of_parts().await;
-    purge(&mut cluster, [other]).await;
-    until("the purge is erased", || erasing(&cluster).is_empty()).await;
-    assert_eq!((holders(&cluster), salvage(&disks(&cluster)).0), (0, acknowledged(&cluster)));
 }
 
 #[tokio::test(start_paused = true)]

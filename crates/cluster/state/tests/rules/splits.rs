@@ -98,6 +98,20 @@ fn the_switch_waits_until_every_replica_has_saved_the_writes_that_have_no_notes(
 }
 
 #[test]
+fn homes_that_were_looked_up_in_the_parent_do_not_outlast_the_switch() {
+    let (mut story, chaining) = Story::splitting();
+    story.log(&chaining).unwrap();
+    let (cut, parent) = (story.shard().last_write(), story.shard_ref().shard);
+    let ids = tideline_state::IdHashes::of([&"a".into()].into_iter()).unwrap();
+    let stand = |story: &Story| story.state.has_spared_homes(story.cases(), [parent].into_iter(), &ids, cut);
+    assert!(stand(&story));
+    ALL.into_iter().for_each(|node| story.report_children(node, cut));
+    story.commit(&story.commit_to_both(&ALL)).unwrap();
+    assert_eq!(story.cases().shard(parent).unwrap().last_write(), cut, "the parent knows of the write");
+    assert!(!stand(&story));
+}
+
+#[test]
 fn a_purge_is_not_erased_while_any_node_has_the_parent() {
     let (mut story, chaining) = Story::splitting();
     story.log(&chaining).unwrap();

@@ -74,10 +74,9 @@ impl ScopeChains {
         self.table.count()
     }
 
-    /// The first version of a cluster that can hold these.
-    pub fn since(&self) -> Version {
-        let is_new = self.count() > Self::MAX_CHAINS_OF_VERSION_6 || !self.missed.is_empty();
-        if is_new { Version::V7 } else { Version::V5 }
+    /// Whether a cluster at version 6 can't hold these.
+    pub fn need_version_7(&self) -> bool {
+        self.count() > Self::MAX_CHAINS_OF_VERSION_6 || !self.missed.is_empty()
     }
 
     /// The scope's chains, in ascending order.
