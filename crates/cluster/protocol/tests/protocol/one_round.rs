@@ -113,9 +113,14 @@ impl Corpus {
     }
 
     fn early_ranker(&self) -> Ranker {
+        self.early_ranker_with(None)
+    }
+
+    /// Each shard has a node of its own, and then the `spare` one.
+    fn early_ranker_with(&self, spare: Option<NodeId>) -> Ranker {
         let target = |shard: ShardId| ShardTarget {
             request: ShardRequest { shard, needs: BEFORE, ..ShardRequest::default() },
-            replicas: vec![NodeId(shard.0)],
+            replicas: [NodeId(shard.0)].into_iter().chain(spare).collect(),
         };
         let goal = RankingGoal { k: self.k, sums: None, side: RankingKind::Text };
         let mut ranker =
@@ -443,4 +448,29 @@ fn a_purge_that_the_snapshot_includes_fails_no_search_however_late_the_refusal_c
     assert_eq!(snapshot, SNAPSHOT);
     ranker.receive(node, second, refusal);
     assert_eq!(ranker.advance().unwrap().unwrap_err().code, ErrorCode::SnapshotPurged, "that one is final");
+}
+
+#[test]
+fn a_second_scan_is_hedged_only_once_it_has_had_time_of_its_own() {
+    let (corpus, spare) = (Corpus::new(0), NodeId(9));
+    let mut ranker = corpus.early_ranker_with(Some(spare));
+    let asks = |ranker: &mut Ranker| {
+        assert!(ranker.advance().is_none());
+        Vec::from_iter(ranker.dispatch().take_orders().into_iter().filter_map(|(node, attempt, order)| {
+            if let Order::Ask(ask) = order { Some((node, attempt, ask)) } else { None }
+        }))
+    };
+    for (node, attempt, ask) in asks(&mut ranker) {
+        let choice = Choice { snapshot: BEFORE, depth: usize::MAX, page: 100, slip: None };
+        corpus.scan(attempt, &ask, choice).into_iter().for_each(|reply| ranker.receive(node, attempt, reply));
+    }
+    ranker.dispatch().confirm(SNAPSHOT, |shard| if shard == SHARDS[0] { SNAPSHOT } else { BEFORE });
+    let (node, second, _) = asks(&mut ranker).remove(0);
+    let is_hedged = |_: &u32| {
+        ranker.tick();
+        ranker.receive(node, second, Reply::Running(vec![SHARDS[0]]));
+        ranker.dispatch().hedge(|_| true, |_| false);
+        asks(&mut ranker).iter().any(|(node, ..)| *node == spare)
+    };
+    assert_eq!((1..100).find(is_hedged), Some(8));
 }
