@@ -50,8 +50,6 @@ const MOST_BACKLOG_GOALS: f64 = 1.5;
 /// A queue is an overload once the backlog's lateness, times how long the queue has lasted, passes this. Both
 /// count in goals. So a large excess is shed at once, and a small one only if it stays.
 const LATENESS_TOLERANCE: f64 = 0.5;
-/// On a full cluster, no more searches wait than are served in this many goals, with an allowance for chance.
-const LONGEST_QUEUE_GOALS: f64 = 0.45;
 /// The cluster is full once the mean search queues for this share of the goal, or as long as the limit allows.
 const FULL_QUEUEING: f64 = 0.4;
 /// A few waiting searches may only be behind one that is costly. So a queue is not judged until its searches
@@ -327,7 +325,6 @@ impl<W> Policy<W> {
                 !self.is_shedding(account, now)
                     && !self.lateness.is_overloaded(now)
                     && !self.has_standing_queue(account, now)
-                    && !self.has_long_queue(account, now)
             }
             _ if request.is_small_write() => self.writes.waiting.has_room(account, MAX_WAITING_SMALL_WRITES),
             Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
@@ -372,17 +369,6 @@ impl<W> Policy<W> {
         });
         let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
         is_full && !is_left_by_stall && lateness_goals * lasted_goals > LATENESS_TOLERANCE
-    }
-
-    /// Whether a search that joined the queue would be late, however soon the burst ends.
-    fn has_long_queue(&self, account: Account, now: Instant) -> bool {
-        let waiting = self.pressure_on(account, now).waiting.len() as f64;
-        let follows_stall =
-            self.last_stall.is_some_and(|it| now < it.seen_at + self.goal * STALL_GRACE_GOALS);
-        let mean_target = (QUEUEING_TARGET / self.load.tail_factor(now)).min(FULL_QUEUEING);
-        let is_full = self.wait_of(account, now) > self.load.target_wait(mean_target);
-        let rate = self.load.served_per_goal(now);
-        is_full && !follows_stall && waiting > rate * LONGEST_QUEUE_GOALS + 2.0 * rate.sqrt() + 4.0
     }
 
     /// The wait that this account's next search can expect once it runs.
