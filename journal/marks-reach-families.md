@@ -31,3 +31,23 @@ Likewise `disclose` no longer argues from ranks and statistics that a search's w
 
 A document that was deleted with a mark and written again keeps its family withheld. Freeing the family when the id returns to it was built, and failed the test of slip sheets:
 a page that says "withheld" under the old id is the same history, and freed the privileged attachments. It was taken out, since withholding too much is the lesser harm.
+
+## Documents that are gone
+
+`disclose` withheld the family of a message that had been deleted with its mark, or purged, but only the members that no search had returned. `export` and the console knew nothing of it, even under `--withhold-families`.
+One test even demanded that such an attachment is exported and disclosed once a search finds it.
+
+| option | verdict |
+|---|---|
+| Let `related` see deleted documents | It would change the answers of old receipts. |
+| Copy the mark to the relatives at the delete | A delete would become a write to other shards, and earlier deletes would stay open. |
+| Read the scope's history in each client, as `disclose` did | It needs an admin's key, and the console would need a copy in JavaScript. |
+| **One route, `POST .../removed`, that all three ask** | Chosen. `disclose` lost its own reading of deletes. |
+
+The rule is that a deleted document counts as if it were still there, as it last was. A move to another scope counts as a delete, as it does in a package. Each shard filters its ended versions by columns, and judges
+only those that pass (`View::deleted`). The route takes no ids, so an export asks twice and not once for each page: before it reads, to leave the families out, and at its end, for deletes that came meanwhile.
+
+A purge erases the marks, so a purged document counts as marked for the family that is named after it. That stops some exports after a purge that had nothing to do with privilege, until `--released` names it.
+A purged document whose id says nothing of its family can't be traced by anything, since the purge has erased just that. `disclose` asks for `--accept-contents` then, because it shows what no search has found.
+
+A confined key is told only of versions that it could still fetch, and one with a filter of no purge. The tests are in `tests/test_removed_relatives.py`.

@@ -166,7 +166,10 @@ def test_a_family_stays_withheld_if_its_marked_member_went_before_the_search(sma
     package = small.disclose(export(small, "hits.csv", "--match=list"))
     assert words_in(package) == (["list", "lunch"] if is_marked else ["list", "annex", "lunch"])
     assert_verdict(package, 4 if is_marked else 0)
-    assert "annex" in words_in(small.disclose(export(small, "annex.csv", "--match=annex*")))
+    receipts = export(small, "annex.csv", "--match=annex*", "--released=c")
+    if is_marked:
+        assert "such as c" in small.cluster.refuse(*small.disclosing(receipts, "--accept")[1])
+    assert "annex" in words_in(small.disclose(receipts, *["--released=c"] * is_marked))
 
 
 @pytest.mark.parametrize("id", ["c", "c.0001"])

@@ -82,7 +82,9 @@ pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use key_ends::{KeyEndBody, SealedKeyEnds};
 pub use known_history::{ArchivedPast, KnownHistory, name_digest};
 pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
-pub use marks::{MarkBody, MarksRequest, MarksResponse};
+pub use marks::{
+    MarkBody, MarksRequest, MarksResponse, RemovedBody, RemovedCause, RemovedRequest, RemovedResponse,
+};
 pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};
 pub use production::{ProducedDocument, ProductionPage, ProductionRequest};

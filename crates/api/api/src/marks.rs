@@ -1,4 +1,6 @@
-//! The JSON of the question which marks of privilege bear on some documents.
+//! The JSON of the questions which marks of privilege bear on some documents, and which removed documents do.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::vocabulary::Verdict;
@@ -53,4 +55,54 @@ pub struct MarkBody {
     /// The other members of their families that have it. An `unknown` value has none.
     #[schema(value_type = Vec<String>)]
     pub relatives: Vec<DocId>,
+}
+
+/// Asks which deleted and purged documents keep their families back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
+pub struct RemovedRequest {
+    pub scope: Option<Attribute>,
+    /// The snapshot whose relatives are listed. It defaults to the newest.
+    #[schema(value_type = Option<u64>)]
+    pub snapshot: Option<Snapshot>,
+    /// Deletes after this snapshot don't count.
+    #[schema(value_type = Option<u64>)]
+    pub through: Option<Snapshot>,
+    /// Filters for the documents that are withheld. A `related` withholds a family, and any other deals with a mark.
+    pub withheld: Vec<FilterBody>,
+    /// The attributes through which a mark reaches a family. By default, those that are named like one.
+    pub families: Option<Vec<String>>,
+    /// These documents don't count.
+    #[schema(value_type = Vec<String>)]
+    pub released: BTreeSet<DocId>,
+}
+object!(RemovedRequest);
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RemovedResponse {
+    pub removed: Vec<RemovedBody>,
+}
+
+/// A document that is gone, and one family that it was in.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RemovedBody {
+    #[schema(value_type = String)]
+    pub id: DocId,
+    pub by: String,
+    pub family: String,
+    pub cause: RemovedCause,
+    /// The family's other members. A purged document is listed only if it has some.
+    #[schema(value_type = Vec<String>)]
+    pub relatives: Vec<DocId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RemovedCause {
+    /// It was deleted, and a `related` in `withheld` would have kept its family back.
+    Withheld,
+    /// It was deleted with marks of privilege in these attributes and values.
+    Marked(Vec<(String, Attribute)>),
+    /// It was purged, and so may have had any mark. Its family is withheld if `withheld` has a `related` by that attribute.
+    Purged { is_withheld: bool },
 }

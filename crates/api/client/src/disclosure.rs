@@ -1,7 +1,10 @@
 //! The calls from which packages, and the signed lists of exports, are made.
 
 use reqwest::Method;
-use tideline_api::{MarksRequest, MarksResponse, ProductionPage, ProductionRequest, ScopeHistoryRequest};
+use tideline_api::{
+    MarksRequest, MarksResponse, ProductionPage, ProductionRequest, RemovedRequest, RemovedResponse,
+    ScopeHistoryRequest,
+};
 
 use crate::{Client, Result, read, send};
 
@@ -18,6 +21,10 @@ impl Client {
         request: &ProductionRequest,
     ) -> Result<ProductionPage> {
         read(self.request(Method::POST, &["v1", "collections", collection, "production"]).json(request)).await
+    }
+
+    pub async fn find_removed(&self, collection: &str, request: &RemovedRequest) -> Result<RemovedResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "removed"]).json(request)).await
     }
 
     pub async fn find_marks(&self, collection: &str, request: &MarksRequest) -> Result<MarksResponse> {

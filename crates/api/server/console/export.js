@@ -71,12 +71,18 @@ async function warnOfPrivilege(result, onWithhold) {
   try {
     await changesEnded();
     const negations = result.withholdings.filter(({ mayWaive }) => mayWaive);
-    if ((await canBeMarked(result)) || negations.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: [] }, PAGE_OF_MARKS));
+    if ((await canBeMarked(result)) || result.withholdings.length > 0 || result.like) ({ hits } = await fetchAll(result, { attributes: [] }, PAGE_OF_MARKS));
     for (const [key, marks] of await marksOf(result, hits)) {
       const consent = element("input", { type: "checkbox" });
       const withhold = (label, how, values) => (result.isRerun ? [] : [remedy(label, () => onWithhold(how, keyOfMarks(marks.field, values)))]);
       box.append((marks.verdict === "privileged" ? warningOfMarks : warningOfUnknown)(marks, consent, withhold, result.layout));
       warned.set(key, { ...marks, consent });
+    }
+    for (const [by, removed] of await removedOf(result, hits)) {
+      const consent = element("input", { type: "checkbox" });
+      const withhold = () => onWithhold("withhold", keyOfMarks({ name: by }, [...new Set(removed.map(({ family }) => family))]));
+      box.append(warningOfRemoved(removed, consent, result.isRerun ? [] : [remedy("Withhold their families", withhold)]));
+      warned.set(`removed ${by}`, { ids: new Set(removed.map(({ id }) => id)), consent });
     }
     for (const negation of negations) {
       const ids = new Set(await idsThatPass(result, hits, negation.filter.not));
@@ -126,6 +132,11 @@ function warningOfUnknown({ field, ids, values }, consent, withhold) {
   if (others.length > 0) choices.push(element("details", {}, element("summary", {}, plural(others.length, "more value")), others.join(", ")));
   const among = `${examples.join(", ")}${values.size > LISTED_VALUES ? ", …" : ""}`;
   return warning(`Only you can tell whether ${field.name} marks ${plural(ids.size, "document")} as privileged: ${among}. An export stops unless you choose:`, choices);
+}
+
+function warningOfRemoved(removed, consent, remedies) {
+  const text = `This search finds relatives of ${plural(removed.length, "document")} that had a mark when deleted, or may have had one when purged, such as ${removed[0].id}.`;
+  return warning(`${text} An export stops at any of them, unless you choose:`, [...remedies, element("label", { className: "inline" }, consent, "Export those relatives")]);
 }
 
 function warningOfNegation({ filter }, ids, consent) {
@@ -181,6 +192,22 @@ async function marksOf({ collection, withholdings, request: { scope, snapshot } 
     group.values.set(value, ids[0] ?? others[0]);
   }
   return new Map([...groups].sort(([one], [other]) => (one < other ? -1 : 1)));
+}
+
+// The deleted and purged documents that a node says keep some of the hits back, by the attribute of their families.
+async function removedOf({ collection, withholdings, request: { scope, snapshot } }, hits, signal) {
+  if (hits.length === 0) return new Map();
+  const own = new Set(hits.map(({ id }) => id));
+  const { removed } = await post(collection, "removed", { scope, snapshot, withheld: withholdings.map(({ filter }) => filter.not) }, signal);
+  return Map.groupBy(removed.filter(({ relatives }) => relatives.some((id) => own.has(id))), ({ by }) => by);
+}
+
+async function refuseRemoved(result, hits, warned, signal) {
+  for (const [by, removed] of await removedOf(result, hits, signal)) {
+    const known = warned.get(`removed ${by}`);
+    const other = removed.find(({ id }) => !(known?.consent.checked && known.ids.has(id)));
+    if (other) throw new Error(`Nothing was exported, because ${other.id}, a relative of a hit, has gone and may have been privileged. Export again to choose what to do.`);
+  }
 }
 
 // A marked document leaves only if the user was warned of that very one, and has agreed. Likewise for a value of unknown
@@ -257,6 +284,7 @@ async function exportAll(result, format, content, warned, signal) {
   await requireAllSaved();
   await refuseMarked(result, hits, warned, signal);
   await refuseWithheld(result, hits, warned, signal);
+  await refuseRemoved(result, hits, warned, signal);
   await refuseHidden(result, hits, signal);
   const name = `${result.collection}-${result.request.snapshot}`;
   download(`${name}.${format}`, "application/octet-stream", FORMATS[format](hits, { ...content, sortedBy }));

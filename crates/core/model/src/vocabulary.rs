@@ -143,6 +143,13 @@ pub fn is_family(name: &str, schema: &Schema) -> bool {
     schema.attributes.get(name) == Some(&AttributeKind::Keyword) && has_trait(name, "family")
 }
 
+/// The families that a purged document may have been in, as far as its id shows. Most are named after their message, and
+/// an import gives an attachment the id of its message, with `.0001` or a higher number.
+pub fn families_named_after(id: &str) -> impl Iterator<Item = &str> {
+    let is_number = |text: &str| text.len() >= 4 && text.bytes().all(|it| it.is_ascii_digit());
+    [id].into_iter().chain(id.rsplit_once('.').filter(|it| is_number(it.1)).map(|it| it.0))
+}
+
 /// The ways to write yes, or no, in lower case.
 pub fn spellings_of(flag: bool) -> &'static [String] {
     &WORDS.traits[if flag { "yes" } else { "no" }].among

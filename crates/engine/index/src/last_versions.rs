@@ -17,7 +17,7 @@ use crate::segment::Kind;
 use crate::{View, purge};
 
 /// The effort of looking for a mark of privilege in one byte, in the units of [`Pacer::spend`].
-const JUDGING_EFFORT: usize = 500;
+pub(crate) const JUDGING_EFFORT: usize = 500;
 
 /// The versions of an id between its last purge and its last upsert.
 struct Predecessors {

@@ -12,7 +12,7 @@ use tideline_api::{
     Attribute, FilterBody, MarkBody, MarksRequest, MarksResponse, RelatedBody, SearchRequest, parse,
 };
 use tideline_model::vocabulary::{Judge, Verdict, is_family};
-use tideline_model::{DocId, Document, Error, ErrorCode, Filter, Result, Schema, Search, Value};
+use tideline_model::{DocId, Document, Error, ErrorCode, Filter, Result, Schema, Search, Snapshot, Value};
 use tideline_search::Options;
 
 use super::Shared;
@@ -55,7 +55,8 @@ pub async fn find(
     for (filter, are_relatives) in found.filters_for(&request, &schema) {
         let _copies =
             FilterCopies::new(caller.grant()).and(Some(&filter), false)?.reserve(&app.node.env.memory)?;
-        let mut page = Some(found.first_page(filter, &request, &caller)?);
+        let attributes = found.judges.keys().cloned().collect();
+        let mut page = Some(first_page(filter, attributes, &request.scope, request.snapshot, &caller)?);
         while let Some(search) = page {
             let documents;
             (documents, page) = Box::pin(read_page(&second, search)).await?;
@@ -69,8 +70,29 @@ pub async fn find(
     Ok(app.responses.send(found.bytes, move || to_json(&found.into_response())).await?)
 }
 
+/// The search for some attributes of all the documents that pass `filter`, as far as the caller sees them.
+pub(super) fn first_page(
+    filter: FilterBody,
+    attributes: Vec<String>,
+    scope: &Option<Attribute>,
+    snapshot: Option<Snapshot>,
+    caller: &Caller,
+) -> Result<Search> {
+    let asked = SearchRequest {
+        filter: Some(filter),
+        scope: scope.clone(),
+        snapshot,
+        k: Some(MarksRequest::MAX_IDS as u32 + 1),
+        attributes: Some(attributes),
+        ..SearchRequest::default()
+    };
+    let (search, _) =
+        caller.forced_filter().into_iter().try_fold(asked, SearchRequest::within)?.into_parts()?;
+    caller.grant().check_scope(search.scope.as_ref()).map(|()| search)
+}
+
 /// Some documents, and the search for the rest of them.
-async fn read_page(
+pub(super) async fn read_page(
     second: &SecondSnapshot<'_>,
     mut search: Search,
 ) -> Result<(Vec<Document>, Option<Search>)> {
@@ -123,20 +145,6 @@ impl Found {
         let families = schema.attributes.keys().filter(makes_family).filter(|_| !candidates.is_empty());
         let own = (!request.relatives_only && !self.judges.is_empty()).then(|| (named.clone(), false));
         own.into_iter().chain(families.map(relatives)).collect()
-    }
-
-    fn first_page(&self, filter: FilterBody, request: &MarksRequest, caller: &Caller) -> Result<Search> {
-        let asked = SearchRequest {
-            filter: Some(filter),
-            scope: request.scope.clone(),
-            snapshot: request.snapshot,
-            k: Some(MarksRequest::MAX_IDS as u32 + 1),
-            attributes: Some(self.judges.keys().cloned().collect()),
-            ..SearchRequest::default()
-        };
-        let (search, _) =
-            caller.forced_filter().into_iter().try_fold(asked, SearchRequest::within)?.into_parts()?;
-        caller.grant().check_scope(search.scope.as_ref()).map(|()| search)
     }
 
     fn with(mut self, Document { id, attributes, .. }: Document, is_relative: bool) -> Self {

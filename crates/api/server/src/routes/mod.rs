@@ -20,6 +20,7 @@ mod load;
 mod marks;
 mod production;
 mod receipts;
+mod removed;
 mod report;
 mod rerun;
 mod rerun_checks;
@@ -107,6 +108,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(retention::place_hold, retention::release_hold))
         .routes(routes!(scopes::history))
         .routes(routes!(marks::find))
+        .routes(routes!(removed::find))
         .routes(routes!(production::sign))
         .merge(routes_of_archives())
         .routes(routes!(keys::whoami))

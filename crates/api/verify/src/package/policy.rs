@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tideline_model::vocabulary::families_named_after;
 use tideline_model::{Change, DocId, Document, Filter, Snapshot, TokenRule, Value};
 use tideline_reference::{Analyzed, passes};
 
 use super::contents::Contents;
-use super::history::{Histories, History, changes_by_version, versions_of};
+use super::history::{Histories, History, changes_by_version};
 
 /// What a package withholds.
 pub struct Policy {
@@ -25,8 +26,8 @@ pub struct Policy {
     pub families: BTreeSet<String>,
     /// Whether a document that was purged before the receipts' snapshots counts as marked, for its family.
     pub suspects_earlier_purges: bool,
-    /// The marks with which these documents were once deleted don't count for their families.
-    pub released: BTreeSet<DocId>,
+    /// Deleted documents whose families are withheld for their sake, each with the attribute and value of one.
+    pub deleted: Vec<(DocId, String, String)>,
     /// This is given each of those states of the documents that are not withheld.
     pub on_shown: Box<dyn Fn(&Document) + Send + Sync>,
 }
@@ -36,7 +37,7 @@ type MarkTest = dyn Fn(&str, &Value) -> bool + Send + Sync;
 /// Values of attributes, each with the attribute's name.
 type Keys = BTreeSet<(String, Vec<u8>)>;
 
-/// The families of the documents that the policy would have withheld when they were deleted, with those documents.
+/// The families of [`Policy::deleted`], with those documents.
 type Deleted = BTreeMap<(String, Vec<u8>), BTreeSet<DocId>>;
 
 /// A policy, with what it needs to know of the whole scope.
@@ -54,13 +55,12 @@ pub(super) struct Screen {
     pub spared: BTreeSet<DocId>,
 }
 
-/// What has been purged or deleted, however long ago.
+/// What has been purged, however long ago.
 #[derive(Default)]
 struct Removed {
     purged: BTreeSet<DocId>,
     /// The families of all other ids. What was written under a purged id says nothing of the family that it was in.
     of_unpurged: Keys,
-    of_deleted: Deleted,
 }
 
 /// Goes through the states of a document by which it is judged.
@@ -85,11 +85,15 @@ impl Screen {
             withheld_families.extend(own.iter().cloned());
             own.is_empty() && !all.is_empty()
         });
-        let Removed { purged, of_unpurged, mut of_deleted } = states.removed(histories, &policy)?;
+        let Removed { purged, of_unpurged } = states.removed(histories, &policy)?;
+        let mut of_deleted = Deleted::new();
+        for (id, by, family) in &policy.deleted {
+            of_deleted.entry((by.clone(), Value::key_of_keyword(family))).or_default().insert(id.clone());
+        }
         of_deleted.retain(|key, _| all.contains(key));
         let mut of_withheld_family = BTreeSet::new();
         for id in purged.into_iter().filter(|_| policy.suspects_earlier_purges && !all.is_empty()) {
-            let names = Vec::from_iter([id.as_str()].into_iter().chain(message_of_attachment(id.as_str())));
+            let names = Vec::from_iter(families_named_after(id.as_str()));
             let keys = names.iter().flat_map(|name| policy.families_named(name));
             let own = Vec::from_iter(keys.filter(|key| all.contains(key)));
             let is_known = own.iter().any(|key| of_unpurged.contains(key));
@@ -146,12 +150,6 @@ impl Policy {
     fn families_named(&self, id: &str) -> impl Iterator<Item = (String, Vec<u8>)> {
         self.families.iter().map(|name| (name.clone(), Value::key_of_keyword(id)))
     }
-}
-
-/// An import gives an attachment the id of its message, with `.0001` or a higher number.
-fn message_of_attachment(id: &str) -> Option<&str> {
-    let (message, number) = id.rsplit_once('.')?;
-    (number.len() >= 4 && number.bytes().all(|it| it.is_ascii_digit())).then_some(message)
 }
 
 /// An import names a message's family after its id, so that can't have been in another.
@@ -226,27 +224,6 @@ impl States {
                 self.for_each(history, |it| {
                     removed.lock().of_unpurged.extend(keys_of(&it.document, &policy.families))
                 });
-            }
-            let deletes = Vec::from_iter(
-                history.iter().filter(|it| matches!(it.1, Change::Delete(_))).map(|it| Some(it.0)),
-            );
-            if deletes.is_empty() || policy.released.contains(id) {
-                return;
-            }
-            for version in versions_of(history).into_iter().filter(|it| deletes.contains(&it.ended)) {
-                let Change::Upsert(mut document) = version.upsert else { continue };
-                version
-                    .patches
-                    .iter()
-                    .flat_map(|it| &it.1)
-                    .for_each(|edit| edit.apply(&mut document.attributes));
-                let mut state =
-                    Analyzed { written: version.written, ..Analyzed::unread(document, self.rule) };
-                if policy.withholds(&mut state) {
-                    for key in keys_of(&state.document, &policy.families) {
-                        removed.lock().of_deleted.entry(key).or_default().insert(id.clone());
-                    }
-                }
             }
         };
         if !policy.families.is_empty() {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tideline_model::{
-    CollectionId, Digest, DocId, Error, ExcerptQuery, Filter, Include, Lineage, LivesQuery, PastQuery,
-    RankKey, RevisionQuery, Scope, Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms, Snapshot,
-    Statistics, TallyQuery, TextQuery,
+    CollectionId, DeletedQuery, Digest, DocId, Error, ExcerptQuery, Filter, Include, Lineage, LivesQuery,
+    PastQuery, RankKey, RevisionQuery, Scope, Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms,
+    Snapshot, Statistics, TallyQuery, TextQuery,
 };
 
 use super::group::ShardGroup;
@@ -162,6 +162,8 @@ pub enum Task {
     /// Answered with the [short hash](tideline_model::Counts::short_hash) of the value of `by` in each document that
     /// passes `within`, as little-endian bytes, or with `None` if over `most` documents pass. It needs version 7.
     Hashes { by: String, within: Filter, most: u64 },
+    /// Answered with a `Document` for each such version. It needs version 7.
+    Deleted(Box<DeletedQuery>),
 }
 
 impl Task {
@@ -177,6 +179,7 @@ impl Task {
             | Task::Hashes { within: filter, .. }
             | Task::HiddenSince(_, filter, _) => [Some(filter), None],
             Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
+            Task::Deleted(query) => [Some(&query.filter), query.access.as_ref()],
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
             Task::Tally(query) => [query.filter.as_ref(), None],
             Task::Presence(filter) | Task::Standings(_, filter) => [filter.as_ref(), None],

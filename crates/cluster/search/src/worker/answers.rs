@@ -56,9 +56,11 @@ impl LeafTask {
             Task::HidesAnyOf(earlier, filter) => {
                 encode(&hidden::hides_any_of(&worker.env, view, *earlier, filter.clone()).await?)
             }
-            Task::HiddenSince(..) | Task::Revisions(_) | Task::ScopesToErase | Task::SelfAdmitted(_) => {
-                self.look_back(view, part, task).await?
-            }
+            Task::HiddenSince(..)
+            | Task::Deleted(_)
+            | Task::Revisions(_)
+            | Task::ScopesToErase
+            | Task::SelfAdmitted(_) => self.look_back(view, part, task).await?,
             Task::MayHaveDeleted(sought, access) => {
                 let _held = self.room.hold(view.bytes_to_judge_deletions())?;
                 encode(&hidden::may_have_deleted(&worker.env, view, sought.clone(), access.clone()).await?)

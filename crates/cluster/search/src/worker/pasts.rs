@@ -15,6 +15,7 @@ pub(super) async fn answer(view: View, task: Task, ids: Vec<DocId>, mut pace: Pa
             let too_many = Hiding::MAX_DOCUMENTS + 1;
             Ok(encode(&view.hidden_since(earlier, &filter, scope.as_ref(), too_many, &mut pace).await?))
         }
+        Task::Deleted(query) => Ok(encode(&view.deleted(&query, &mut pace).await?)),
         Task::Revisions(query) => {
             let mut pages = Vec::new();
             for id in &ids {

@@ -21,7 +21,7 @@ use tideline_verify::package::{self, Histories, MANIFEST, Manifest, Packed, Pack
 use tokio::task::block_in_place;
 
 use self::histories::{SealedScope, SplitEnded};
-use self::policy::PolicyArguments;
+use self::policy::{NOTHING, PolicyArguments};
 use super::Remote;
 use super::export::privilege;
 use crate::connection::ConnectionArguments;
@@ -82,7 +82,7 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
         block_in_place(|| Packer::new(settings, policy, receipts.clone(), confirmation, &histories))?;
     let (packed, spared) = pack(packer, &receipts, &histories, &draft).await?;
     arguments.policy.refuse_marked_relatives(remote, &receipts, &scope, &spared).await?;
-    privilege::refuse(&doubts.lock().expect("a panic ends the process"), "nothing was written", false)?;
+    privilege::refuse(&doubts.lock().expect("a panic ends the process"), NOTHING, false)?;
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
     let revealed = Revelations::of(&packed);
     let purged = packed.purged_of_withheld_family().first().cloned();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::{Attribute, FilterBody, Receipt};
+use tideline_api::{Attribute, FilterBody, Receipt, RemovedCause, RemovedRequest};
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
 use tideline_model::{DocId, Document, Filter, Schema, Scope, Value};
 use tideline_verify::package::Policy;
@@ -14,9 +14,12 @@ use crate::data::condition::{Condition, unknown_attribute};
 use crate::data::export::exclusions::{Exclusions, filter_of};
 use crate::data::export::marked_relatives::Leaving;
 use crate::data::export::privilege::{Mark, Marks, PrivilegeArguments};
+use crate::data::export::removed_relatives::Released;
 use crate::data::families::family_attributes;
 use crate::data::values::{Absent, Values};
 use crate::data::vocabulary::{Verdict, is_metadata};
+
+pub const NOTHING: &str = "nothing was written";
 
 /// The documents that a package would show, although they have values that may be marks of privilege.
 pub type Doubts = Arc<Mutex<BTreeMap<DocId, Vec<Mark>>>>;
@@ -39,9 +42,8 @@ pub struct PolicyArguments {
     /// Also disclose the documents that a receipt's filter excludes, as an export's --withhold, a != or a NOT does
     #[arg(long)]
     include_excluded: bool,
-    /// Don't withhold the families of these documents for the marks that they had when they were deleted
-    #[arg(long, value_name = "IDS", value_delimiter = ',')]
-    released: Vec<String>,
+    #[command(flatten)]
+    released: Released,
     #[command(flatten)]
     privilege: PrivilegeArguments,
 }
@@ -77,16 +79,26 @@ impl PolicyArguments {
         }
         let mut marks = self.privilege.marks(schema)?;
         marks.explain_withheld(&conditions);
-        let families = family_attributes(schema).chain(exclusions.families.iter().cloned()).collect();
+        let families =
+            BTreeSet::from_iter(family_attributes(schema).chain(exclusions.families.iter().cloned()));
+        let with_family = |by: &String| FilterBody::from(&Filter::related(by, Filter::Or(filters.clone())));
+        let request = RemovedRequest {
+            scope: values.scope.clone(),
+            withheld: families.iter().filter(|_| !filters.is_empty()).map(with_family).collect(),
+            families: Some(families.iter().cloned().collect()),
+            ..RemovedRequest::default()
+        };
+        let removed = self.released.find_others(remote, &request, &marks).await?;
+        let deleted = removed.iter().filter(|it| !matches!(it.cause, RemovedCause::Purged { .. }));
+        let deleted = deleted.map(|it| (it.id.clone(), it.by.clone(), it.family.clone())).collect();
         let (marks, doubts) = (Arc::new(marks), Doubts::default());
         let on_shown = Box::new(doubt_collector(marks.clone(), doubts.clone()));
         let is_mark = Box::new(move |name: &str, value: &Value| {
             marks_in(&marks, name, value).iter().any(|mark| mark.verdict == Verdict::Privileged)
         });
         let (filter, suspects_earlier_purges) = (Filter::Or(filters), !self.privilege.include_privileged);
-        let released = self.released.iter().map(|id| DocId::from(id.as_str())).collect();
         Ok((
-            Policy { attributes, filter, is_mark, families, suspects_earlier_purges, released, on_shown },
+            Policy { attributes, filter, is_mark, families, suspects_earlier_purges, deleted, on_shown },
             doubts,
         ))
     }
@@ -105,15 +117,11 @@ impl PolicyArguments {
         for condition in Condition::parse_each("--withhold", &self.withhold, schema)? {
             withheld.push(condition.filter()?);
         }
-        let leaving = Leaving {
-            documents: returned,
-            scope: &Some(scope.value.clone().into()),
-            not_family: None,
-            withheld,
-        };
-        leaving
-            .refuse_marked_relatives(remote, &self.privilege.marks(schema)?, None, "nothing was written")
-            .await
+        let (scope, marks) = (Some(scope.value.clone().into()), self.privilege.marks(schema)?);
+        let leaving = Leaving { documents: returned, scope: &scope, not_family: None, withheld };
+        leaving.refuse_marked_relatives(remote, &marks, None, NOTHING).await?;
+        let request = RemovedRequest { withheld: leaving.withheld, scope, ..RemovedRequest::default() };
+        self.released.find_others(remote, &request, &marks).await?.refuse(returned, NOTHING)
     }
 
     fn attributes(&self, schema: &Schema, scope: &Scope, chains: &ScopeChains) -> Result<BTreeSet<String>> {

@@ -7,6 +7,7 @@ mod later_marks;
 pub(super) mod marked_relatives;
 pub(super) mod privilege;
 mod relatives;
+pub(super) mod removed_relatives;
 mod signed_list;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tideline_api::{Attribute, ProductionRequest, SearchRequest, SearchResponse, VectorEncoding};
+use tideline_api::{
+    Attribute, FilterBody, ProductionRequest, RemovedRequest, SearchRequest, SearchResponse, VectorEncoding,
+};
 use tideline_files::{Columns, Writer};
 use tideline_model::{DocId, ErrorCode, Schema, Search, Snapshot};
 
@@ -25,7 +28,9 @@ use self::exclusions::excludes_any;
 use self::later_marks::Exported;
 use self::marked_relatives::Leaving;
 use self::privilege::{Mark, Marks, PrivilegeArguments};
+use self::removed_relatives::Released;
 use super::Remote;
+use super::condition::all_of;
 use super::families::family_attributes;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
@@ -56,6 +61,8 @@ pub struct Arguments {
 struct Options {
     #[command(flatten)]
     privilege: PrivilegeArguments,
+    #[command(flatten)]
+    released: Released,
     // Gains: whole families, whatever their marks; there is nothing to measure. Off because it can hand over
     // a privileged relative. Turn it on if you have decided to produce those too. See journal/productions.md.
     /// With --families: also export relatives that are marked as privileged, or that a --where excludes
@@ -119,6 +126,21 @@ pub async fn run(
     let (has_families, example) = (family.is_some(), query.like.clone().map(DocId::from));
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
+    let not_family = family.clone().filter(|_| options.all_relatives);
+    let mut removal = RemovedRequest {
+        scope: request.scope.clone(),
+        snapshot: request.snapshot,
+        through: request.snapshot.filter(|_| options.ignore_later_marks),
+        withheld: withheld.iter().map(|(_, filter)| filter.clone()).collect(),
+        families: Some(
+            family_attributes(&remote.schema).filter(|it| Some(it) != not_family.as_ref()).collect(),
+        ),
+        ..RemovedRequest::default()
+    };
+    let removed = options.released.find_others(&remote, &removal, &marks).await?;
+    let bereft = removed.withheld_relatives().map(|it| FilterBody::Not(it.into()));
+    request.filter = all_of(request.filter.take().into_iter().chain(bereft).collect());
+    let for_removed = removed.withheld().find(|it| !it.relatives.is_empty()).map(|it| it.id.clone());
     let excluding = if options.all_relatives { &[][..] } else { &conditions };
     let relatives = match before_families.clone() {
         Some(found) => relatives::check(&remote, &mut request, found, excluding).await?,
@@ -152,8 +174,8 @@ pub async fn run(
     let leaving = Leaving {
         documents: &exported.documents,
         scope: &exported.scope,
-        not_family: family.clone().filter(|_| options.all_relatives),
-        withheld: withheld.iter().map(|(_, filter)| filter.clone()).collect(),
+        not_family,
+        withheld: removal.withheld.clone(),
     };
     if !options.ignore_later_marks {
         let check = async {
@@ -166,12 +188,17 @@ pub async fn run(
     }
     let then = Some(exported.snapshot);
     unless_stopped(leaving.refuse_marked_relatives(&remote, &marks, then, NOTHING)).await?;
+    (removal.snapshot, removal.through) = (then, then.filter(|_| options.ignore_later_marks));
+    unless_stopped(options.released.find_others(&remote, &removal, &marks))
+        .await?
+        .refuse(&exported.documents, NOTHING)?;
     let lacks_example = example.is_some_and(|id| !exported.documents.contains(&id));
     ensure!(options.receipts.is_some() || !lacks_example, RECEIPTS_TELL);
     unless_stopped(exported.require_still_shown(&remote)).await?;
     let signed_list =
         unless_stopped(draft.persist(&remote, &receipts, exported.scope, exported.snapshot)).await?;
-    Summary { totals, cut, relatives, unnamed, output, receipts, signed_list }.print(options.json)
+    Summary { totals, cut, relatives, for_removed, unnamed, output, receipts, signed_list }
+        .print(options.json)
 }
 
 /// Reads all pages into a draft, and notes the marks of their hits.
@@ -279,6 +306,8 @@ struct Summary {
     totals: Totals,
     cut: Option<Cut>,
     relatives: u64,
+    /// A removed document for whose sake relatives were withheld.
+    for_removed: Option<DocId>,
     unnamed: Vec<String>,
     output: PathBuf,
     receipts: PathBuf,
@@ -291,6 +320,7 @@ impl Summary {
             totals: Totals { snapshot, hidden_as_of, count, hits },
             cut,
             relatives,
+            for_removed,
             unnamed,
             output,
             receipts,
@@ -301,7 +331,7 @@ impl Summary {
             return Ok(print_json(&json!({
                 "snapshot": snapshot, "count": count, "hits": hits, "relatives": relatives, "receipts": receipts,
                 "signed_list": signed_list, "attributes_left_out": unnamed, "cut_by_window": cut.map(|cut| cut.window),
-                "hidden_as_of": hidden_as_of,
+                "hidden_as_of": hidden_as_of, "withheld_for_removed": for_removed,
             }))?);
         }
         println!("Exported {hits} of {count} matches at snapshot {snapshot} to {}", output.display());
@@ -319,6 +349,11 @@ impl Summary {
         }
         if relatives > 0 {
             println!("Matches that only --families brought in: {relatives}");
+        }
+        if let Some(id) = for_removed {
+            println!(
+                "Withheld unless you name it in --released: the relatives of a deleted or purged document, such as {id}"
+            );
         }
         println!("The receipts are in {}", receipts.display());
         match signed_list {
