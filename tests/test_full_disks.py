@@ -40,3 +40,16 @@ def test_the_root_key_revokes_after_a_restart_on_a_disk_that_stays_full(disk):
             if not cluster.answers(0, "/readyz"):
                 break
         assert cluster.http.delete(f"{cluster.urls[0]}/v1/keys/after").status_code == 200
+
+
+def test_the_root_key_revokes_after_many_restarts_on_a_disk_that_is_filled_after_each(disk):
+    with Cluster(disk / "cluster", nodes=1) as cluster:
+        for number in range(8):
+            cluster.new_key(f"key{number}", role="read")
+        for number in range(8):
+            fill(disk)
+            cluster.stop(0)
+            cluster.start(0)
+            cluster.wait_until_ready()
+            fill(disk)
+            assert cluster.http.delete(f"{cluster.urls[0]}/v1/keys/key{number}").status_code == 200

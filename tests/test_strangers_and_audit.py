@@ -659,7 +659,6 @@ def test_nothing_is_answered_or_changed_without_its_lines(tmp_path):
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
 def test_restarts_on_a_full_disk_leave_the_root_key_its_room(tmp_path):
     (tmp_path / "elsewhere").mkdir()
     with Node(tmp_path, disk_mib=8, data=tmp_path / "elsewhere") as owner_of_disk:

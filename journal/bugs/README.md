@@ -619,7 +619,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A provider's new key under an old id was refused for a minute](access/bug-new-key-under-an-old-id.md)
 - [A confined key overrode a patch that was made while it could not see the document](access/bug-override-after-a-lifted-mark.md)
 - [A repeated change could undo a colleague's](access/bug-repeated-change-undoes-a-colleagues.md)
-- [Restarts on a full disk use up the root key's room in the audit log (open)](access/bug-restarts-shrink-the-audit-reserve.md)
+- [Restarts on a full disk use up the root key's room in the audit log](access/bug-restarts-shrink-the-audit-reserve.md)
 - [A search that was refused early waited past its deadline for the audit log](access/bug-early-refusal-waits-for-the-audit-disk.md)
 - [A removed node could still read and write documents](access/bug-removed-node-reads-documents.md)
 - [An added node revived a replaced root key](access/bug-added-node-revives-a-replaced-key.md)

@@ -9,7 +9,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -84,9 +84,33 @@ impl AuditFiles {
         let shares_disk = others.iter().any(|other| device_of(other) == device_of(folder));
         let folder = folder.to_owned();
         let mut files = Self { folder, shares_disk, file_bytes, newest: None, allocated_bytes: 0 };
+        files.resume_on_a_full_disk().ok();
         // A node must be able to start on a failing disk. The first line will try again.
         files.make_room(0).ok();
         Ok(files)
+    }
+
+    /// Goes on in the newest file if a new one could not have the room that this one has set aside.
+    fn resume_on_a_full_disk(&mut self) -> io::Result<()> {
+        if Space::in_folder(&self.folder, self.shares_disk)?.free_bytes >= 2 * SET_ASIDE_BYTES {
+            return Ok(());
+        }
+        let path = file_path(&self.folder, newest_number(&self.folder)?);
+        let mut file = File::options().read(true).append(true).open(path)?;
+        flock(&file, FlockOperation::NonBlockingLockExclusive)?;
+        flock(&file, FlockOperation::NonBlockingLockShared)?;
+        // A crash may have left half a line.
+        let mut last = [b'\n'];
+        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        if last != [b'\n'] {
+            file.write_all(b"\n")?;
+        }
+        let (metadata, open) = (file.metadata()?, OpenFile::new(file));
+        open.bytes.store(metadata.len(), SeqCst);
+        // The blocks may include the file system's own records, so only whole steps count.
+        self.allocated_bytes = (metadata.blocks() * 512 / STEP_BYTES * STEP_BYTES).max(metadata.len());
+        self.newest = Some(Arc::new(open));
+        Ok(())
     }
 
     pub fn shares_disk(&self) -> bool {

@@ -300,7 +300,7 @@ impl Store {
 
     async fn keep_writing(self) {
         let mut journal = None;
-        let mut has_started = false;
+        let (mut has_started, mut given_up) = (false, 0);
         loop {
             self.0.work.notified().await;
             let waiters = std::mem::take(&mut self.0.state.lock().waiters);
@@ -311,9 +311,13 @@ impl Store {
                 }
                 if !has_started && error.kind() == io::ErrorKind::StorageFull {
                     let disk = self.0.env.disk.clone();
-                    _ = self.0.env.blocking(move || spare::give_up(&*disk)).await;
+                    given_up += self.0.env.blocking(move || spare::give_up(&*disk)).await.unwrap_or(0);
                 }
                 sleep(DISK_RETRY).await;
+            }
+            if !has_started && given_up > 0 && journal.is_some() {
+                let disk = self.0.env.disk.clone();
+                _ = self.0.env.blocking(move || spare::take_back(&*disk, given_up)).await;
             }
             has_started |= journal.is_some();
             self.0.state.lock().failure = None;

@@ -72,6 +72,20 @@ pub fn lend(disk: &dyn Disk, journal_bytes: u64, bytes: u64) -> bool {
     left >= journal_bytes + bytes + MARGIN_BYTES && disk.reopen(FILE, left).is_ok()
 }
 
-pub fn give_up(disk: &dyn Disk) -> io::Result<()> {
-    disk.remove(FILE)
+/// Frees all of the room for a start, and returns how much that was.
+pub fn give_up(disk: &dyn Disk) -> io::Result<u64> {
+    let length = disk.length(FILE)?;
+    disk.remove(FILE).map(|()| length)
+}
+
+/// Takes back what the start has left of that room, before another program does. A little stays free for the marks.
+pub fn take_back(disk: &dyn Disk, given_up: u64) -> io::Result<()> {
+    let length = given_up.min(disk.free_bytes()?.saturating_sub(2 * BLOCK_BYTES));
+    if disk.length(FILE).is_err() && length > 0 {
+        let mut file = disk.create(FILE)?;
+        file.append(&noise(0..length))?;
+        file.sync()?;
+        disk.sync_folder("log")?;
+    }
+    Ok(())
 }
