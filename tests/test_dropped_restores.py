@@ -9,6 +9,8 @@ from support import Cluster
 from test_archives import Case
 from test_disclose import assert_verdict
 
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+
 
 @pytest.fixture
 def elsewhere(tmp_path):
@@ -45,9 +47,26 @@ def test_a_key_that_has_left_the_list_is_not_refuted_if_the_clusters_own_backup_
     assert_verdict("first.json", 1, "undecided", ["--archive=second"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+@KNOWN_ISSUE
 def test_a_backup_of_another_cluster_verifies_after_its_restore_was_dropped(elsewhere):
     elsewhere.cluster.run("restore", "--archive=first")
     elsewhere.ok("DELETE", "")
     Path("signers.json").write_text(elsewhere.cluster.run("signers"))
     assert_verdict("first.json", 0, flags=["--archive=first"])
+
+
+@pytest.mark.parametrize("is_last", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_a_backup_of_a_restored_collection_verifies_after_its_drop(tmp_path, is_last):
+    with Cluster(tmp_path / "lone", nodes=1) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        case.backup()
+        if not is_last:
+            case.write("lost")
+        case.drop_and_restore()
+        case.write("b")
+        Path("answer.json").write_text(json.dumps(case.ok("POST", "/search", {})))
+        case.backup()
+        case.ok("DELETE", "")
+        Path("signers.json").write_text(cluster.run("signers", "--rotate"))
+    assert_verdict("answer.json", 0, flags=["--archive=archive"])

@@ -17,3 +17,6 @@ The log can't tell that from an honest restore, so such a drop leaves nothing, a
 
 **Cost.** Up to a few megabytes of cluster state, and the names of a dropped collection's attributes stay in it. A backup is still `undecided` if its drop came under an earlier version,
 if it is not among its collection's last 4,096, or once later drops have left about 60,000 seals. The list from before the drop decides those.
+
+**One restore can be told from a forgery.** If the archive ends with the very write, chain, settings and secret that an earlier drop in this cluster has left, and claims no later snapshot, it is honest. From version 7 on such a collection's drop keeps its seals too.
+An earlier backup can't be trusted that way: a thief could reseal it with a later `through`, and so deny the writes in between, of which the drop has no record. That case of the test is still expected to fail.

@@ -1,6 +1,6 @@
 # Bugs of archives and receipts that stay open
 
-A model that read the journal listed these. Those with a test were then staged on real processes. The tests are in `tests/test_archive_known_issues.py`, and are expected to fail.
+A model that read the journal listed these. Those with a test were then staged on real processes. The last of those tests is in `tests/test_dropped_restores.py`.
 
 ## No fix is possible
 

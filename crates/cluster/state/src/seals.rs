@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use tideline_model::scope_chain::ChainMask;
-use tideline_model::{CollectionId, Snapshot};
+use tideline_model::scope_chain::{ChainMask, MaskKey};
+use tideline_model::{CollectionId, Snapshot, Version};
 
-use crate::{ChainLink, ClusterState, Collection, DroppedSeals, Outcome};
+use crate::{ChainLink, ClusterState, Collection, DroppedSeals, Origin, Outcome};
 
 /// Enough for seven years of hourly backups. Beyond it the oldest are forgotten.
 const MAX_SEALS: usize = 1 << 16;
@@ -20,7 +20,11 @@ const MAX_WEIGHT_OF_DROPS: usize = 1 << 16;
 
 impl DroppedSeals {
     pub fn chain_mask(&self) -> ChainMask {
-        ChainMask::new(self.keys.as_ref().map(|keys| keys.mask_key()).or(self.mask_key))
+        ChainMask::new(self.mask_key())
+    }
+
+    fn mask_key(&self) -> Option<MaskKey> {
+        self.keys.as_ref().map(|keys| keys.mask_key()).or(self.mask_key)
     }
 
     /// About its size, in seals.
@@ -74,8 +78,9 @@ impl ClusterState {
     /// Keeps the seals of a collection that is being dropped, if it may have had any.
     pub(crate) fn remember_seals(&mut self, at: Snapshot, collection: &Collection) {
         // A restored one may be a forgery that is dropped for that very reason.
-        if collection.origin.is_some() || collection.sealed.is_empty() && collection.upgraded_after.is_none()
-        {
+        let may_be_forged =
+            collection.origin.as_ref().is_some_and(|it| !self.continues_a_drop(collection, it));
+        if may_be_forged || collection.sealed.is_empty() && collection.upgraded_after.is_none() {
             return;
         }
         let dropped = self.seals_of(collection, Snapshot(at.0 - 1));
@@ -85,6 +90,19 @@ impl ClusterState {
             weight += it.weight();
             weight <= MAX_WEIGHT_OF_DROPS
         });
+    }
+
+    /// Whether a collection was restored exactly as this cluster had dropped it, and so is no forgery.
+    fn continues_a_drop(&self, collection: &Collection, origin: &Origin) -> bool {
+        let secret = collection.scope_chains.as_ref().map(|it| it.keys.mask_key()).or(collection.mask_key);
+        let is_its_past = |past: &DroppedSeals| {
+            (&past.name, &past.schema) == (&collection.name, &collection.schema)
+                && (past.last.number, past.last.chain) == (origin.last_write, origin.chain)
+                && past.mask_key().map(|it| it.key) == secret.map(|it| it.key)
+                && origin.through <= past.through
+                && origin.lost.iter().all(|range| past.lost.contains(range))
+        };
+        self.version >= Version::V7 && self.dropped_seals.iter().any(is_its_past)
     }
 
     pub(crate) fn note_seal(&mut self, at: Snapshot, id: CollectionId, link: ChainLink) -> Outcome {
