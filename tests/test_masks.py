@@ -1,7 +1,9 @@
 """How a collection without `cluster_by` masks the hash chain in a confined key's receipts."""
 
 import json
+import os
 import shutil
+import subprocess
 from base64 import b64decode
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,13 +13,14 @@ import pytest
 import tideline
 from archive_reader import H
 from old_clusters import upgraded
-from support import eventually
+from support import PROGRAM, Cluster, eventually
 from test_archives import Case
 from test_archives_that_change import restore_only_the_first_write
 from test_forced_recovery import force_without
 from test_forgeries import guesses
 from test_runbook import load
 from test_sign_on import UNMARKED, send
+from test_upgrade import install
 
 SETTINGS = {"attributes": {"privileged": "boolean"}, "shards": 2}
 
@@ -49,6 +52,13 @@ def assert_verified(cluster, receipts, archive="archive"):
 def assert_proven(cluster, receipts, archive="archive"):
     assert_verified(cluster, receipts, archive)
     assert [cluster.client().rerun(receipt).receipt for receipt in receipts] == receipts
+
+
+def assert_needs_the_secret(cluster, receipt, archive):
+    """An archive without the secret computes no more than a right guess at its writes would. The receipt still reruns."""
+    with pytest.raises(AssertionError, match="hash chain at snapshot"):
+        assert_verified(cluster, [receipt], archive)
+    assert cluster.client().rerun(receipt).receipt == receipt
 
 
 def test_a_receipt_confirms_no_guess_at_a_hidden_write(cluster):
@@ -113,10 +123,25 @@ def test_an_upgrade_masks_later_writes_and_keeps_earlier_receipts(own_cluster):
         assert not is_guessable(case, new)
         again = [seen.search(snapshot=it).receipt for it in (old["snapshot"], notes["idle"])]
         assert_proven(case.cluster, [old], "early")
+        for receipt in again:
+            assert_needs_the_secret(case.cluster, receipt, "early")
         case.backup()
         assert_proven(case.cluster, [old, new, *again])
     own_cluster.run("restore", "--archive", "archive")
     assert_proven(own_cluster, [old, new])
+
+
+def test_a_backup_of_the_last_release_proves_a_filtered_keys_new_receipts(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", program=previous) as cluster:
+        case = Case(cluster, **SETTINGS)
+        first, seen = case.write("shown"), reviewer(case)
+        old = receipt_of_a_hidden_write(case, seen)
+        subprocess.run([previous, "backup", case.name, "--archive=early"], env=os.environ | cluster.env, check=True)
+        for index in range(3):
+            install(cluster, index, PROGRAM)
+        again = [seen.search(text="price", snapshot=it).receipt for it in (first, old["snapshot"])]
+        assert not any(is_guessable(case, it) for it in again)
+        assert_proven(cluster, [old, *again], "early")
 
 
 def test_a_restore_of_an_archive_without_a_secret_masks_later_writes(cluster):

@@ -35,3 +35,9 @@ A key can ask whether a document that it once saw was both hidden and deleted. T
 with `skip_hidden` returned only the other. It must show the one and hide the other, or else refuse, so any correct answer tells the key more than this request does.
 
 The time of a `versions` request may show that there was a hidden version. That was neither measured nor cured. SECURITY.md lists timing as not defended, since every search's time depends on hidden documents.
+
+## What `tests/test_masks.py` can still demand
+
+That change took out the check that a backup without the secret proves a filtered key's new receipts. I looked for something in such a backup that the cluster still knows and a reviewer doesn't. The collection's uid is in its description,
+and the cluster keeps no seal's signature. So the old check can't hold beside the new one. The test now demands the refusal with its cause, and that the receipt still reruns.
+The old strength holds for backups of 0.8.0, which have the secret (`test_a_backup_of_the_last_release_proves_a_filtered_keys_new_receipts`).
