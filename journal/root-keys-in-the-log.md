@@ -30,7 +30,15 @@ Only the last was built.
 
 ## What is left
 
-A node that is cut off from the log asks the others whether its key has been replaced, and one that says so is enough. If it missed the replacement and reaches none of those, it takes the old key for the status and for a force.
-Its state is then that of the last survivor of a cluster whose key was never replaced, whose operator needs just those routes. Only a second credential for every force, such as the machine's `node.key`, would tell the two apart. That was not built. An operator who puts a hash from before the upgrade back into a node that has run makes it the cluster's key.
+A node that is cut off from the log asks the others whether its key has been replaced, and one that says so is enough. If it missed the replacement and reaches none of those, it takes the old key for its status.
+Its disk and messages are then those of the last survivor of a cluster whose key was never replaced, whose operator needs that route. So no design refuses the one and serves the other by that key alone.
+Such a node knows nothing that is newer than the replacement, and after a restart not even the names of collections.
+
+A force used to wait for a majority, so the old key could leave one pending, which took effect beside the voters that came back. It is now refused until that many nodes answer, and none of them knows of a replacement. The runbook starts them first anyway.
+If a majority has lost or missed the replacement, the force gives a log without it. A second credential, such as the machine's `node.key`, would tell those apart. It was not built, since every force would then need a file from each machine.
+
+The test that was expected to fail here failed for another reason: it restarted one of two running voters, so the key was never replaced. Its successor uses a fourth node.
+
+An operator who puts a hash from before the upgrade back into a node that has run makes it the cluster's key.
 
 **Tests.** `tests/test_replaced_keys.py`.

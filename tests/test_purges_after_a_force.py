@@ -149,6 +149,8 @@ def purge_without_the_forgotten_node(folder, trace):
         cluster.start(3)
         cluster.wait_until_ready(3)
         assert "--folder" in cluster.refuse("cluster", "confirm", "holds")
+        bare = cluster.http.put(f"{cluster.urls[0]}/v1/cluster/confirmed/holds")
+        assert bare.status_code == 400 and "last_node" in bare.text
         assert cluster.http.post(f"{url}/purge", json={"ids": ["a"]}).status_code == 409
         # An operator who names too low a number leaves it to the nodes to remember n5.
         known = {"folder": ["--folder", folder], None: ["--last-node=5"]}.get(trace, ["--last-node=4"])

@@ -142,6 +142,25 @@ def test_a_node_that_was_down_and_reaches_no_quorum_asks_another_about_its_key(t
         assert send(cluster, cluster.key, "POST /v1/cluster/force-recovery", node=4).status_code == 401
 
 
+def test_a_replaced_key_forces_and_sees_nothing_on_a_voter_that_was_down_and_reaches_no_other(tmp_path):
+    """The voter still gives its own status, since it can't tell itself from one whose key was never replaced."""
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        await_marks(cluster, cluster.key, range(4))
+        cluster.client().create_collection("mail")
+        cluster.stop(2)
+        set_hash(cluster, 3, "root", cluster.run("key", "root", "new.key").strip())
+        cluster.install(3, PROGRAM)
+        await_marks(cluster, Path("new.key").read_text().strip(), [0, 1, 3])
+        for index in 0, 1, 3:
+            cluster.stop(index)
+        cluster.start(2)
+        assert "mail" not in send(cluster, cluster.key, "GET /v1/cluster", node=2).text
+        force = send(cluster, cluster.key, "POST /v1/cluster/force-recovery", node=2)
+        assert force.status_code == 503 and "confirm the key" in force.text
+        cluster.start(1)
+        eventually("a refusal", lambda: status_with(cluster, cluster.key, 2) == 401)
+
+
 def test_an_added_node_that_reaches_no_other_takes_no_replaced_key(own_cluster):
     old, _, _ = replace_key(own_cluster, "root")
     for index in range(3):

@@ -20,3 +20,13 @@ So a cure loses no erasure. It needs a bare notice of the removal in place of th
 **What is left.** The log shows settings, and digests of keys and writes. While there is no leader, a program that forges Raft's messages with the certificate [is still heard](bug-removed-node-gets-a-vote.md). To refuse it then, a node would have to trust a list of members that a force or an old disk may have undone.
 
 A model that tested the fix gave `status` only a removed node's address, and it retried for two minutes. It now asks each node once for the replicas and their use.
+
+## The log is closed to it too
+
+The log has the secrets behind masks, so a removed node now gets none of it. Its poll is answered with a bare dismissal, and checked again after it has waited. Only a node that hears a leader dismisses, since a force may have undone a removal that its marks have.
+A node that ends its own removal used to need the log, to see that its vote had gone. It now asks a voter, which runs the same check (`ConfirmRemoval`). `status` passes it over, since what it knows is out of date.
+
+That question also carries the commits that the node's disk has evidence of. If the log has them all, the node deletes its replicas and parts, whether it was down at its removal or only cut off. If a force has come between, it keeps them,
+since they may be the last copy of a lost write. A disk that never comes back can't be reached by any design.
+
+The tests are `the_certificate_of_a_removed_node_gets_nothing_of_the_log`, which replaces the one above, and `test_a_node_that_was_away_at_its_removal_deletes_its_documents`.

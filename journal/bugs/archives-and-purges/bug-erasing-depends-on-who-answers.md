@@ -16,4 +16,4 @@
 The node is named again, and erases, when it returns.
 
 **The operator's folder does know.** It records the last number that `cluster add` gave, so `confirm` sends that, and the log notes each lower one that it lacks (`test_a_purge_waits_for_a_forgotten_node_that_only_the_folder_remembers`).
-The command now demands the folder, or that number as `--last-node` for a cluster without one (`test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers`). A warning had come first, and cured nothing. The route still takes a request without the number, as 0.8.0's command sends it.
+The command now demands the folder, or that number as `--last-node` for a cluster without one (`test_a_purge_waits_for_a_forgotten_node_that_no_other_remembers`). A warning had come first, and cured nothing. The route refuses `holds` without the number too, so 0.8.0's command can't confirm them.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::Digest;
+use tideline_model::{Digest, Error, ErrorCode, Result};
 
 use crate::Log;
 use crate::liveness::CUT_OFF_AFTER;
@@ -34,6 +34,21 @@ impl Log {
     pub async fn has_missed_replacement(&self, hash: Digest, timeout: Duration) -> bool {
         self.context.liveness.recent_announcement(CUT_OFF_AFTER).is_none()
             && self.ask_others(|| LogRequest::HasReplacedKey(hash), timeout).await.contains(&true)
+    }
+
+    /// Fails unless as many nodes as make a majority of the voters know of no replacement of this key. A force needs
+    /// that many anyway, but would wait for them, and so take effect beside a node that has come back and knows better.
+    pub async fn require_unreplaced(&self, hash: Digest, timeout: Duration) -> Result<()> {
+        let present = 1 + self.ask_others(|| LogRequest::HadApiKeys, timeout).await.len();
+        if 2 * present <= self.voter.get().map_or(0, |voter| voter.known_voters()) {
+            let message = "this node was not forced: too few others answer to confirm the key. Start a majority of the \
+                           voters, on empty disks if need be";
+            return Err(Error::new(ErrorCode::NoQuorum, message));
+        }
+        match self.has_missed_replacement(hash, timeout).await {
+            true => Err(Error::new(ErrorCode::Unauthorized, "this key has been replaced")),
+            false => Ok(()),
+        }
     }
 
     async fn ask_others(&self, request: impl Fn() -> LogRequest, timeout: Duration) -> Vec<bool> {

@@ -61,6 +61,8 @@ pub struct Context {
     pub has_configured_cluster: AtomicBool,
     /// Whether the node has a mark on disk. It is not ready until then.
     pub has_marked: AtomicBool,
+    /// Whether another node has answered a poll by saying that this one is removed.
+    pub is_dismissed: AtomicBool,
     /// The seeds, and every node that this one has heard of as a voter.
     contacts: Mutex<BTreeSet<NodeId>>,
 }
@@ -95,6 +97,7 @@ impl Context {
             identity_is_recorded: OnceCell::new(),
             has_configured_cluster: AtomicBool::new(false),
             has_marked: AtomicBool::new(false),
+            is_dismissed: AtomicBool::new(false),
         }
     }
 

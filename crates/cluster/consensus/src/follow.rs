@@ -5,6 +5,7 @@
 //! the cluster. A node whose parent fails follows another node for a while.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tideline_model::{NodeId, Snapshot};
@@ -61,7 +62,7 @@ pub async fn answer(context: &Context, from: NodeId, follow: Follow) -> Followed
     // state that it was issued with.
     let announcement = context.liveness.announcement().filter(is_news);
     let absent = context.absences.lock().here.clone();
-    Followed { update: context.tail.update_from(follow.position), announcement, absent }
+    Followed { update: Some(context.tail.update_from(follow.position)), announcement, absent }
 }
 
 /// Fetches the commands that `source` has and this node lacks, without waiting for news. Returns whether
@@ -217,6 +218,11 @@ impl Follower {
         else {
             return false;
         };
+        let Some(update) = update else {
+            self.context.is_dismissed.store(true, SeqCst);
+            sleep(LONG_POLL_HOLD).await;
+            return true;
+        };
         if announcement.is_some() || self.context.contacts().contains(&source) {
             self.context.absences.lock().elsewhere = absent;
         }
@@ -234,6 +240,8 @@ impl Follower {
             announcement.alarm.inspect(|&alarm| tail.disks.raise(alarm));
             liveness.accept_announcement(announcement);
             self.last_source = Some(source);
+            // A force may have undone the removal.
+            self.context.is_dismissed.fetch_and(tail.cluster_state().node(*me).is_none(), SeqCst);
         }
         if had_commands {
             sleep(POLL_PAUSE).await;

@@ -315,7 +315,7 @@ impl Log {
     /// Fails with `corrupt_data` if the only voter has lost its log. Waiting can't mend that, so it must not
     /// be reported as a quorum that may come back. Fails with `no_quorum` if only an operator can help.
     fn require_a_log(&self) -> Result<()> {
-        if self.context.refusal().is_some() {
+        if self.context.refusal().is_some() || self.is_dismissed() {
             return Err(self.no_quorum());
         }
         if self.voter.get().is_some_and(|voter| voter.has_lost_the_only_log()) {
@@ -329,6 +329,9 @@ impl Log {
     }
 
     pub(crate) fn no_quorum(&self) -> Error {
+        if let Err(removed) = self.require_member() {
+            return removed;
+        }
         let reason = self.waiting_for().unwrap_or_else(|| "the leader to answer".into());
         Error::new(
             ErrorCode::NoQuorum,

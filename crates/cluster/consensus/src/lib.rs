@@ -165,6 +165,11 @@ impl Log {
         self.waiting_for().is_none()
     }
 
+    /// This node's name.
+    pub fn name(&self) -> &str {
+        &self.context.config.me.name
+    }
+
     pub fn router(&self) -> &Router {
         &self.context.router
     }
@@ -242,6 +247,9 @@ impl Log {
     /// Whether the voters surely need none of the nodes that `is_leaver` picks, so that those may be stopped. They
     /// must have been removed in this node's cluster state, since any other node may yet get a vote.
     pub async fn is_rid_of(&self, is_leaver: impl Fn(NodeId) -> bool) -> bool {
+        if self.is_dismissed() {
+            return self.is_surely_removed(Vec::new()).await;
+        }
         let (Some(voter), Some(announcement)) = (self.voter.get(), self.context.liveness.announcement())
         else {
             return false;
@@ -266,7 +274,12 @@ impl Log {
 
     /// Answers a call to `Service::Log`.
     pub async fn handle(&self, from: NodeId, request: Bytes) -> Option<Bytes> {
-        let request = decode(&request).filter(|request| self.admits(from, request))?;
+        let request = decode(&request)?;
+        let is_poll = matches!(request, LogRequest::Follow(_));
+        let turn_away = || is_poll.then(|| self.dismissal(from)).flatten().map(|it| encode(&it));
+        if !self.admits(from, &request) {
+            return turn_away();
+        }
         self.voter.get().inspect(|voter| voter.note_caller(from, &request));
         let reply = async {
             match request {
@@ -315,6 +328,9 @@ impl Log {
                 }
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
+                LogRequest::ConfirmRemoval(commits) => {
+                    Some(encode(&self.confirms_removal(from, &commits).await))
+                }
                 LogRequest::Recover(request) => Some(encode(&self.voter.get()?.answer_peer(request).await?)),
                 LogRequest::Raft(request) => self.voter.get()?.handle(request).await,
                 LogRequest::RaftFor(process, request) => {
@@ -322,7 +338,9 @@ impl Log {
                 }
             }
         };
-        timeout(HANDLING_LIMIT, reply).await.ok()?
+        let reply = timeout(HANDLING_LIMIT, reply).await.ok()?;
+        // The caller may have been removed while its poll waited.
+        if is_poll && !self.is_welcome(from) { turn_away() } else { reply }
     }
 
     /// Carries out a request if this node is the leader, and adds the commands that the asker lacks after
@@ -344,6 +362,9 @@ impl Log {
     pub fn waiting_for(&self) -> Option<String> {
         if let Some(refusal) = self.context.refusal() {
             return Some(refusal.to_string());
+        }
+        if self.is_dismissed() {
+            return Some(tideline_state::HAS_BEEN_REMOVED.into());
         }
         let Some(voter) = self.voter.get() else { return Some("its log to be read from disk".into()) };
         let Some(announcement) = self.context.liveness.recent_announcement(CUT_OFF_AFTER) else {

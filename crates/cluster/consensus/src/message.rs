@@ -82,6 +82,8 @@ pub enum LogRequest {
     HasReplacedKey(Digest),
     /// An operator lets a roll call end without these nodes. The reply is a `Vec<NodeId>` of those that it waits for.
     GoOnWithout(BTreeSet<NodeId>),
+    /// Asks whether the sender is removed for good, by a log that has these commits. The reply is a `bool`.
+    ConfirmRemoval(Vec<LogPlace>),
 }
 
 /// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and
@@ -145,7 +147,8 @@ pub struct Follow {
 /// The reply to a poll: any new commands, and the parent's announcement if that is newer than the child's.
 #[derive(Serialize, Deserialize)]
 pub struct Followed {
-    pub update: LogUpdate,
+    /// `None` tells the child that it has been removed.
+    pub update: Option<LogUpdate>,
     #[serde(rename = "advice")]
     pub announcement: Option<Arc<Announcement>>,
     /// The nodes that the parent's recovery is waiting for, so that the child can name them too.

@@ -165,17 +165,6 @@ impl Node {
         self.log.is_ready() && self.replication.replicas.is_ready()
     }
 
-    /// Fails once this node has been removed, since the others then turn it away.
-    pub fn require_member(&self) -> Result<()> {
-        match self.log.cluster_state().has_removed(self.log.router().network().me()) {
-            true => Err(Error::new(
-                ErrorCode::NoQuorum,
-                "this node has been removed from its cluster: ask another",
-            )),
-            false => Ok(()),
-        }
-    }
-
     /// Creates a collection. It also succeeds if the collection exists already with these settings.
     pub async fn create_collection(&self, spec: impl Into<Dated<CollectionSpec>>) -> Result<Arc<Collection>> {
         let Dated(spec, sent) = spec.into();
@@ -321,6 +310,11 @@ impl Node {
     /// Removes a node for good, and returns once it has lost its vote, so that it may be stopped. This is
     /// refused while the node holds a replica, or if the other voters could not go on without it.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
+        if self.log.is_dismissed() && name == self.log.name() {
+            let me = self.log.router().network().me();
+            self.await_leaving(|id| id == me, format!("node {name} is removed, but may still vote")).await?;
+            return Err(Error::new(ErrorCode::NotFound, format!("there is no node named {name}")));
+        }
         let node = match self.node_named(name).await {
             // This may repeat a removal that has not ended, and a removed node's name is forgotten.
             Err(error) if error.code == ErrorCode::NotFound => {
@@ -403,7 +397,7 @@ impl Node {
     }
 
     async fn propose(&self, command: Command) -> Result<Outcome> {
-        self.require_member()?;
+        self.log.require_member()?;
         self.log.commit(command).await
     }
 }

@@ -55,6 +55,7 @@ mod parts;
 mod peers;
 mod quarantine;
 mod readable;
+mod removal;
 mod replay_turns;
 mod replica;
 mod replicas;

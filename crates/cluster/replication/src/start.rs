@@ -26,6 +26,14 @@ impl Replicas {
             }
             sleep(DISK_RETRY_AFTER).await;
         };
+        tokio::select! {
+            biased;
+            () = self.clone().run(on_disk) => {}
+            () = self.until_superfluous() => self.keep_disk_empty().await,
+        }
+    }
+
+    async fn run(self: Arc<Self>, on_disk: Vec<ShardRef>) {
         let nonce = self.env.random();
         let incarnation = loop {
             match self.register(nonce, &on_disk).await {

@@ -126,7 +126,8 @@ pub async fn authorize(
     // A search reads its body at once. Any other may first wait for the log, the disk and its turn.
     let room = if is_search { Ok(()) } else { make_room_to_wait(&mut request).await };
     let flaw = user.clone().and_then(|_| check_length(&request)).and(room).err();
-    let flaw = flaw.or_else(|| app.node.require_member().err().filter(|_| !outlasts_removal(route.as_str())));
+    let flaw =
+        flaw.or_else(|| app.node.log.require_member().err().filter(|_| !outlasts_removal(route.as_str())));
     let user = user.unwrap_or_default();
     let context = RequestContext::new(caller.account(user.as_deref()));
     request.extensions().get().inspect(|&&ThreadWait(time)| context.add(Phase::Admission, time));

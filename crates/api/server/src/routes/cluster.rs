@@ -183,10 +183,14 @@ pub async fn found(State(app): Shared) -> HandlerResult {
 ///
 /// Lets this voter resume from the best log among a bare majority of the voters. If one of those
 /// has an old disk, acknowledged writes may be lost. A node that is neither ready nor recovering
-/// refuses with `conflict`.
+/// refuses with `conflict`, and one that reaches too few others to confirm the root key with `no_quorum`.
 #[utoipa::path(post, path = "/v1/cluster/force-recovery", responses((status = 200, body = Done)))]
-pub async fn force_recovery(State(app): Shared) -> HandlerResult {
+pub async fn force_recovery(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
+    const ASK_WITHIN: std::time::Duration = std::time::Duration::from_secs(3);
     app.node.log.require_forcible().await?;
+    if let Caller::Root(hash) = caller {
+        app.node.log.require_unreplaced(hash, ASK_WITHIN).await?;
+    }
     tracing::warn!("an operator forced the log's recovery");
     app.node.log.force_recovery();
     Ok(json(&Done {}))
@@ -197,6 +201,7 @@ pub async fn force_recovery(State(app): Shared) -> HandlerResult {
 #[into_params(parameter_in = Query)]
 pub struct Issued {
     /// The highest number that `cluster add` has given to a node. Purges wait for each one up to it that the log lacks.
+    /// `holds` needs it.
     last_node: Option<u16>,
 }
 
@@ -214,8 +219,14 @@ pub async fn confirm(
     let safeguard = Safeguard::ALL.into_iter().find(|it| it.name() == what);
     let safeguard = safeguard.ok_or_else(|| Error::invalid("what: must be holds or access"))?;
     let log = &app.node.log;
+    let cluster_state = log.read_index().await?;
+    if safeguard == Safeguard::Holds && issued.last_node.is_none() && log.awaits_confirmation(safeguard) {
+        let message = "last_node: give the highest number that any node of the cluster has had. One may have joined in the \
+                       lost stretch, and purges must wait for it too";
+        return Err(Error::invalid(message).into());
+    }
     let issued = (1..=issued.last_node.unwrap_or(0)).map(|number| NodeId(number.into()));
-    let forgotten = log.read_index().await?.unreported_among(issued);
+    let forgotten = cluster_state.unreported_among(issued);
     if !forgotten.is_empty() {
         log.commit(Command::NoteForgotten(forgotten)).await?.map_err(Error::from)?;
     }

@@ -32,7 +32,13 @@ pub struct Arguments {
 
 pub async fn run(Arguments { all, json, connection }: Arguments) -> Result<()> {
     let nodes = connection.failover()?;
-    let cluster = nodes.with_retries(|node| async move { node.cluster().await }).await?;
+    let ask = || nodes.with_retries(|node| async move { node.cluster().await });
+    let mut cluster = ask().await?;
+    if cluster.waiting_for.as_deref() == Some(tideline_state::HAS_BEEN_REMOVED) {
+        // What a removed node knows is out of date. It refuses this route, which so leads to a member.
+        nodes.ask_each(|node| async move { node.usage().await }).await?;
+        cluster = ask().await?;
+    }
     if json {
         return Ok(print_json(&cluster)?);
     }

@@ -346,9 +346,14 @@ impl Cluster {
         self.logs()[0].status().leader.expect("there is a leader").0
     }
 
+    /// A node that has rightly been told of its removal learns nothing more, and is not waited for.
     pub async fn wait_for(&self, what: &str, is_so: impl Fn(&Arc<Log>) -> bool) {
         let began = Instant::now();
-        while !self.logs().iter().all(&is_so) {
+        let is_out = |log: &Arc<Log>| {
+            let node = log.router().network().me();
+            log.is_dismissed() && self.logs().iter().any(|other| other.cluster_state().has_removed(node))
+        };
+        while !self.logs().iter().all(|log| is_out(log) || is_so(log)) {
             let statuses: Vec<_> = self.logs().iter().map(|log| log.status()).collect();
             assert!(began.elapsed() < Duration::from_secs(60), "waited for {what}: {statuses:?}");
             sleep(Duration::from_millis(20)).await;

@@ -113,7 +113,7 @@ async fn a_node_that_is_no_member_sends_its_clients_to_another() {
     node.drop_collection(CASES).await.unwrap();
     node.remove_node("n4").await.unwrap();
     node.rotate_signers().await.unwrap();
-    outsider.log.read_index().await.unwrap();
+    assert!(outsider.log.read_index().await.unwrap_err().message.contains("has been removed"));
     assert!(outsider.signer.key().await.err().unwrap().code.is_retryable());
 }
 

@@ -277,6 +277,14 @@ impl PartFiles {
         sparse.map_or(Ok(()), |number| self.vacate(tail, number, self.min_free_bytes))
     }
 
+    /// Deletes all files but the kept ones.
+    pub fn delete_all(&self) -> io::Result<()> {
+        let tail = &mut *self.tail.lock();
+        let files = self.catalog.lock().file_lengths.clone();
+        files.keys().try_for_each(|&number| self.remove(tail, number))?;
+        if files.is_empty() { Ok(()) } else { self.disk.sync_folder(FOLDER) }
+    }
+
     /// Whether the files may have parts that are no longer needed and hold purged or dropped documents.
     pub fn owes_sweep(&self, cluster_state: &ClusterState) -> bool {
         let catalog = self.catalog.lock();

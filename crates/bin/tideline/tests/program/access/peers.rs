@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::json;
-use tideline_consensus::message::{LeaderRequest, LogRequest};
+use tideline_consensus::message::{Followed, LeaderRequest, LogRequest};
 use tideline_consensus::recovery::RecoveryRequest;
 use tideline_launcher::NodeFile;
 use tideline_model::{NodeId, Snapshot};
@@ -159,7 +159,7 @@ async fn the_certificate_of_a_removed_node_gets_no_vote_while_there_is_no_leader
 }
 
 #[tokio::test]
-async fn the_certificate_of_a_removed_node_is_good_only_for_following_the_log() {
+async fn the_certificate_of_a_removed_node_gets_nothing_of_the_log() {
     let mut secure = SecureCluster::start(4).await;
     for name in ["cases", "other"] {
         secure.ok(&secure.root, &format!("DELETE /v1/collections/{name}"), json!({})).await;
@@ -177,8 +177,14 @@ async fn the_certificate_of_a_removed_node_is_good_only_for_following_the_log() 
         request: LeaderRequest::Commit(vec![Command::Tick(0).into()]),
         position: Snapshot(0),
     };
+    let (position, source) = (Snapshot(0), to);
+    let follow: LogRequest = serde_json::from_value(json!({"Follow": {"position": 0, "heard": []}})).unwrap();
     let calls = [
-        (Service::Log, encode(&LogRequest::Pull(Snapshot(0)))),
+        (Service::Log, encode(&LogRequest::Pull(position))),
+        (Service::Log, encode(&LogRequest::PullThrough { position, wanted: position, source })),
+        (Service::Log, encode(&json!({"CatchUp": {"position": 0}}))),
+        (Service::Log, encode(&LogRequest::Lead { request: LeaderRequest::Read, position })),
+        (Service::Log, encode(&LogRequest::Relay { request: LeaderRequest::Read, position })),
         (Service::Log, encode(&commit)),
         (Service::Replication, encode(&json!({"Part": vec![0u8; 32]}))),
         (Service::Copy, encode(&json!({"Part": vec![0u8; 32]}))),
@@ -196,14 +202,17 @@ async fn the_certificate_of_a_removed_node_is_good_only_for_following_the_log() 
         answered
     };
     let is_heard =
-        || async { (answered(1).await == [[true; 2]; 5]).then(|| replies.lock().unwrap().try_recv().ok())? };
+        || async { (answered(1).await == [[true; 2]; 9]).then(|| replies.lock().unwrap().try_recv().ok())? };
     eventually("answers to a member", is_heard).await;
 
     secure.ok(&secure.root, "DELETE /v1/cluster/nodes/n4", json!({})).await;
-    let only_the_pull = [true, false, false, false, false].map(|it| [it; 2]);
     // The second frame is sent once n1 surely knows of the removal.
     for number in [1, 666] {
-        eventually("refusals", || async { (answered(number).await == only_the_pull).then_some(()) }).await;
+        eventually("refusals", || async { (answered(number).await == [[false; 2]; 9]).then_some(()) }).await;
     }
     assert!(std::iter::from_fn(|| replies.lock().unwrap().try_recv().ok()).all(|number| number != 666));
+    let poll = || async { network.ask::<Followed>(to, Service::Log, &follow, TIMEOUT).await.ok() };
+    let Followed { update, announcement, .. } = eventually("the dismissal", poll).await;
+    assert!(update.is_none() && announcement.is_none());
+    assert!(router.call_via(to, to, Service::Log, encode(&follow), TIMEOUT).await.is_none());
 }
