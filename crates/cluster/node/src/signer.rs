@@ -53,6 +53,7 @@ impl ReceiptSigner {
     /// Returns the key to sign with. If the caller has just read the log, this is never a key that was
     /// retired before that read.
     pub async fn key(&self) -> Result<Arc<SecretKey>> {
+        self.log.require_member()?;
         loop {
             let key = match self.held() {
                 Some(key) => key,

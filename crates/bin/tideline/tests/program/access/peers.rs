@@ -211,7 +211,7 @@ async fn the_certificate_of_a_removed_node_gets_nothing_of_the_log() {
         eventually("refusals", || async { (answered(number).await == [[false; 2]; 9]).then_some(()) }).await;
     }
     assert!(std::iter::from_fn(|| replies.lock().unwrap().try_recv().ok()).all(|number| number != 666));
-    let poll = || async { network.ask::<Followed>(to, Service::Log, &follow, TIMEOUT).await.ok() };
+    let poll = || async { decode(&network.call(to, Service::Log, encode(&follow), TIMEOUT).await.ok()?) };
     let Followed { update, announcement, .. } = eventually("the dismissal", poll).await;
     assert!(update.is_none() && announcement.is_none());
     assert!(router.call_via(to, to, Service::Log, encode(&follow), TIMEOUT).await.is_none());
