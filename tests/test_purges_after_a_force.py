@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,12 @@ def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_a
             cluster.start(3)
         eventually("the end of the purge", lambda: cluster.http.get(url).json().get("erasing") == [])
         assert has_the_text() == is_removed
+        if is_removed:
+            # Its disk may have the only copy of a lost write, so it deletes nothing when it learns of its removal.
+            cluster.start(3)
+            eventually("its removal", lambda: "a removed node" in cluster.http.get(f"http://{host}/readyz").text)
+            time.sleep(3)
+            assert has_the_text()
 
 
 @pytest.mark.parametrize("trace", ["peers.toml", "marks"])

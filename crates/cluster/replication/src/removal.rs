@@ -11,17 +11,17 @@ use tideline_runtime::Disk;
 use tokio::time::sleep;
 
 use crate::parts::PartFiles;
-use crate::{Replication, quarantine, replica};
+use crate::{Replicas, quarantine, replica};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
-impl Replication {
+impl Replicas {
     /// Returns once this node is surely removed, and the cluster needs nothing that it has.
     pub(crate) async fn until_superfluous(&self) {
         loop {
             sleep(INTERVAL).await;
             if self.log.is_dismissed() {
-                let commits = Vec::from_iter(self.evidence().commits());
+                let commits = Vec::from_iter(self.part_log.evidence().commits());
                 if !commits.is_empty() && self.log.is_surely_removed(commits).await {
                     return;
                 }
@@ -36,7 +36,7 @@ impl Replication {
         while self.log.is_dismissed() {
             let disk = self.env.disk.clone();
             let delete = move |parts: &PartFiles| delete_replicas(&*disk).and(parts.delete_all());
-            if let Err(error) = self.parts().with_files(delete).await {
+            if let Err(error) = self.part_log.parts().with_files(delete).await {
                 self.env.failures.report("erase", &Error::disk("deleting a removed node's data", &error));
             }
             sleep(INTERVAL).await;

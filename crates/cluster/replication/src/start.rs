@@ -28,12 +28,16 @@ impl Replicas {
         };
         tokio::select! {
             biased;
-            () = self.clone().run(on_disk) => {}
+            () = self.clone().run(on_disk, once_serving) => {}
             () = self.until_superfluous() => self.keep_disk_empty().await,
         }
     }
 
-    async fn run(self: Arc<Self>, on_disk: Vec<ShardRef>) {
+    async fn run(
+        self: Arc<Self>,
+        on_disk: Vec<ShardRef>,
+        once_serving: impl Future<Output = ()> + Send + 'static,
+    ) {
         let nonce = self.env.random();
         let incarnation = loop {
             match self.register(nonce, &on_disk).await {

@@ -184,6 +184,7 @@ impl Question<'_> {
                 let ids = app
                     .node
                     .replication
+                    .history
                     .purged_after(cluster_state.collection(collection)?, Snapshot(0))
                     .await?;
                 Ok(Vec::from_iter(ids))
