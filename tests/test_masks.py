@@ -55,7 +55,7 @@ def assert_proven(cluster, receipts, archive="archive"):
 
 
 def assert_needs_the_secret(cluster, receipt, archive):
-    """An archive without the secret computes no more than a right guess at its writes would. The receipt still reruns."""
+    """An archive without the secret computes no more than a right guess at its writes would."""
     with pytest.raises(AssertionError, match="hash chain at snapshot"):
         assert_verified(cluster, [receipt], archive)
     assert cluster.client().rerun(receipt).receipt == receipt
@@ -136,7 +136,9 @@ def test_a_backup_of_the_last_release_proves_a_filtered_keys_new_receipts(previo
         case = Case(cluster, **SETTINGS)
         first, seen = case.write("shown"), reviewer(case)
         old = receipt_of_a_hidden_write(case, seen)
-        subprocess.run([previous, "backup", case.name, "--archive=early"], env=os.environ | cluster.env, check=True)
+        subprocess.run(
+            [previous, "backup", case.name, "--archive=early"], env=os.environ | cluster.env, check=True
+        )
         for index in range(3):
             install(cluster, index, PROGRAM)
         again = [seen.search(text="price", snapshot=it).receipt for it in (first, old["snapshot"])]

@@ -88,9 +88,11 @@ def test_a_node_that_joined_in_the_lost_stretch_is_erasing_until_it_has_looked_a
         eventually("the end of the purge", lambda: cluster.http.get(url).json().get("erasing") == [])
         assert has_the_text() == is_removed
         if is_removed:
-            # Its disk may have the only copy of a lost write, so it deletes nothing when it learns of its removal.
+            # Its disk may have the only copy of a lost write, so it deletes nothing.
             cluster.start(3)
-            eventually("its removal", lambda: "a removed node" in cluster.http.get(f"http://{host}/readyz").text)
+            eventually(
+                "its removal", lambda: "a removed node" in cluster.http.get(f"http://{host}/readyz").text
+            )
             time.sleep(3)
             assert has_the_text()
 

@@ -69,7 +69,9 @@ def test_a_deleted_document_counts_as_it_would_if_it_were_still_there(cluster, m
     mail.write(delete=["a", "c"])
     assert outcomes() == before == [["b", "d"], ["b", "d"], ["b"]]
     assert "--withhold-families 'tags=privileged' --allow-absent-values" in refusal(cluster, mail, *FIND)
-    assert written(cluster, mail, *FIND, "--withhold-families=tags=privileged", "--allow-absent-values") == ["d"]
+    assert written(cluster, mail, *FIND, "--withhold-families=tags=privileged", "--allow-absent-values") == [
+        "d"
+    ]
 
 
 def test_a_mark_that_was_taken_back_or_made_later_need_not_count(cluster, mail):  # noqa: F811

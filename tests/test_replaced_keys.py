@@ -143,7 +143,7 @@ def test_a_node_that_was_down_and_reaches_no_quorum_asks_another_about_its_key(t
 
 
 def test_a_replaced_key_forces_and_sees_nothing_on_a_voter_that_was_down_and_reaches_no_other(tmp_path):
-    """The voter still gives its own status, since it can't tell itself from one whose key was never replaced."""
+    """It still gives its status, since it can't tell itself from one whose key was never replaced."""
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         await_marks(cluster, cluster.key, range(4))
         cluster.client().create_collection("mail")
