@@ -17,9 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tideline_api::{
-    Attribute, FilterBody, ProductionRequest, RemovedRequest, SearchRequest, SearchResponse, VectorEncoding,
-};
+use tideline_api::{Attribute, ProductionRequest, SearchRequest, SearchResponse, VectorEncoding};
 use tideline_files::{Columns, Writer};
 use tideline_model::{DocId, ErrorCode, Schema, Search, Snapshot};
 
@@ -28,9 +26,9 @@ use self::exclusions::excludes_any;
 use self::later_marks::Exported;
 use self::marked_relatives::Leaving;
 use self::privilege::{Mark, Marks, PrivilegeArguments};
-use self::removed_relatives::Released;
+use self::removed_relatives::{Released, RemovedRelatives};
 use super::Remote;
-use super::condition::all_of;
+use super::condition::Condition;
 use super::families::family_attributes;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
@@ -127,20 +125,9 @@ pub async fn run(
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
     let not_family = family.clone().filter(|_| options.all_relatives);
-    let mut removal = RemovedRequest {
-        scope: request.scope.clone(),
-        snapshot: request.snapshot,
-        through: request.snapshot.filter(|_| options.ignore_later_marks),
-        withheld: withheld.iter().map(|(_, filter)| filter.clone()).collect(),
-        families: Some(
-            family_attributes(&remote.schema).filter(|it| Some(it) != not_family.as_ref()).collect(),
-        ),
-        ..RemovedRequest::default()
-    };
-    let removed = options.released.find_others(&remote, &removal, &marks).await?;
-    let bereft = removed.withheld_relatives().map(|it| FilterBody::Not(it.into()));
-    request.filter = all_of(request.filter.take().into_iter().chain(bereft).collect());
-    let for_removed = removed.withheld().find(|it| !it.relatives.is_empty()).map(|it| it.id.clone());
+    let filters = Vec::from_iter(withheld.iter().map(|(_, filter)| filter.clone()));
+    let removed = RemovedRelatives::new(&remote, &options, &marks, &filters, &not_family);
+    let for_removed = removed.withhold_from(&mut request).await?;
     let excluding = if options.all_relatives { &[][..] } else { &conditions };
     let relatives = match before_families.clone() {
         Some(found) => relatives::check(&remote, &mut request, found, excluding).await?,
@@ -150,10 +137,7 @@ pub async fn run(
     cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
 
     let is_ranked = request.text.is_some() || request.vector.is_some();
-    // `privileged=false` keeps documents back as surely as a negation does.
-    let tests_privilege = conditions.iter().any(|it| super::vocabulary::mentions_privilege(&it.name));
-    let tells_of_others =
-        is_ranked && (tests_privilege || excludes_any(request.filter.clone(), &remote.schema)?);
+    let tells_of_others = is_ranked && keeps_back(&request, &conditions, &remote.schema)?;
     ensure!(options.receipts.is_some() || !tells_of_others, RECEIPTS_TELL);
     let columns = content.columns(attributes, is_ranked);
     request.include = content.included();
@@ -171,12 +155,8 @@ pub async fn run(
         marked.retain(|id, _| hits.contains(id));
     }
     privilege::refuse(&marked, NOTHING, has_families || family_attributes(&remote.schema).count() > 0)?;
-    let leaving = Leaving {
-        documents: &exported.documents,
-        scope: &exported.scope,
-        not_family,
-        withheld: removal.withheld.clone(),
-    };
+    let Exported { documents, scope, .. } = &exported;
+    let leaving = Leaving { documents, scope, not_family, withheld: filters };
     if !options.ignore_later_marks {
         let check = async {
             let remote = Remote::open(&connection, &collection).await?;
@@ -188,10 +168,7 @@ pub async fn run(
     }
     let then = Some(exported.snapshot);
     unless_stopped(leaving.refuse_marked_relatives(&remote, &marks, then, NOTHING)).await?;
-    (removal.snapshot, removal.through) = (then, then.filter(|_| options.ignore_later_marks));
-    unless_stopped(options.released.find_others(&remote, &removal, &marks))
-        .await?
-        .refuse(&exported.documents, NOTHING)?;
+    unless_stopped(removed.refuse(&exported)).await?;
     let lacks_example = example.is_some_and(|id| !exported.documents.contains(&id));
     ensure!(options.receipts.is_some() || !lacks_example, RECEIPTS_TELL);
     unless_stopped(exported.require_still_shown(&remote)).await?;
@@ -199,6 +176,12 @@ pub async fn run(
         unless_stopped(draft.persist(&remote, &receipts, exported.scope, exported.snapshot)).await?;
     Summary { totals, cut, relatives, for_removed, unnamed, output, receipts, signed_list }
         .print(options.json)
+}
+
+/// `privileged=false` keeps documents back as surely as a negation does.
+fn keeps_back(request: &SearchRequest, conditions: &[Condition], schema: &Schema) -> Result<bool> {
+    let tests_privilege = conditions.iter().any(|it| super::vocabulary::mentions_privilege(&it.name));
+    Ok(tests_privilege || excludes_any(request.filter.clone(), schema)?)
 }
 
 /// Reads all pages into a draft, and notes the marks of their hits.

@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use tideline_api::{FilterBody, RemovedBody, RemovedCause, RemovedRequest};
-use tideline_model::{DocId, Filter, Value};
+use tideline_api::{Attribute, FilterBody, RemovedBody, RemovedCause, RemovedRequest, SearchRequest};
+use tideline_model::{DocId, Filter, Snapshot, Value};
 
+use super::later_marks::Exported;
 use super::privilege::{Mark, Marks, flags_for};
+use super::{NOTHING, Options};
 use crate::data::Remote;
+use crate::data::condition::all_of;
+use crate::data::families::family_attributes;
 use crate::data::vocabulary::Verdict;
 
 #[derive(clap::Args)]
@@ -19,6 +23,53 @@ pub struct Released {
 
 /// The removed documents that count, less those whose marks the user has waived.
 pub struct Removed(Vec<(RemovedBody, Vec<Mark>)>);
+
+/// What an export asks, before it reads its documents and again at its end.
+pub(super) struct RemovedRelatives<'a> {
+    remote: &'a Remote,
+    options: &'a Options,
+    marks: &'a Marks,
+    request: RemovedRequest,
+}
+
+impl<'a> RemovedRelatives<'a> {
+    pub fn new(
+        remote: &'a Remote,
+        options: &'a Options,
+        marks: &'a Marks,
+        withheld: &[FilterBody],
+        not_family: &Option<String>,
+    ) -> Self {
+        let families = family_attributes(&remote.schema).filter(|it| Some(it) != not_family.as_ref());
+        let (withheld, families) = (withheld.to_vec(), Some(families.collect()));
+        Self { remote, options, marks, request: RemovedRequest { withheld, families, ..Default::default() } }
+    }
+
+    /// Takes the families that the user has told to withhold out of a search. Returns a removed member of one.
+    pub async fn withhold_from(&self, search: &mut SearchRequest) -> Result<Option<DocId>> {
+        let removed = self.find(&search.scope, search.snapshot).await?;
+        let withheld = Vec::from_iter(removed.iter().filter(|it| {
+            matches!(it.cause, RemovedCause::Withheld | RemovedCause::Purged { is_withheld: true })
+                && !it.relatives.is_empty()
+        }));
+        let Some(first) = withheld.first() else { return Ok(None) };
+        let ids = BTreeSet::from_iter(withheld.iter().flat_map(|it| &it.relatives));
+        let values = ids.iter().map(|id| Value::Keyword(id.to_string())).collect();
+        let others = Filter::Not(Filter::In { attribute: Filter::ID.to_owned(), values }.into());
+        search.filter = all_of(search.filter.take().into_iter().chain([FilterBody::from(&others)]).collect());
+        Ok(Some(first.id.clone()))
+    }
+
+    pub async fn refuse(&self, exported: &Exported) -> Result<()> {
+        self.find(&exported.scope, Some(exported.snapshot)).await?.refuse(&exported.documents, NOTHING)
+    }
+
+    async fn find(&self, scope: &Option<Attribute>, snapshot: Option<Snapshot>) -> Result<Removed> {
+        let through = snapshot.filter(|_| self.options.ignore_later_marks);
+        let request = RemovedRequest { scope: scope.clone(), snapshot, through, ..self.request.clone() };
+        self.options.released.find_others(self.remote, &request, self.marks).await
+    }
+}
 
 impl Released {
     pub async fn find_others(
@@ -51,20 +102,6 @@ impl Released {
 impl Removed {
     pub fn iter(&self) -> impl Iterator<Item = &RemovedBody> {
         self.0.iter().map(|it| &it.0)
-    }
-
-    /// Those whose families the user has told to withhold.
-    pub fn withheld(&self) -> impl Iterator<Item = &RemovedBody> {
-        self.iter().filter(|it| {
-            matches!(it.cause, RemovedCause::Withheld | RemovedCause::Purged { is_withheld: true })
-        })
-    }
-
-    /// A filter for the relatives of those, if they have any.
-    pub fn withheld_relatives(&self) -> Option<FilterBody> {
-        let ids = BTreeSet::from_iter(self.withheld().flat_map(|it| &it.relatives));
-        let values = ids.iter().map(|id| Value::Keyword(id.to_string())).collect();
-        (!ids.is_empty()).then(|| FilterBody::from(&Filter::In { attribute: Filter::ID.to_owned(), values }))
     }
 
     /// Fails if one of them is a relative of one of `documents`. `outcome` says what was not done.
