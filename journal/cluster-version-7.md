@@ -51,6 +51,7 @@ One that changes what a file means waits for version 7, and makes the file forma
 | `terms/*` | What lets a pattern skip other scopes' words | No |
 | `erased/lives` | For each scope, the snapshots that showed its erased versions | No |
 | [Saved patch logs](saved-patch-logs.md) | Each segment's settled patches, in a derived file that only the replica's own manifest lists | Yes |
+| No `patches/digests` | A patch's digest is computed from its row. 0.8.0 would call such a file malformed. | Yes |
 
 The cells for [a seeded cutoff](seeded-cutoff.md) have no section, since they are made from the codes when a file is opened.
 

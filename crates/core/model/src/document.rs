@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::patch::patch_digest;
 use crate::{Author, Digest, DocId, Edit, ErasedScope, Passage, Patch, Salt, Scope, Snapshot, Traces, Value};
 
 /// One version of a document: its id, and the text, vector and attributes by which it is found.
@@ -188,10 +189,6 @@ fn upsert_digest(id: &DocId, content: Digest) -> Digest {
     Digest::of_fields([b"upsert", id.as_str().as_bytes(), &content.0])
 }
 
-fn patch_digest(id: &DocId, content: Digest) -> Digest {
-    Digest::of_fields([b"patch", id.as_str().as_bytes(), &content.0])
-}
-
 impl Change {
     /// The size of a patch's edit if the `other` change holds the very same one, which then takes its room only once.
     pub fn bytes_shared_with(&self, other: Option<&Self>) -> usize {
@@ -239,8 +236,8 @@ impl Change {
             Change::Delete(id) => Digest::of_fields([b"delete", id.as_str().as_bytes()]),
             Change::Purge(id) => Digest::of_fields([b"purge", id.as_str().as_bytes()]),
             Change::Erased { id, content, .. } => upsert_digest(id, *content),
-            Change::Patch(patch) => patch_digest(&patch.id, patch.content_digest()),
-            Change::ErasedPatch { id, content, .. } => patch_digest(id, *content),
+            Change::Patch(patch) => patch_digest(patch.id.as_str(), patch.content_digest()),
+            Change::ErasedPatch { id, content, .. } => patch_digest(id.as_str(), *content),
         }
     }
 }

@@ -61,8 +61,21 @@ impl Patch {
     /// The digest of the salt and the edit, which must never change. It leaves the id out, so that
     /// an erased patch can keep this digest and its id and still prove which document it changed.
     pub fn content_digest(&self) -> Digest {
-        Digest::of_fields([&self.salt.0[..], &self.edit.digest().0])
+        content_digest(self.salt, self.edit.digest())
     }
+
+    /// The digest of a patch as a change, from the digest of its edit.
+    pub fn digest_of(id: &str, salt: Salt, edit: Digest) -> Digest {
+        patch_digest(id, content_digest(salt, edit))
+    }
+}
+
+fn content_digest(salt: Salt, edit: Digest) -> Digest {
+    Digest::of_fields([&salt.0[..], &edit.0])
+}
+
+pub(crate) fn patch_digest(id: &str, content: Digest) -> Digest {
+    Digest::of_fields([b"patch", id.as_bytes(), &content.0])
 }
 
 impl Salt {

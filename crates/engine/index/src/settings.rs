@@ -29,10 +29,10 @@ pub struct Settings {
     pub sweep_bytes: usize,
     /// Logs of patches are settled only once they have more than this many unsettled operations. A start replays those.
     pub recent_patches: usize,
-    /// Whether settled logs are saved, until
-    /// [`ShardStore::allow_saved_patch_logs`](crate::ShardStore::allow_saved_patch_logs) says so. Release 0.8.0 would
-    /// not erase purged tags from their files, so it must be off while a node can go back to that.
-    pub saves_patch_logs: bool,
+    /// Whether settled logs are saved, and new files leave out their patches' digests, until
+    /// [`ShardStore::allow_packed_patches`](crate::ShardStore::allow_packed_patches) says so. Release 0.8.0 would
+    /// neither erase purged tags from the logs nor open such files, so it must be off while a node can go back to that.
+    pub packs_patches: bool,
     /// The document frequency of a term is cached if at least this many of a segment's documents
     /// hold it.
     pub common_term_documents: u32,
@@ -62,7 +62,7 @@ impl Default for Settings {
             min_dead_versions: 256,
             sweep_bytes: 16 << 20,
             recent_patches: 4096,
-            saves_patch_logs: true,
+            packs_patches: true,
             common_term_documents: 256,
             max_unfolded_patches: 256,
             min_vectors_for_basis: 98_304,
@@ -87,7 +87,7 @@ impl Settings {
             min_dead_versions: 2,
             sweep_bytes: 200,
             recent_patches: 6,
-            saves_patch_logs: true,
+            packs_patches: true,
             common_term_documents: 3,
             max_unfolded_patches: 2,
             min_vectors_for_basis: 32,

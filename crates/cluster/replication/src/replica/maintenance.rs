@@ -38,15 +38,15 @@ impl Replicas {
     pub(crate) fn index_settings(&self) -> tideline_index::Settings {
         let version = self.log.cluster_state().version();
         let format = if version < Version::V5 { Format::One } else { Format::Two };
-        tideline_index::Settings { format, saves_patch_logs: version >= Version::V7, ..self.settings.index }
+        tideline_index::Settings { format, packs_patches: version >= Version::V7, ..self.settings.index }
     }
 
     /// Lets an open index write what the cluster's version now allows.
     fn allow_formats(&self, index: &Index) {
         let settings = self.index_settings();
         index.allow_format(settings.format);
-        if settings.saves_patch_logs {
-            index.allow_saved_patch_logs();
+        if settings.packs_patches {
+            index.allow_packed_patches();
         }
     }
 

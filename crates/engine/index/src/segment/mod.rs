@@ -284,7 +284,7 @@ impl Segment {
         })
     }
 
-    /// Reads a change as it was written, and verifies it against its digest. `reader` is one of this segment's.
+    /// Reads a change as it was written, and verifies it against its stored digest. `reader` is one of this segment's.
     pub fn change(&self, reader: &mut RowReader, ordinal: u32) -> Result<Change> {
         let id = reader.id(ordinal)?.into();
         let change = match (self.rows.kind(ordinal), reader.tombstone(ordinal)?) {
@@ -295,7 +295,7 @@ impl Segment {
             (_, None) => Change::Delete(id),
             (_, Some(tombstone)) => tombstone.into_change(id),
         };
-        let is_intact = change.digest() == reader.digest(ordinal)?;
+        let is_intact = reader.stored_digest(ordinal)?.is_none_or(|stored| stored == change.digest());
         is_intact.then_some(change).ok_or_else(|| self.with_location(Error::corrupt("digest mismatch")))
     }
 

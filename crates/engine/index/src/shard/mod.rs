@@ -44,7 +44,7 @@ pub struct ShardStore {
     pub(crate) settings: Settings,
     bases: Bases,
     searches: Searches,
-    saves_patch_logs: AtomicBool,
+    packs_patches: AtomicBool,
     /// About how many patches the next start would read.
     patches_to_replay: AtomicUsize,
     pub(crate) closed: AtomicBool,
@@ -150,7 +150,7 @@ impl ShardStore {
             settings,
             bases: Bases::default(),
             searches: Searches::default(),
-            saves_patch_logs: settings.saves_patch_logs.into(),
+            packs_patches: settings.packs_patches.into(),
             patches_to_replay: replayed.into(),
             closed: AtomicBool::new(false),
             uid: listing.uid.map_or_else(OnceLock::new, OnceLock::from),

@@ -74,9 +74,9 @@ impl State {
 }
 
 impl ShardStore {
-    /// Lets the shard do what [`Settings::saves_patch_logs`] says from now on.
-    pub fn allow_saved_patch_logs(&self) {
-        self.saves_patch_logs.store(true, Relaxed);
+    /// Lets the shard do what [`Settings::packs_patches`] says from now on.
+    pub fn allow_packed_patches(&self) {
+        self.packs_patches.store(true, Relaxed);
     }
 
     /// Settles and saves the logs of all files, if a start would otherwise replay many patches. Returns whether any
@@ -94,7 +94,7 @@ impl ShardStore {
             let log = segment.patch_log();
             let has_unsettled = log.first_unsettled().is_some_and(|first| first <= self.durable());
             if (are_all_due || is_heavy(&log, &self.settings)) && has_unsettled
-                || log.lacks_file() && self.saves_patch_logs.load(Relaxed)
+                || log.lacks_file() && self.packs_patches.load(Relaxed)
             {
                 has_saved |= self.settle_file(segment)?;
             }
@@ -157,8 +157,7 @@ impl ShardStore {
         log: &PatchLog,
         drafts: &mut Vec<String>,
     ) -> Option<(String, SavedLog)> {
-        let file =
-            segment.file.as_ref().filter(|_| log.lacks_file() && self.saves_patch_logs.load(Relaxed))?;
+        let file = segment.file.as_ref().filter(|_| log.lacks_file() && self.packs_patches.load(Relaxed))?;
         let (path, bytes) = (self.folder.reserve_draft(), log.settled_bytes());
         drafts.push(path.clone());
         let written =

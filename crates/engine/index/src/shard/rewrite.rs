@@ -389,10 +389,13 @@ impl RewriteGuard<'_> {
         self.drafts.extend([path.clone()].into_iter().chain(vector_path.clone()));
         let create = |path| FileSink::create(&*folder.disk, path, format);
         let (mut sink, mut vector_sink) = (create(&path)?, vector_path.as_deref().map(create).transpose()?);
-        let rows = merge.write_with_vectors_in(vector_sink.as_mut(), &mut sink)?;
+        let mut rows = merge.write_with_vectors_in(vector_sink.as_mut(), &mut sink)?;
         if format == Format::Two {
             let segments = self.shard.state().segments;
             ErasedLives::write(&rows, &|id, number| purge::end_of(&segments, id, number), &mut sink)?;
+            if self.shard.packs_patches.load(Ordering::Relaxed) {
+                rows.pack_patches();
+            }
         }
         let mut vector_files = merge.vector_plan.adopted.clone();
         if let Some(apart @ FileSink { path, .. }) = vector_sink {

@@ -53,9 +53,14 @@ fn allocated_by(work: impl FnOnce()) -> usize {
 
 impl Firm {
     fn new() -> Self {
+        Self::with(Settings::default())
+    }
+
+    fn with(settings: Settings) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(folder.path().to_owned()).unwrap());
-        let firm = Self { shard: open(&disk), disk, _folder: folder };
+        let shard = ShardStore::open(disk.clone(), "shard", schema(), settings).unwrap();
+        let firm = Self { shard, disk, _folder: folder };
         firm.apply((0..DOCUMENTS).map(|id| upsert(id, [("matter".to_owned(), matter(id))])));
         firm.save();
         firm
@@ -97,6 +102,22 @@ fn a_start_does_not_replay_patches_that_later_ones_have_replaced() {
     assert!(many < few + few / 2, "{many} bytes against {few}");
     let shard = open(&firm.disk);
     assert_eq!(count(&shard.view(shard.applied()), &is("round", Value::Integer(9))), DOCUMENTS);
+}
+
+/// A start hashes every byte of the files before the node is ready.
+#[test]
+fn a_patch_is_stored_without_its_digest_unless_the_release_before_may_come_back() {
+    let _turn = TURN.lock();
+    let [packed, whole] = [true, false].map(|packs_patches| {
+        let firm = Firm::with(Settings { packs_patches, ..Settings::default() });
+        let before = firm.shard.export().listing().bytes();
+        let tagged = firm.tag_all("round", 0);
+        let unsaved = firm.shard.view(tagged).digest().unwrap();
+        firm.retag(1..10);
+        assert_eq!(open(&firm.disk).view(tagged).digest().unwrap(), unsaved);
+        (firm.shard.export().listing().bytes() - before) as usize / (10 * DOCUMENTS)
+    });
+    assert!(packed < 32 && whole >= packed + 32, "{packed} bytes against {whole}");
 }
 
 #[test]

@@ -70,12 +70,12 @@ fn the_scrub_writes_a_damaged_log_again() {
 
 #[test]
 fn no_log_is_saved_while_the_release_before_may_come_back() {
-    let (mut world, disk) = reviewed(2, Settings { saves_patch_logs: false, ..Settings::small() });
+    let (mut world, disk) = reviewed(2, Settings { packs_patches: false, ..Settings::small() });
     let shard = world.open(&disk).unwrap();
     save(&shard).unwrap();
     world.check_all(&shard).unwrap();
     assert_eq!(saved_logs(&disk), []);
-    shard.allow_saved_patch_logs();
+    shard.allow_packed_patches();
     save(&shard).unwrap();
     assert!(!saved_logs(&disk).is_empty());
     world.check_all(&world.open(&disk).unwrap()).unwrap();
@@ -141,9 +141,9 @@ fn a_crash_at_any_step_neither_loses_a_patch_nor_keeps_a_purged_one() {
 
 #[test]
 fn a_log_that_could_not_be_saved_is_saved_later() {
-    let (mut world, disk) = reviewed(5, Settings { saves_patch_logs: false, ..Settings::small() });
+    let (mut world, disk) = reviewed(5, Settings { packs_patches: false, ..Settings::small() });
     let shard = world.open(&disk).unwrap();
-    shard.allow_saved_patch_logs();
+    shard.allow_packed_patches();
     disk.set_fault(DiskFault::Full);
     assert_eq!((shard.merge_once(), saved_logs(&disk)), (Ok(false), Vec::new()));
     disk.set_fault(DiskFault::None);

@@ -197,6 +197,11 @@ impl RowList {
         self.digests.push(digest);
     }
 
+    /// Leaves the patches' digests out of the file, of which they would be over half. Format 1 can't do without them.
+    pub fn pack_patches(&mut self) {
+        self.digests.truncate(self.patch_ordinals().start as usize);
+    }
+
     /// Builds the order by id and the range of numbers. Call it after the last `push`.
     pub fn finish(&mut self) {
         let mut by_id: Vec<u32> = (0..self.changes()).collect();

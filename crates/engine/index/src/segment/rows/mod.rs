@@ -10,7 +10,7 @@
 //! KIND/numbers     each change's write number, less the segment's first
 //! KIND/by_id       the rows in the order of id and number; absent if they are in that order already
 //! KIND/id_filter   see `id_filter`
-//! KIND/digests     32 bytes each
+//! KIND/digests     32 bytes each; absent for packed patches, whose digests follow from the rest of their rows
 //! ```
 //!
 //! [`RowReader`] reads any of that on demand. [`Upserts`] is the first table in memory, for a segment that is
@@ -29,7 +29,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tideline_container::Sections;
-use tideline_model::{Author, Digest, Error, Result, Snapshot};
+use tideline_model::{Author, Digest, Error, Result, Salt, Snapshot};
 
 pub(crate) use super::integers::IntegerCursor;
 pub(crate) use authors::AuthorReader;
@@ -153,8 +153,13 @@ impl Rows {
     /// Reads the summary. Its counts are checked against the file, so that none can ask for undue memory.
     pub fn read(sections: &Sections) -> Result<Self> {
         let rows: Self = decode(&sections.read(SUMMARY)?)?;
-        let is_counted =
-            |kind: Kind| sections.bytes(kind.names().digests) == 32 * u64::from(rows.count(kind));
+        let is_counted = |kind: Kind| {
+            let count = u64::from(rows.count(kind));
+            match (kind, sections.bytes(kind.names().digests)) {
+                (Kind::Patch, 0) => sections.bytes(PATCH_SALTS) == size_of::<Salt>() as u64 * count,
+                (_, bytes) => bytes == 32 * count,
+            }
+        };
         let is_well_formed = rows.ends.is_sorted()
             && Kind::ALL.into_iter().all(is_counted)
             && (Snapshot(1)..=rows.last_number).contains(&rows.first_number)

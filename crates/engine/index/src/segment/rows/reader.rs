@@ -1,10 +1,11 @@
 //! Reads a segment's rows on demand, so that none of them has to stay in memory.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use tideline_container::{Cursor, Section, Sections};
-use tideline_model::{Digest, Edit, Result, Salt, Snapshot};
+use tideline_model::{Digest, Edit, Patch, Result, Salt, Snapshot};
 
 use super::upserts::bisect;
 use super::{
@@ -31,7 +32,7 @@ struct Table<'a> {
     ids: StringCursor<'a>,
     numbers: IntegerCursor<'a>,
     by_id: IntegerCursor<'a>,
-    digests: Cursor<'a>,
+    digests: Option<Cursor<'a>>,
 }
 
 struct Patches<'a> {
@@ -40,6 +41,8 @@ struct Patches<'a> {
     salts: Cursor<'a>,
     /// The edits that have been read. A million patches may share one that is large.
     decoded: BTreeMap<u32, Arc<Edit>>,
+    /// The digests of edits. Those that were read only for this are not kept, since all of a file's may not fit in memory.
+    digests: BTreeMap<u32, Digest>,
 }
 
 impl<'a> RowReader<'a> {
@@ -75,8 +78,20 @@ impl<'a> RowReader<'a> {
     }
 
     pub fn digest(&mut self, ordinal: u32) -> Result<Digest> {
+        self.stored_digest(ordinal)?.map_or_else(|| self.digest_of_patch(ordinal), Ok)
+    }
+
+    /// It is `None` for a packed patch.
+    pub fn stored_digest(&mut self, ordinal: u32) -> Result<Option<Digest>> {
         let (table, place) = self.locate(ordinal);
-        member(&mut table.digests, place).map(Digest)
+        table.digests.as_mut().map(|digests| member(digests, place).map(Digest)).transpose()
+    }
+
+    fn digest_of_patch(&mut self, ordinal: u32) -> Result<Digest> {
+        let patches = self.patches.get_or_insert_with(|| Patches::new(self.sections, self.rows));
+        let (edit_place, salt) = patches.row(ordinal - self.rows.ordinals(Kind::Patch).start)?;
+        let edit = patches.digest_of_edit(edit_place)?;
+        Ok(Patch::digest_of(self.id(ordinal)?, salt, edit))
     }
 
     /// Gives `take` the number and the ordinal of each change of one kind to `id`, oldest first.
@@ -149,9 +164,7 @@ impl<'a> RowReader<'a> {
     /// The edit and the salt of a patch that has not been erased.
     pub fn patch(&mut self, ordinal: u32) -> Result<(Arc<Edit>, Salt)> {
         let patches = self.patches.get_or_insert_with(|| Patches::new(self.sections, self.rows));
-        let place = ordinal - self.rows.ordinals(Kind::Patch).start;
-        let salt = Salt(member(&mut patches.salts, place)?);
-        let edit_place = patches.edit_places.get(place)? as u32;
+        let (edit_place, salt) = patches.row(ordinal - self.rows.ordinals(Kind::Patch).start)?;
         if !patches.decoded.contains_key(&edit_place) {
             let edit = decode(patches.edits.get(edit_place)?)?;
             patches.decoded.extend([(edit_place, edit)]);
@@ -186,7 +199,7 @@ impl<'a> Table<'a> {
             ids: StringCursor::new(sections, names.ids, count),
             numbers: IntegerCursor::new(sections, names.numbers, count),
             by_id: IntegerCursor::new(sections, names.by_id, count),
-            digests: Cursor::new(sections.get(names.digests)),
+            digests: (sections.bytes(names.digests) > 0).then(|| Cursor::new(sections.get(names.digests))),
         })
     }
 }
@@ -198,6 +211,19 @@ impl<'a> Patches<'a> {
             edit_places: IntegerCursor::new(sections, PATCH_EDITS, rows.count(Kind::Patch)),
             salts: Cursor::new(sections.get(PATCH_SALTS)),
             decoded: BTreeMap::new(),
+            digests: BTreeMap::new(),
+        })
+    }
+
+    /// The place of a patch's edit, and its salt.
+    fn row(&mut self, place: u32) -> Result<(u32, Salt)> {
+        Ok((self.edit_places.get(place)? as u32, Salt(member(&mut self.salts, place)?)))
+    }
+
+    fn digest_of_edit(&mut self, place: u32) -> Result<Digest> {
+        Ok(match self.digests.entry(place) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(decode::<Edit>(self.edits.get(place)?)?.digest()),
         })
     }
 }

@@ -71,7 +71,7 @@ impl RowList {
             [pack(places.clone().map(|place| self.number(place).0 - self.first_number.0))],
         )?;
         put(sink, names.id_filter, [id_filter::build(ids)])?;
-        put(sink, names.digests, places.map(|place| &self.digests[place as usize].0))
+        put(sink, names.digests, places.filter_map(|place| self.digests.get(place as usize)).map(|it| &it.0))
     }
 
     fn write_patches(&self, sink: &mut impl Sink, places: &[u32]) -> Result<()> {
