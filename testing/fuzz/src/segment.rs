@@ -115,6 +115,7 @@ fn forge(ValidShard { format, sections, .. }: &ValidShard, edits: &[u8]) -> File
             length: file.len() as u64,
             directory,
             has_only_vectors: false,
+            checksum: None,
         },
         file,
     )

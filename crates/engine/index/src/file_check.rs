@@ -1,8 +1,11 @@
-//! Checks a segment's file against its digest, reading from the device. The scrub and imports
+//! Checks a segment's file against its digest and its checksum, reading from the device. The scrub and imports
 //! both use this.
+
+use std::hash::Hasher;
 
 use tideline_model::{Digest, Error, Result};
 use tideline_runtime::Disk;
+use twox_hash::XxHash3_64;
 
 use crate::folder::{SegmentFile, unreadable};
 
@@ -13,12 +16,25 @@ pub(crate) struct FileCheck {
     pub file: SegmentFile,
     /// Whether what it reads from the device stays in the cache, if there is room.
     pub warms_cache: bool,
-    hasher: Box<blake3::Hasher>,
+    digest: Option<Box<blake3::Hasher>>,
+    checksum: Box<XxHash3_64>,
+    bytes_read: u64,
 }
 
 impl FileCheck {
     pub fn new(file: SegmentFile) -> Self {
-        Self { file, warms_cache: false, hasher: Box::default() }
+        Self {
+            file,
+            warms_cache: false,
+            digest: Some(Box::default()),
+            checksum: Box::default(),
+            bytes_read: 0,
+        }
+    }
+
+    /// A check by the checksum alone, if the file has one. It is only for a file that this replica has written or imported.
+    pub fn quick(file: SegmentFile) -> Self {
+        Self { digest: file.checksum.is_none().then(Box::default), ..Self::new(file) }
     }
 
     pub fn finish(mut self, disk: &dyn Disk, path: &str) -> Result<()> {
@@ -31,7 +47,7 @@ impl FileCheck {
     }
 
     pub fn bytes_read(&self) -> u64 {
-        self.hasher.count()
+        self.bytes_read
     }
 
     /// Reads until `budget` is used up or the file ends. Returns true once the whole file is known
@@ -40,11 +56,15 @@ impl FileCheck {
         while *budget > 0 {
             let wanted = READ_BYTES.min(*budget) as usize;
             let read = if self.warms_cache { Disk::read_into_cache } else { Disk::read_uncached };
-            let bytes = read(disk, path, self.hasher.count(), wanted).map_err(unreadable(path))?;
-            self.hasher.update(&bytes);
+            let bytes = read(disk, path, self.bytes_read, wanted).map_err(unreadable(path))?;
+            self.digest.iter_mut().for_each(|digest| _ = digest.update(&bytes));
+            self.checksum.write(&bytes);
+            self.bytes_read += bytes.len() as u64;
             *budget -= bytes.len() as u64;
             if bytes.len() < wanted {
-                let is_whole = Digest(self.hasher.finalize().into()) == self.file.digest;
+                let is_whole =
+                    self.digest.as_ref().is_none_or(|it| Digest(it.finalize().into()) == self.file.digest)
+                        && self.file.checksum.is_none_or(|it| it == self.checksum.finish());
                 return if is_whole { Ok(true) } else { Err(Error::corrupt("digest mismatch").within(path)) };
             }
         }

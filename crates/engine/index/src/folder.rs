@@ -93,7 +93,7 @@ impl SavedLog {
 }
 
 /// Identifies a segment's file by its content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct SegmentFile {
     pub digest: Digest,
     pub length: u64,
@@ -104,6 +104,18 @@ pub struct SegmentFile {
     /// Whether the file holds only f32 vectors, for a segment that names it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_only_vectors: bool,
+    /// The XXH3 of its bytes, which finds accidental damage several times as fast as the digest does. Release 0.8.0
+    /// neither records nor keeps it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u64>,
+}
+
+/// A file is the same with and without its checksum.
+impl PartialEq for SegmentFile {
+    fn eq(&self, other: &Self) -> bool {
+        let identity = |it: &Self| (it.digest, it.length, it.directory, it.has_only_vectors);
+        identity(self) == identity(other)
+    }
 }
 
 impl SegmentFile {

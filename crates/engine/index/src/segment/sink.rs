@@ -1,11 +1,13 @@
 //! Receives the sections of a new segment, in memory or in a file.
 
 use std::convert::Infallible;
+use std::hash::Hasher;
 
 use bytes::Bytes;
 use tideline_container::{Format, Layout, Section, Sections};
 use tideline_model::{Digest, Result};
 use tideline_runtime::{Disk, File, aligned_bytes};
+use twox_hash::XxHash3_64;
 
 use crate::folder::{SegmentFile, unwritable};
 
@@ -71,14 +73,15 @@ pub(crate) struct FileSink<'a> {
     layout: Layout,
     buffer: Vec<u8>,
     whole: blake3::Hasher,
+    checksum: XxHash3_64,
     synced: u64,
 }
 
 impl<'a> FileSink<'a> {
     pub fn create(disk: &dyn Disk, path: &'a str, format: Format) -> Result<Self> {
         let file = disk.create(path).map_err(unwritable(path))?;
-        let (buffer, whole, synced) = Default::default();
-        Ok(Self { path, file, layout: Layout::new(format), buffer, whole, synced })
+        let (buffer, whole, checksum, synced) = Default::default();
+        Ok(Self { path, file, layout: Layout::new(format), buffer, whole, checksum, synced })
     }
 
     fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -95,6 +98,7 @@ impl<'a> FileSink<'a> {
     fn flush(&mut self, sync_bytes: u64) -> Result<()> {
         self.file.append(&self.buffer).map_err(unwritable(self.path))?;
         self.whole.update(&self.buffer);
+        self.checksum.write(&self.buffer);
         self.buffer.clear();
         if self.whole.count() - self.synced >= sync_bytes {
             self.file.sync().map_err(unwritable(self.path))?;
@@ -113,6 +117,7 @@ impl<'a> FileSink<'a> {
             length: self.whole.count(),
             directory,
             has_only_vectors: false,
+            checksum: Some(self.checksum.finish()),
         })
     }
 }

@@ -55,7 +55,9 @@ impl ShardStore {
         let mut budget = max_bytes;
         while let Some(file) = self.file_after(pass.done_through) {
             let resumed = pass.current.take().filter(|check| self.is_listed(check.file));
-            let mut check = resumed.unwrap_or_else(|| FileCheck::new(file));
+            // Readiness waits for the first pass, which reads all the history that the shard has ever had.
+            let begin = if self.is_verified() { FileCheck::new } else { FileCheck::quick };
+            let mut check = resumed.unwrap_or_else(|| begin(file));
             check.warms_cache = !self.is_verified() && self.is_of_the_present(check.file);
             let path = self.folder.path_of(&check.file.name(SEGMENT));
             match check.advance(&*self.folder.disk, &path, &mut budget) {

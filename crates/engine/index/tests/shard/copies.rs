@@ -104,6 +104,7 @@ fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
         length: content.len() as u64,
         directory: None,
         has_only_vectors: false,
+        checksum: None,
     };
     for damaged in [None, Some(9), Some(content.len() / 2), Some(content.len() - 1)] {
         let listing = FileListing { files: vec![file], ..FileListing::default() };
@@ -114,4 +115,15 @@ fn a_large_file_is_checked_in_steps_that_miss_no_byte() {
         assert_eq!(outcome.map_err(|error| error.code).err(), damaged.map(|_| ErrorCode::CorruptData));
         assert_eq!(import.wanted(), damaged.map(|_| (file.digest, 0)));
     }
+}
+
+/// A start would otherwise call the copy damaged.
+#[test]
+fn a_file_that_is_listed_with_a_wrong_checksum_is_not_imported() {
+    let content = b"some bytes";
+    let (digest, length) = (Digest::of(content), content.len() as u64);
+    let file = SegmentFile { digest, length, directory: None, has_only_vectors: false, checksum: Some(0) };
+    let listing = FileListing { files: vec![file], ..FileListing::default() };
+    let mut import = CheckpointImport::begin(Arc::new(MemoryDisk::default()), FOLDER, listing).unwrap();
+    assert_eq!(import.append(content).unwrap_err().code, ErrorCode::CorruptData);
 }

@@ -53,6 +53,24 @@ fn a_flipped_bit_is_found_and_never_changes_an_answer() {
 }
 
 #[test]
+fn the_check_behind_a_start_finds_a_flipped_bit_too() {
+    let (world, sound) = grown(1);
+    let start = |disk: &MemoryDisk| {
+        let shard = world.open(disk)?;
+        shard.postpone_check();
+        scrub(&shard).map(|()| shard.is_verified())
+    };
+    assert!(start(&sound).unwrap());
+    for (path, length) in needed_files(&sound) {
+        for offset in offsets(length, 40) {
+            let disk = sound.copy();
+            disk.flip_bit(&path, offset * 8 + offset % 8);
+            assert_corrupt(start(&disk));
+        }
+    }
+}
+
+#[test]
 fn a_merge_does_not_give_damage_a_fresh_checksum() {
     let (world, sound) = grown(2);
     for (path, length) in needed_files(&sound) {
