@@ -97,7 +97,12 @@ impl Intake {
                 self.replicas.make_ready(decoded, is_small),
             )
         };
-        let indexed = try_join_all(parts.iter().zip(decoded).map(index));
+        // A slow node often gets here only after the commit. The replica may then have fetched the part and indexed it.
+        let is_committed = |part: &Part| {
+            state.shard(part.shard).is_some_and(|it| it.pending_after(sent_at).any(|it| it.part == part.name))
+        };
+        let early = parts.iter().zip(decoded).filter(|(part, _)| is_small || !is_committed(part));
+        let indexed = try_join_all(early.map(index));
         let (stored, indexed) =
             join(self.part_log.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;
         stored.and(indexed).map(|_| incarnation)

@@ -18,7 +18,7 @@ use tideline_transport::{Network, Service, decode, encode};
 use tokio::time::timeout;
 
 use crate::messages::{Request, Supply};
-use crate::settings::CHUNKS_PER_PAGE;
+use crate::settings::{CHUNKS_PER_PAGE, time_to_carry};
 use crate::{ReplicaStatus, Settings};
 
 /// How long a peer is given before the next one is asked as well.
@@ -168,6 +168,20 @@ pub(crate) async fn first_to_supply<T, Asking>(
 where
     Asking: Future<Output = Supply<T>>,
 {
+    first_to_send(peers, 0, ask).await
+}
+
+/// Like [`first_to_supply`], but gives each peer the time for a reply of so many bytes. A busy node would otherwise
+/// receive every large one from all peers.
+pub(crate) async fn first_to_send<T, Asking>(
+    peers: &[NodeId],
+    bytes: u64,
+    ask: impl Fn(NodeId) -> Asking,
+) -> Supply<(NodeId, T)>
+where
+    Asking: Future<Output = Supply<T>>,
+{
+    let patience = HEDGE_AFTER + time_to_carry(bytes) / 2;
     let mut unasked = peers.iter();
     let mut asking = FuturesUnordered::new();
     let mut verdict = Supply::Absent;
@@ -178,7 +192,7 @@ where
         }
         let reply = match unasked.len() {
             0 => Ok(asking.next().await),
-            _ => timeout(HEDGE_AFTER, asking.next()).await,
+            _ => timeout(patience, asking.next()).await,
         };
         match reply {
             Ok(Some((peer, Supply::Here(supplied)))) => return Supply::Here((peer, supplied)),

@@ -41,6 +41,7 @@ pub struct Replicas {
     pub(crate) work_limits: WorkLimits,
     pub(crate) space: SpaceReservations,
     pub(crate) merges: AtomicU64,
+    pub(crate) indexed_parts: AtomicU64,
     pub(crate) warmth: Warmth,
 }
 
@@ -59,6 +60,7 @@ impl Replicas {
             work_limits: WorkLimits::new(&settings),
             space: SpaceReservations::new(&env, settings.reserve_bytes),
             merges: AtomicU64::new(0),
+            indexed_parts: AtomicU64::new(0),
             warmth: Warmth::default(),
             env,
             log,
@@ -100,6 +102,7 @@ impl Replicas {
             replicas: self.replicas().iter().map(|replica| replica.status()).collect(),
             part_bytes: self.part_log.parts_if_open().map_or(0, PartStore::bytes),
             merges: self.merges.load(Relaxed),
+            indexed_parts: self.indexed_parts.load(Relaxed),
         }
     }
 }

@@ -190,6 +190,10 @@ impl Settings {
     }
 
     pub(crate) fn timeout_for(&self, bytes: u64) -> Duration {
-        self.call_timeout + TIME_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX)
+        self.call_timeout + time_to_carry(bytes)
     }
+}
+
+pub(crate) fn time_to_carry(bytes: u64) -> Duration {
+    TIME_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX)
 }

@@ -25,6 +25,8 @@ pub struct ReplicationStatus {
     pub part_bytes: u64,
     /// How many merges of segment files have ended since the node started.
     pub merges: u64,
+    /// How often a part has been indexed by itself since then. Once for each large part is the least.
+    pub indexed_parts: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

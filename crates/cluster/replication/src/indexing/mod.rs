@@ -8,6 +8,7 @@ pub(crate) mod prepared;
 pub(crate) mod removals;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tideline_index::{PreparedWrite, ShardStore as Index, memory_to_prepare, prepare};
 use tideline_model::{Change, Result, Schema};
@@ -202,6 +203,7 @@ impl Replicas {
             let shares = ReadyChanges::Indexed(indexed.collect());
             Ok(ReadyPart { shares, memory, request })
         };
+        self.indexed_parts.fetch_add(1, Relaxed);
         self.run_limited(&self.work_limits.large_parts, part_bytes, work).await
     }
 
@@ -227,6 +229,7 @@ impl Replicas {
             memory.resize(shares.iter().map(|(_, prepared)| prepared.heap_bytes()).sum());
             Ok(ReadyPart { shares: ReadyChanges::Indexed(shares), memory, request })
         };
+        self.indexed_parts.fetch_add(1, Relaxed);
         self.env.compute(if is_bulk { BULK_BYTES } else { part_bytes }, index).await
     }
 }

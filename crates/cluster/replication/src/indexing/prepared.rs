@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::indexing::ReadyPart;
 
-/// An entry that is still here after this long will not be asked for. Either its write was abandoned, or the
-/// replica got the part in another way.
+/// An entry that has been neither taken nor renewed for this long will not be asked for soon. Its write was abandoned,
+/// or the replica got the part in another way, or is stuck and may need the memory.
 const MAX_AGE: Duration = Duration::from_secs(30);
 
 /// A cache of parts that are ready to be applied. A part that is missing here is simply read from the disk again.
@@ -32,7 +32,7 @@ struct Slot {
     /// Locked while the part is being indexed.
     prepared: Arc<tokio::sync::Mutex<Option<ReadyPart>>>,
     bytes: u64,
-    made: Instant,
+    renewed: Instant,
 }
 
 impl PreparedCache {
@@ -64,9 +64,17 @@ impl PreparedCache {
         slot.prepared.lock().await.take()
     }
 
+    /// Keeps these parts for a replica that is working its way towards them.
+    pub fn renew(&self, names: impl Iterator<Item = Digest>) {
+        let (mut content, now) = (self.content.lock(), Instant::now());
+        for name in names {
+            content.slots.entry(name).and_modify(|slot| slot.renewed = now);
+        }
+    }
+
     pub fn drop_stale(&self) {
         let mut content = self.content.lock();
-        content.slots.retain(|_, slot| slot.made.elapsed() < MAX_AGE);
+        content.slots.retain(|_, slot| slot.renewed.elapsed() < MAX_AGE);
         content.bytes = content.slots.values().map(|slot| slot.bytes).sum();
     }
 
@@ -75,7 +83,7 @@ impl PreparedCache {
         if content.slots.contains_key(&name) || content.bytes + bytes > self.limit_bytes {
             return None;
         }
-        let slot = Slot { prepared: Arc::default(), bytes, made: Instant::now() };
+        let slot = Slot { prepared: Arc::default(), bytes, renewed: Instant::now() };
         let guard = slot.prepared.clone().try_lock_owned().ok();
         content.slots.insert(name, slot);
         content.bytes += bytes;

@@ -33,7 +33,7 @@ impl ReplicaDriver {
     /// no other way to make room.
     pub(super) async fn copy(&mut self, goal: &Goal, through: Snapshot) -> Result<Arc<Index>> {
         let node = self.node.clone();
-        self.supplier = None;
+        *self.supplier.get_mut() = None;
         // If the last copy proved wrong, another peer is asked. If it is merely behind, the same peer is
         // asked, since most of its files are already here. A replica that started over each time might never catch up.
         let is_damaged = self.replica.state.borrow().is_damaged;

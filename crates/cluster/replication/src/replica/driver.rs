@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
@@ -40,7 +41,7 @@ pub(super) struct ReplicaDriver {
     pub node: Arc<Replicas>,
     pub replica: Arc<Replica>,
     /// The peer that supplied the last missing part. It is asked first for the next.
-    pub supplier: Option<NodeId>,
+    pub supplier: Mutex<Option<NodeId>>,
     /// Selects the peer to copy from. It starts out the same after a restart, and changes only when that peer
     /// fails, because a copy can only resume from the peer whose files it began with.
     pub rotation: usize,
@@ -48,6 +49,8 @@ pub(super) struct ReplicaDriver {
     pub holds_copy: bool,
     /// How many attempts in a row have failed.
     pub failures: u32,
+    /// Whether one of those was refused memory.
+    pub was_refused_memory: bool,
     /// When to look at damaged files again, unless a copy has replaced them by then.
     pub recheck_at: Option<Instant>,
     /// The memory that the replica was refused when it last tried to open under a lowered limit.
@@ -85,10 +88,11 @@ pub(super) async fn run(node: Arc<Replicas>, replica: Arc<Replica>) -> ShardRef 
     let driver = ReplicaDriver {
         node: node.clone(),
         replica: replica.clone(),
-        supplier: None,
+        supplier: Mutex::default(),
         rotation,
         holds_copy: false,
         failures: 0,
+        was_refused_memory: false,
         recheck_at: None,
         refused_bytes: None,
         last_search: None,
@@ -141,7 +145,7 @@ impl ReplicaDriver {
             match outcome {
                 Ok(()) if goal.is_none() => return,
                 Ok(()) => {
-                    self.failures = 0;
+                    (self.failures, self.was_refused_memory) = (0, false);
                     self.replica.set_lack_of_room(None);
                     let _ = goals.changed().await;
                     self.replica.wait_for_batch(&self.node.settings).await;
@@ -453,6 +457,7 @@ impl ReplicaDriver {
             }
             ReplicaPhase::Rejoining | ReplicaPhase::Serving => {}
         }
+        self.was_refused_memory |= error.code == ErrorCode::MemoryFull;
         // A job that is running, or the deletion of outdated files, may yet make room.
         let has_waited = self.failures > FAILURES_BEFORE_DISCARDING && !self.node.space.is_in_use();
         let is_shortage = matches!(error.code, ErrorCode::DiskFull | ErrorCode::MemoryFull);
@@ -479,7 +484,8 @@ impl ReplicaDriver {
         let mut peers: Vec<NodeId> = holders.filter(|&node| node != self.replica.me).collect();
         let start = self.rotation % peers.len().max(1);
         peers.rotate_left(start);
-        peers.sort_by_key(|&peer| (!self.node.log.seems_alive(peer), Some(peer) != self.supplier));
+        let supplier = *self.supplier.lock();
+        peers.sort_by_key(|&peer| (!self.node.log.seems_alive(peer), Some(peer) != supplier));
         peers
     }
 }

@@ -17,7 +17,7 @@ use super::driver::ReplicaDriver;
 use crate::indexing::{ReadyPart, Source};
 use crate::messages::{Request, Supply};
 use crate::parts::{Lease, Part};
-use crate::peers::first_to_supply;
+use crate::peers::first_to_send;
 use crate::replay_turns::{turn_bytes, writes_in_turn};
 use crate::settings::COPIES_AT_ONCE;
 
@@ -53,7 +53,7 @@ impl Missing {
 
 impl ReplicaDriver {
     /// Applies the goal's writes as far as their parts can be found. Returns the first write whose part was not.
-    pub(super) async fn replay(&mut self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
+    pub(super) async fn replay(&self, goal: &Goal, index: &Arc<Index>) -> Result<Option<Missing>> {
         let writes: Vec<PendingWrite> = goal.shard.pending_after(index.applied()).copied().collect();
         if writes.is_empty() || self.replica.serving_index().is_some() {
             return self.replay_these(goal, index, &writes).await;
@@ -105,18 +105,17 @@ impl ReplicaDriver {
     }
 
     async fn replay_these(
-        &mut self,
+        &self,
         goal: &Goal,
         index: &Arc<Index>,
         writes: &[PendingWrite],
     ) -> Result<Option<Missing>> {
-        let this = &*self;
-        let mut supplier = None;
-        let find = |write| async move { (write, this.find(goal, write).await) };
+        let find = |write| async move { (write, self.find(goal, write).await) };
         // Under a lowered limit, parts that wait would take the room of the checkpoints, which are never refused.
         let is_tight = self.node.lowered_limit.applies() && self.replica.serving_index().is_none();
-        let mut found =
-            stream::iter(writes.to_vec()).map(find).buffered(if is_tight { 1 } else { READ_AHEAD });
+        // A part that is refused its memory ends the attempt, and the work on those behind it is lost.
+        let read_ahead = if is_tight || self.was_refused_memory { 1 } else { READ_AHEAD };
+        let mut found = stream::iter(writes.to_vec()).map(find).buffered(read_ahead);
         let mut batch = ApplyBatch::default();
         let missing = loop {
             let Some((write, supply)) = found.next().await else { break None };
@@ -126,15 +125,16 @@ impl ReplicaDriver {
                 Supply::Unknown => break Some(Missing { number, everywhere: false }),
                 Supply::Absent => break Some(Missing { number, everywhere: true }),
             };
-            supplier = from.or(supplier);
+            if from.is_some() {
+                *self.supplier.lock() = from;
+            }
             batch.add(write, ready);
-            if batch.is_complete(this.node.settings.apply_batch) {
-                this.apply(goal, index, std::mem::take(&mut batch)).await?;
+            if batch.is_complete(self.node.settings.apply_batch) {
+                self.apply(goal, index, std::mem::take(&mut batch)).await?;
             }
         };
         drop(found);
         self.apply(goal, index, batch).await?;
-        self.supplier = supplier.or(self.supplier);
         Ok(missing)
     }
 
@@ -206,6 +206,9 @@ impl ReplicaDriver {
         for write in writes {
             node.part_log.parts().note_commit(write.part, write.link.number);
         }
+        if let Some(newest) = self.replica.goal() {
+            node.prepared.renew(newest.shard.pending_after(last).map(|write| write.part));
+        }
         self.replica.state.send_modify(|state| {
             state.sought.retain(|&sought| sought > last);
             state.lack_of_room = None;
@@ -262,7 +265,8 @@ impl ReplicaDriver {
 
     /// Asks the peers for a whole part.
     async fn seek(&self, goal: &Goal, write: PendingWrite) -> Supply<(NodeId, Part)> {
-        let ask = async { Ok(first_to_supply(&self.peers(goal), |peer| self.fetch(peer, write)).await) };
+        let ask =
+            async { Ok(first_to_send(&self.peers(goal), write.bytes, |peer| self.fetch(peer, write)).await) };
         self.while_sought(write, ask).await.unwrap_or(Supply::Unknown)
     }
 

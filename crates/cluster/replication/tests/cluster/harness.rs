@@ -45,6 +45,9 @@ struct NetworkState {
     spoils_chunks: AtomicBool,
     /// For a kind of request, the nodes that never get it.
     deaf: Mutex<BTreeMap<&'static str, BTreeSet<u32>>>,
+    /// For a kind of request and its receiver, how long it takes to arrive.
+    slowed: Mutex<BTreeMap<(&'static str, u32), Duration>>,
+    slowed_calls: AtomicU64,
     /// How many calls each node has made to each service.
     calls: Mutex<BTreeMap<(u32, Service), u64>>,
     /// For a sender and a receiver, how many more calls to `Service::Replication` arrive but lose their reply.
@@ -96,6 +99,9 @@ impl Network for TestNetwork {
             return Err(NoReply::Lost);
         }
         let passes = self.network_state.never_held.lock().iter().any(|kind| is_of(kind));
+        let is_slowed = |(kind, node): (&str, u32)| node == to.0 && is_of(kind);
+        let delay = self.network_state.slowed.lock().iter().find(|it| is_slowed(*it.0)).map(|it| *it.1);
+        self.network_state.slowed_calls.fetch_add(delay.is_some().into(), Relaxed);
         let from = self.me();
         let network_state = self.network_state.clone();
         let delivery = tokio::spawn(async move {
@@ -104,7 +110,7 @@ impl Network for TestNetwork {
                 .subscribe()
                 .wait_for(|held| passes || !held.contains(&(from.0, to.0, service)))
                 .await;
-            sleep(Duration::from_millis(1)).await;
+            sleep(delay.unwrap_or(Duration::from_millis(1))).await;
             let reply = match service {
                 Service::Log => peer.log.handle(from, request).await?,
                 _ => peer.replication.handle(from, request).await?,
@@ -276,6 +282,15 @@ impl Cluster {
 
     pub fn lose_stores_for(&self, nodes: impl IntoIterator<Item = u32>) {
         self.network_state.deaf.lock().insert("Store", nodes.into_iter().collect());
+    }
+
+    /// From now on, requests of this kind take so long to reach these nodes.
+    pub fn slow_down(&self, kind: &'static str, nodes: impl IntoIterator<Item = u32>, delay: Duration) {
+        self.network_state.slowed.lock().extend(nodes.into_iter().map(|node| ((kind, node), delay)));
+    }
+
+    pub fn slowed_calls(&self) -> u64 {
+        self.network_state.slowed_calls.load(Relaxed)
     }
 
     pub fn copied_bytes(&self) -> u64 {

@@ -8,6 +8,7 @@ mod full_rejoin;
 mod groups;
 mod harness;
 mod kept;
+mod lagging;
 mod lost_shards;
 mod memory;
 mod moves;

@@ -15,7 +15,7 @@ use tideline_state::PendingWrite;
 use crate::indexing::{ReadyPart, Source};
 use crate::messages::{Request, Supply};
 use crate::parts::{Lease, PartDraft, PartInFile};
-use crate::peers::first_to_supply;
+use crate::peers::first_to_send;
 use crate::replica::Goal;
 use crate::replica::driver::ReplicaDriver;
 use crate::space::require_free_space;
@@ -64,8 +64,8 @@ impl ReplicaDriver {
         goal: &Goal,
         write: PendingWrite,
     ) -> Result<Supply<(NodeId, (PartDraft, PartInFile))>> {
-        let (peer, mut piece) = match first_to_supply(&self.peers(goal), |it| self.piece(it, write, 0)).await
-        {
+        let (peers, bytes) = (self.peers(goal), self.node.settings.piece_bytes);
+        let (peer, mut piece) = match first_to_send(&peers, bytes, |it| self.piece(it, write, 0)).await {
             Supply::Here(first) => first,
             Supply::Unknown => return Ok(Supply::Unknown),
             Supply::Absent => return Ok(Supply::Absent),
