@@ -18,36 +18,7 @@ const BYTES_PER_DOCUMENT: u64 = 64;
 /// A file, and the ascending ordinals that a purge erases from it.
 pub(super) type Erasure<'a> = (&'a Arc<Segment>, Vec<u32>);
 
-/// The largest merge writes so many files.
-const RANGES: u64 = 8;
-
 impl ShardStore {
-    /// A merge cuts its documents into files of up to this size, each with a range of the matters.
-    fn range_bytes(&self) -> Option<u64> {
-        self.schema.cluster_by.as_ref().and(self.settings.max_segment_bytes.checked_div(RANGES))
-    }
-
-    /// Whether a file is too large to be merged with others.
-    pub(super) fn is_a_range(&self, size: crate::policy::Size) -> bool {
-        self.range_bytes().is_some_and(|bytes| size.bytes > bytes / 2 && size.dead <= size.documents / 8)
-    }
-
-    /// Cuts the live versions of a merge into ranges of matters. History stays whole.
-    pub(super) fn in_ranges(
-        &self,
-        inputs: &[Arc<Segment>],
-        part: Vec<Source>,
-        saved: tideline_model::Snapshot,
-    ) -> Result<Vec<Vec<Source>>> {
-        let live = inputs.iter().map(|it| (it.rows.documents() - it.removals.dead_at(saved)) as usize);
-        let is_present = part.len() == live.sum::<usize>();
-        let Some(range_bytes) = self.range_bytes().filter(|_| is_present) else { return Ok(vec![part]) };
-        let count = inputs.iter().map(|it| it.merge_bytes).sum::<u64>().div_ceil(range_bytes);
-        let sorted = Merge::new(&self.schema, inputs, part, &self.closed)?.into_sources();
-        let in_order = |range: &[Source]| itertools::sorted(range.iter().copied()).collect();
-        Ok(sorted.chunks(sorted.len().div_ceil(count as usize)).map(in_order).collect())
-    }
-
     /// The keys at a quarter, a half and three quarters of a file's documents. It is `None` if the file is not worth
     /// regrouping: merges would still mix it with others, or the erasure would pass most of its vectors on uncopied.
     fn quartiles(&self, (segment, purged): &Erasure) -> Result<Option<[Vec<u8>; 3]>> {

@@ -164,9 +164,7 @@ impl ShardStore {
         };
         let mut outputs = Vec::new();
         for part in present_and_past(&inputs, sources(&inputs), saved)? {
-            for range in claim.shard.in_ranges(&inputs, part, saved)? {
-                outputs.push(claim.write(&inputs, saved, range, choose_basis)?);
-            }
+            outputs.push(claim.write(&inputs, saved, part, choose_basis)?);
         }
         // Writes leave room only for a copy of the files that exist. If they have taken the rest meanwhile,
         // the larger file could never be erased from.
@@ -273,9 +271,8 @@ impl ShardStore {
         let State { segments: all, durable, .. } = self.state();
         let saved = if on_disk { durable } else { Snapshot(u64::MAX) };
         let free = all.iter().filter(|it| it.file.is_some() == on_disk && !is_among(it, &claimed));
-        let sized = free.map(|segment| (segment, size(segment, saved, &self.settings)));
         let (free, sizes): (Vec<_>, Vec<_>) =
-            sized.filter(|(_, size)| !on_disk || !self.is_a_range(*size)).unzip();
+            free.map(|segment| (segment, size(segment, saved, &self.settings))).unzip();
         let segments: Vec<_> = choose(&sizes).into_iter().map(|place| free[place].clone()).collect();
         claimed.extend_from_slice(&segments);
         RewriteGuard { shard: self, segments, drafts: Vec::new(), arrivals: Vec::new() }
