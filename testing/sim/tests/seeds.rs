@@ -79,16 +79,6 @@ fn pages_of_families_and_their_excerpts_keep_every_promise() {
 }
 
 #[test]
-fn a_node_that_has_just_started_asks_for_no_upgrade_of_one_that_never_has() {
-    [1030, 1037].into_par_iter().for_each(|seed| _ = run(seed, Scenario::Passages).unwrap());
-}
-
-#[test]
-fn a_commit_of_many_parts_strands_no_follower() {
-    run(962_000_069, Scenario::Splits).unwrap();
-}
-
-#[test]
 fn collections_that_are_split_amid_faults_keep_every_promise() {
     let runs: Vec<_> = (0..40).into_par_iter().map(|seed| run(seed, Scenario::Splits).unwrap()).collect();
     assert!(runs.iter().filter(|summary| summary.split > 0).count() > 20);
@@ -171,50 +161,8 @@ fn after_a_power_cut_the_cluster_goes_on_without_a_few_nodes_but_never_without_a
 }
 
 #[test]
-fn a_voter_with_the_best_log_and_a_failing_disk_holds_up_no_roll_call() {
-    run(44_000_003, Scenario::PowerCut).unwrap();
-}
-
-#[test]
 fn a_zone_can_be_lost_after_another_has_returned() {
     pass_first_seeds(Scenario::LostZones);
-}
-
-#[test]
-fn a_copy_of_a_part_that_was_erased_for_want_of_its_note_hides_no_intact_one() {
-    run(7_700_127, Scenario::LostLog).unwrap();
-}
-
-#[test]
-fn a_salvage_joins_copies_of_a_part_in_which_different_changes_are_erased() {
-    run(160_094_077, Scenario::LostLog).unwrap();
-}
-
-#[test]
-fn a_write_that_a_rollback_has_given_another_number_hides_no_later_one_from_a_salvage() {
-    run(160_113_112, Scenario::LostLog).unwrap();
-}
-
-#[test]
-fn a_resent_write_whose_first_try_a_rollback_has_revived_is_no_fork() {
-    run(170_113_133, Scenario::LostLog).unwrap();
-}
-
-#[test]
-fn a_salvage_gives_a_document_that_was_purged_written_again_and_patched() {
-    run(180_075_192, Scenario::LostLog).unwrap();
-}
-
-#[test]
-fn a_salvage_gives_no_purged_content_from_behind_a_gap() {
-    run(160_269_020, Scenario::SplitsAndLostLog).unwrap();
-}
-
-#[test]
-fn a_write_whose_homes_were_looked_up_before_a_split_extends_the_right_scopes() {
-    for seed in [170_021_086, 170_097_071] {
-        run(seed, Scenario::Splits).unwrap();
-    }
 }
 
 #[test]
@@ -231,67 +179,36 @@ fn nodes_get_on_although_some_links_never_work() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-fn pass(seeds: &[u64]) {
-    seeds
-        .par_iter()
-        .for_each(|&seed| _ = run(seed, Scenario::Ordinary).unwrap_or_else(|failure| panic!("{failure}")));
-}
-
+/// Any change to what a node draws or sends makes another run of each seed. So these need not reach their old bugs, and
+/// guard no cure: see `journal/bugs/log-and-replicas/bug-a-pinned-seeds-guard-nothing.md`.
 #[test]
-fn a_paused_voter_keeps_its_vote() {
-    pass(&[294, 619, 757, 1210]);
-}
-
-#[test]
-fn a_learner_with_the_longest_log_blocks_no_election() {
-    pass(&[2234, 4518, 4924]);
-}
-
-#[test]
-fn a_voter_that_is_no_seed_is_found() {
-    pass(&[112_047, 133_333, 199_546]);
-}
-
-#[test]
-fn a_founder_whose_disk_fails_is_not_left_empty() {
-    pass(&[131_604, 153_884, 178_140]);
-}
-
-#[test]
-fn a_file_that_a_crash_left_does_not_keep_what_was_purged() {
-    pass(&[295_992]);
-}
-
-#[test]
-fn a_replica_that_is_ahead_of_its_own_log_serves_again_after_a_force() {
-    run(8_080_621, Scenario::FoundDisks).unwrap();
-}
-
-/// Both requests to end a drain fail in this run: see
-/// `journal/bugs/log-and-replicas/bug-f-drain-outlasts-the-healing.md`.
-#[test]
-fn a_dropped_collection_is_made_again_after_a_drain() {
-    run(8_030_922, Scenario::RefusedDrops).unwrap();
-}
-
-/// See `journal/bugs/log-and-replicas/bug-f-operator-misreads-a-count.md`.
-#[test]
-fn two_emptied_voters_beside_a_new_learner_serve_once_their_logs_are_back() {
-    run(10_120_415, Scenario::LostDisks).unwrap();
-}
-
-/// See `journal/bugs/log-and-replicas/bug-f-restart-right-after-a-removal.md`.
-#[test]
-fn the_last_two_nodes_restart_right_after_a_voter_is_removed() {
-    run(11_370_497, Scenario::Shrinking).unwrap();
-}
-
-/// See `journal/commit-that-no-log-holds.md`.
-#[test]
-fn a_new_leader_passes_on_no_commit_that_every_log_has_lost() {
-    for seed in [91_000_377, 91_001_430] {
-        run(seed, Scenario::LostLog).unwrap();
-    }
+fn the_seeds_that_once_failed_pass() {
+    let seeds: [(Scenario, &[u64]); 11] = [
+        (Scenario::Passages, &[1030, 1037]),
+        (Scenario::Splits, &[962_000_069, 170_021_086, 170_097_071]),
+        (Scenario::PowerCut, &[44_000_003]),
+        (
+            Scenario::LostLog,
+            &[7_700_127, 160_094_077, 160_113_112, 170_113_133, 180_075_192, 91_000_377, 91_001_430],
+        ),
+        (Scenario::SplitsAndLostLog, &[160_269_020]),
+        (
+            Scenario::Ordinary,
+            &[
+                294, 619, 757, 1210, 2234, 4518, 4924, 112_047, 133_333, 199_546, 131_604, 153_884, 178_140,
+                295_992,
+            ],
+        ),
+        (Scenario::FoundDisks, &[8_080_621]),
+        (Scenario::RefusedDrops, &[8_030_922]),
+        (Scenario::LostDisks, &[10_120_415]),
+        (Scenario::Shrinking, &[11_370_497]),
+        (Scenario::Closings, &[270_130_073]),
+    ];
+    let runs =
+        seeds.par_iter().flat_map(|&(scenario, seeds)| seeds.par_iter().map(move |&seed| (seed, scenario)));
+    let failures: Vec<String> = runs.filter_map(|(seed, scenario)| run(seed, scenario).err()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 /// A panic in openraft aborts, so the run has a process of its own.
@@ -307,10 +224,4 @@ fn a_voter_that_runs_short_of_things_keeps_its_snapshot_behind_what_it_has_appli
     let mut simulation = std::process::Command::new(env!("CARGO_BIN_EXE_tideline-sim"));
     let run = simulation.args(["102001077", "--scenario", "shortages"]).output().unwrap();
     assert!(run.status.success(), "a voter's snapshot was ahead of what it had applied");
-}
-
-/// See `journal/bugs/log-and-replicas/bug-opened-with-one-replica.md`.
-#[test]
-fn a_collection_that_was_opened_again_keeps_an_intact_replica() {
-    run(270_130_073, Scenario::Closings).unwrap();
 }
