@@ -196,11 +196,14 @@ async fn a_patch_that_one_node_has_erased_for_lack_of_its_note_is_salvaged_from_
     cluster.lose_notes_for([1]);
     cluster.try_write(Write::new(changes), None).await.unwrap();
     go_on_with_log(&cluster, old_log).await;
-    let disks = disks(&cluster);
+    let mut disks = disks(&cluster);
     assert_eq!(Vec::from_iter(disks.iter().map(|disk| has(disk, "privileged"))), [false, true, true]);
-    let (documents, damage) = salvage(&disks);
-    let document = &documents[&"a".into()];
-    assert_eq!((&*document.text, &document.attributes["tag"], damage), ("redacted", &hot, vec![]));
+    for _first in 0..disks.len() {
+        let (documents, damage) = salvage(&disks);
+        let document = &documents[&"a".into()];
+        assert_eq!((&*document.text, &document.attributes["tag"], damage), ("redacted", &hot, vec![]));
+        disks.rotate_left(1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
