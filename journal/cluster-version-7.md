@@ -68,3 +68,14 @@ The archive's manifest goes to version 4 only if runs gain salts, and receipts g
 | Several collections, each with its history | One receipt |
 | The sentence and the model of a search by meaning | The receipt, as signed notes that a rerun ignores |
 | A new rule of scoring or of tokens | The receipt's `scoring` |
+
+## What is left of the earlier versions
+
+No cluster serves below version 6, so nothing writes for 0.7.0 or earlier any more: not the summaries of ids in commits, not parts without authors, and not the reports that were held back while a purge reached the quarantine.
+`Command::since` names only what needs 7. The rules of the state keep their gates, since old logs replay by them. Three things stay that no running cluster needs:
+
+| what | why |
+|---|---|
+| The writer of segment format 1 | The tests and the fuzzer of its reader make their files with it, for any seed. Fixtures would cover less. |
+| A shard below version 6 takes writes while no replica serves | Two tests need that to leave the data that 0.7.0 could. |
+| The frontiers of groups in postings | Only 0.6.0 searched by them, but they are part of a layout that 0.8.0 reads during an upgrade. |

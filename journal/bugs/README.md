@@ -215,6 +215,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [`status` showed a node with a frozen disk as merely `up`](log-and-replicas/bug-status-gives-no-reason-for-a-zone.md)
 - [An undated write just after a purge was refused needlessly](log-and-replicas/bug-write-after-a-purge-is-refused.md)
 - [A collection that was opened during drains had one replica](log-and-replicas/bug-opened-with-one-replica.md)
+- [A recovering voter refused on another's alarm, and didn't record it](log-and-replicas/bug-recovering-voter-marks-no-alarm.md)
 
 ## Import and export
 
@@ -548,6 +549,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [`tideline purge` gave up while a backup held purges back](archives-and-purges/bug-purge-command-gives-up-beside-a-backup.md)
 - [A copy that didn't fit in memory kept a purge from ending](archives-and-purges/bug-unfitting-copy-holds-up-a-purge.md)
 - [Notes of uploads pile up where nothing may be deleted](archives-and-purges/bug-upload-notes-pile-up.md)
+- [The test of a purge looked for the content before every disk had it](archives-and-purges/bug-purge-test-raced-the-third-disk.md)
 
 ## Access and connections
 

@@ -20,4 +20,4 @@ Such mail is ordinary, and each message would have to be edited by hand. The joi
 **Narrowed.** A second attempt kept the part of that which refuses no ordinary mail. A `From ` with a name of several words is in doubt if it is glued to a word, or if the headers of delivered mail follow it,
 unless its line is a forwarded header. Such a header is in doubt too if it comes again among those that follow, as a second `Subject` does. What is left of the first case has neither sign.
 
-**Test.** `test_a_joint_that_reads_as_ordinary_mail_mixes_no_messages` is expected to fail.
+**Test.** `test_a_joint_that_reads_as_ordinary_mail_mixes_no_messages` passes since [one flag settles every doubt](../../mail-depends-on-itself.md#joints).
