@@ -12,4 +12,4 @@
 
 ## Open
 
-[The known issues](../../../docs/known-issues.md#leaks) have what is left. Timing is not defended, and old digests can't be salted.
+No such leak is known. Timing is not defended, and old digests can't be salted.

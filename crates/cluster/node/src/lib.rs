@@ -38,7 +38,6 @@ pub use tideline_consensus::disks::ClusterRecord;
 use tideline_consensus::{Log, LogStatus};
 use tideline_model::{
     AttributeKind, CollectionId, Dated, Error, ErrorCode, Grant, Held, NodeId, Result, Schema, Snapshot,
-    Version,
 };
 use tideline_replication::{EMPTY_REPLICA_BYTES, Replication};
 use tideline_runtime::{Disk, Env, Purpose};
@@ -280,10 +279,7 @@ impl Node {
                     "a request to create, restore or hold the collection",
                 )?;
             }
-            Ok(match cluster_state.version() >= Version::V6 {
-                true => Command::DropUnlessKept { collection, seen: cluster_state.position() },
-                false => Command::DropCollection(collection),
-            })
+            Ok(Command::DropUnlessKept { collection, seen: cluster_state.position() })
         })
         .await
     }
@@ -293,9 +289,7 @@ impl Node {
     pub async fn keep_collection(&self, name: impl Into<Dated<&str>>) -> Result<()> {
         let (name, cluster_state) = (name.into(), self.log.read_index().await?);
         require_undropped(&cluster_state, name)?;
-        if let Ok(found) = cluster_state.any_collection(name.0)
-            && cluster_state.version() >= Version::V6
-        {
+        if let Ok(found) = cluster_state.any_collection(name.0) {
             // It is refused only if a drop has come first.
             _ = self.log.commit(Command::KeepCollection(found.id)).await?;
         }
