@@ -1,5 +1,8 @@
 # A day of review on thirty machines
 
+With a collection for each matter, thirty cores served 1,400 requests a second of a law firm's day. The same documents in one collection served a sixth of that, since each request then pays for all 120 shards.
+So a firm should give each matter a collection, as the manual says.
+
 ## The questions
 
 1. **What does a day of review cost when one collection is spread over separate machines?** Every search of a small matter then visits 120 shards, and a page takes several rounds.
@@ -16,3 +19,26 @@ The cluster is the same as before, since ticks begin at 33 nodes: 30 machines of
 | One collection | 30 machines times 2.5 rounds times 0.15 ms, and 6 ms of work: 17 ms | 1,200 |
 | A collection for each matter | 6 ms of work, and 2 ms of messages | 2,000, where the busiest matter's machines are full |
 | The default mix on 30 million documents | 2.7 ms on each machine | 190, and 480 with the target's share of hits |
+
+## What the day showed
+
+The program was 80a529ca, and the machines were AMD Zen 4. The largest matter had about 360,000 documents. Each figure is from one run of 20 s, beside 30 fetches and tags a second. The CPU includes the coordinators'.
+
+| | one collection, 120 shards | 2,000 collections |
+|---|---|---|
+| Highest rate that held | 220; no higher one was tried, and its p99 was 875 ms | 1,400, and not 1,800 |
+| CPU of a request at that rate, ms | 81 | 10 |
+| Cores in use, of 42 | 18 | 14 |
+| Alone: a review page; a ranked search; a count, ms | 138; 41; 31 | 19; 11; 7.6 |
+| What the shards send for a page | 410 KB | 85 KB |
+| Loading; tagging | 486 s; 75 s | 720 s; 18 s |
+| Answers checked, all right | 70, during the split | 108 |
+
+**One collection missed its prediction by five times.** We had counted messages for each machine, but a page costs each *shard* about 1.1 ms, however few of the matter's documents it has.
+A profile of one machine is flat: no function of ours has 2%, the kernel has over a third of the busy time, and the disk gives 57 MB a second, since each shard's share of a matter is in other pages.
+To cure it, a small matter would have to live on few shards. That is what a collection is.
+
+**A collection for each matter came near its prediction.** Only four had split, each into 30 shards, and the others had one. Most cores were idle when searches began to miss. We take the machines of the largest unsplit matters for the limit, but didn't look.
+
+**A split ruined the first measurement.** By mistake the one collection had no fixed number of shards, so it went from 30 to 120 just after its load. For the five minutes of that copying, only 7 requests a second held, beside 100 tags a second.
+Nothing paces a split's copies by the searches' latency. That is a known issue, and this is its worst case so far.
