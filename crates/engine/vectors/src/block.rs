@@ -79,7 +79,7 @@ impl<'a> Block<'a> {
         CodedQuery(match self.rows {
             Rows::None => Coded::None,
             Rows::Passages(rows) => Coded::Passages(Box::new(rows.code_query(isa, query, rotated))),
-            Rows::Whole(rows) => Coded::Whole(Box::new(rows.code_query(isa, query, &rotated.unrotated))),
+            Rows::Whole(rows) => Coded::Whole(Box::new(rows.code_query(isa, query))),
             Rows::Planar(rows) => Coded::Planar(rows.code_query(isa, query, rotated)),
         })
     }

@@ -33,11 +33,7 @@ use crate::{Basis, whole};
 
 /// One query, as rotated by each basis that it has met. A rotation costs as much as sweeping a few blocks in company.
 #[derive(Default)]
-pub struct RotatedQueries {
-    list: OnceLock<(Arc<RotatedQuery>, Box<RotatedQueries>)>,
-    /// For small blocks without a basis.
-    pub(crate) unrotated: whole::SharedCode,
-}
+pub struct RotatedQueries(OnceLock<(Arc<RotatedQuery>, Box<RotatedQueries>)>);
 
 /// A query, for one block.
 pub struct CodedQuery {
@@ -61,12 +57,12 @@ impl RotatedQueries {
     /// Starts to fetch what a sweep needs first.
     #[inline]
     pub fn prefetch(&self) {
-        self.list.get().into_iter().for_each(|(first, _)| prefetch_to_write(&**first));
+        self.0.get().into_iter().for_each(|(first, _)| prefetch_to_write(&**first));
     }
 
     pub(crate) fn by(&self, isa: Isa, query: &[f32], basis: &Basis) -> &Arc<RotatedQuery> {
         let (first, others) =
-            self.list.get_or_init(|| (Arc::new(RotatedQuery::new(isa, query, basis)), Box::default()));
+            self.0.get_or_init(|| (Arc::new(RotatedQuery::new(isa, query, basis)), Box::default()));
         if first.basis == basis.digest() { first } else { others.by(isa, query, basis) }
     }
 }

@@ -28,13 +28,8 @@
 //! that can overflow, and each is rounded at most nine times. Their sizes add up to less than
 //! `3|q|(|β| + |e| + |sc| + slack)`, so `2^-18` of a third of that covers the errors twice over.
 //! Underflow loses `2^-150` at a time, which is then multiplied by less than `2^85`.
-//!
-//! **One code for many blocks.** Coding a query costs as much as sweeping a small block. But the identity also holds
-//! with `α = 0`, where `p` is `q` itself, and `d`, `t` and `f` don't depend on the block. No size above grows, since each
-//! was bounded by `|q|`. So the rough bounds of small blocks share that code. They are wider by `|q| / |p|`.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use tideline_kernels::{CODE_BIAS, Isa, Query, round_up};
 
@@ -43,38 +38,14 @@ use crate::split::{QueryCode, ROUGH_UNDERFLOW, ROUNDING, SplitQuery, split_row};
 
 const ROUGH_ROUNDING: f32 = 1.0 / (1u64 << 18) as f32;
 
-/// A block shares the query's code only if `|q·u|` is at most this much of `|q|`. Its bounds are then at most twice as wide.
-const MOST_ALONG: f64 = 0.866;
-
 /// A query, coded for one block.
 pub struct CodedQuery {
     isa: Isa,
-    source: Source,
+    split: SplitQuery,
+    pub(crate) integers: Query,
     rough: Rough,
     /// It is made on first use, since many blocks have no row that needs a close bound.
     close: OnceLock<QueryCode<Vec<i16>>>,
-}
-
-enum Source {
-    Own(SplitQuery, Query),
-    /// The query is split by the block's axis only for a close bound.
-    Shared(Arc<Unsplit>, OnceLock<SplitQuery>),
-}
-
-/// What the small blocks of one search share.
-#[derive(Default)]
-pub struct SharedCode {
-    /// The first block has its own code, since it may be the only one.
-    has_met_block: AtomicBool,
-    unsplit: OnceLock<Arc<Unsplit>>,
-}
-
-/// A query's code for an axis of zeros.
-struct Unsplit {
-    query: Box<[f32]>,
-    length: f64,
-    integers: Query,
-    rough: Rough,
 }
 
 /// What a row's measures are multiplied by, for its rough bound.
@@ -111,35 +82,10 @@ pub fn encode_row(isa: Isa, row: &[f32], axis: &[f32], codes: &mut [u8]) -> Meas
 impl CodedQuery {
     pub(crate) fn new(isa: Isa, query: &[f32], axis: &[f32]) -> Self {
         let split = SplitQuery::new(isa, query, axis);
-        let (integers, rough) = Rough::of(isa, &split);
-        Self { isa, source: Source::Own(split, integers), rough, close: OnceLock::new() }
-    }
-
-    /// Like [`Self::new`], for a small block. `shared` must always be used with the same query and instruction set.
-    pub(crate) fn sharing(isa: Isa, query: &[f32], axis: &[f32], shared: &SharedCode) -> Self {
-        if !shared.has_met_block.load(Relaxed) {
-            shared.has_met_block.store(true, Relaxed);
-            return Self::new(isa, query, axis);
-        }
-        let unsplit = shared.unsplit.get_or_init(|| {
-            let split = SplitQuery::new(isa, query, &vec![0.0; query.len()]);
-            let (integers, rough) = Rough::of(isa, &split);
-            Arc::new(Unsplit { query: query.into(), length: split.whole, integers, rough })
-        });
-        let along = isa.exact_dot(query, axis);
-        if along.abs() > MOST_ALONG * unsplit.length {
-            return Self::new(isa, query, axis);
-        }
-        let rough = Rough { along: along as f32, ..unsplit.rough };
-        Self { isa, source: Source::Shared(unsplit.clone(), OnceLock::new()), rough, close: OnceLock::new() }
-    }
-
-    #[inline]
-    pub(crate) fn integers(&self) -> &Query {
-        match &self.source {
-            Source::Own(_, integers) => integers,
-            Source::Shared(unsplit, _) => &unsplit.integers,
-        }
+        let QueryCode { integers, step, lost } = split.rough_code(isa);
+        let radius = [split.rest, lost, split.whole].map(|length| length as f32);
+        let rough = Rough { along: split.along as f32, step: step as f32, radius };
+        Self { isa, split, integers, rough, close: OnceLock::new() }
     }
 
     /// False only if no rough bound reaches `threshold`, since rounding is monotone. It takes half the work of computing them.
@@ -171,14 +117,9 @@ impl CodedQuery {
 
     /// The lower and the upper bound.
     #[inline]
-    pub(crate) fn close_bounds(&self, axis: &[f32], row: &Measures, codes: &[u8]) -> [f32; 2] {
-        let query = match &self.source {
-            Source::Own(split, _) => split,
-            Source::Shared(unsplit, split) => {
-                split.get_or_init(|| SplitQuery::new(self.isa, &unsplit.query, axis))
-            }
-        };
-        let code = self.close.get_or_init(|| query.close_code(self.isa));
+    pub(crate) fn close_bounds(&self, row: &Measures, codes: &[u8]) -> [f32; 2] {
+        let query = &self.split;
+        let code = self.close.get_or_init(|| self.split.close_code(self.isa));
         let [along, step, lost, kept, slack] =
             [row.along, row.step, row.lost, row.kept, row.slack].map(f64::from);
         let product = f64::from(self.isa.code_dot(codes, &code.integers));
@@ -189,12 +130,6 @@ impl CodedQuery {
 }
 
 impl Rough {
-    fn of(isa: Isa, split: &SplitQuery) -> (Query, Self) {
-        let QueryCode { integers, step, lost } = split.rough_code(isa);
-        let radius = [split.rest, lost, split.whole].map(|length| length as f32);
-        (integers, Self { along: split.along as f32, step: step as f32, radius })
-    }
-
     #[inline(always)]
     fn estimate(self, along: f32, step: f32, sum: i32) -> f32 {
         self.along * along + self.step * (step * sum as f32)

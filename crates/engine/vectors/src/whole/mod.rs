@@ -17,7 +17,7 @@ use bytemuck::{Pod, Zeroable};
 use tideline_kernels::{Isa, prefetch_whole};
 use tideline_model::Result;
 
-pub use bound::{CodedQuery, SharedCode};
+pub use bound::CodedQuery;
 pub use sweep::{Request, UpperBounds};
 
 use crate::Probe;
@@ -26,9 +26,6 @@ use crate::split::mean_direction;
 
 /// Scattered rows are fetched this many ahead.
 const PREFETCHED_ROWS: usize = 2;
-
-/// A larger block repays a code of the query of its own, by needing fewer close bounds.
-const MOST_ROWS_SHARING_A_CODE: usize = 1024;
 
 /// A block's axis is the mean direction of this many of its first rows.
 const AXIS_SAMPLE_ROWS: usize = 256;
@@ -68,11 +65,8 @@ impl<'a> Rows<'a> {
         self.axis.iter().all(|x| x.abs() <= 1.0) && self.measures.iter().all(are_sane)
     }
 
-    pub fn code_query(&self, isa: Isa, query: &[f32], shared: &SharedCode) -> CodedQuery {
-        match self.measures.len() <= MOST_ROWS_SHARING_A_CODE {
-            true => CodedQuery::sharing(isa, query, self.axis, shared),
-            false => CodedQuery::new(isa, query, self.axis),
-        }
+    pub fn code_query(&self, isa: Isa, query: &[f32]) -> CodedQuery {
+        CodedQuery::new(isa, query, self.axis)
     }
 
     pub fn bound_each(&self, coded: &CodedQuery, probes: &[Probe], mut visit: impl FnMut(usize, [f32; 2])) {
@@ -89,7 +83,7 @@ impl<'a> Rows<'a> {
     #[inline]
     pub fn close_bounds(&self, coded: &CodedQuery, row: usize) -> [f32; 2] {
         let width = width(self.axis.len());
-        coded.close_bounds(self.axis, &self.measures[row], &self.codes[row * width..][..width])
+        coded.close_bounds(&self.measures[row], &self.codes[row * width..][..width])
     }
 }
 

@@ -56,7 +56,7 @@ impl Rows<'_> {
         let mut columns = Columns::<WINDOW_ROWS>::new();
         for (number, Batch { rows, requests: places }) in batches.iter().enumerate() {
             if places != loaded {
-                let queries: Vec<_> = places.iter().map(|&place| requests[place].coded.integers()).collect();
+                let queries: Vec<_> = places.iter().map(|&place| &requests[place].coded.integers).collect();
                 multiplier.load(&queries);
                 loaded = places;
             }

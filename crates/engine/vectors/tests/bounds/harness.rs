@@ -85,27 +85,13 @@ pub fn check(codes: &Codes, rows: &[Row], queries: &[Vec<f32>], case: &str) -> V
     assert!((0..).zip(rows).all(|(number, row)| codes.has_vector(number) == row.is_some()), "{case}");
     let gap = |isa| -> f64 {
         let blocks = (0..).zip(rows.chunks(BLOCK_ROWS as usize));
-        let gap_of = |(number, rows)| {
-            // A small block that is not its search's first shares the query's code with the others.
-            let (block, kept) =
-                (codes.block(number), Vec::from_iter(queries.iter().map(|_| RotatedQueries::default())));
-            let times = if codes.basis().is_none() { 2 } else { 1 };
-            Vec::from_iter((0..times).map(|_| check_block(isa, block, rows, (queries, &kept), case)))[0]
-        };
-        blocks.map(gap_of).sum()
+        blocks.map(|(number, rows)| check_block(isa, codes.block(number), rows, queries, case)).sum()
     };
     Isa::available().map(|isa| gap(isa) / (rows.len() * queries.len()) as f64).collect()
 }
 
-fn check_block(
-    isa: Isa,
-    block: Block,
-    rows: &[Row],
-    (queries, kept): (&[Vec<f32>], &[RotatedQueries]),
-    case: &str,
-) -> f64 {
-    let coded_queries: Vec<_> =
-        queries.iter().zip(kept).map(|(query, kept)| block.code_query(isa, query, kept)).collect();
+fn check_block(isa: Isa, block: Block, rows: &[Row], queries: &[Vec<f32>], case: &str) -> f64 {
+    let coded_queries: Vec<_> = queries.iter().map(|query| code_query(isa, block, query)).collect();
     let score = |query: &[f32], row: &Row| row.as_ref().map_or(0.0, |row| score::vector(query, row).value());
     let scores: Vec<Vec<f32>> =
         queries.iter().map(|it| rows.iter().map(|row| score(it, row)).collect()).collect();
