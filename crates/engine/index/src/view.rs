@@ -52,8 +52,10 @@ struct FoundTerms {
     locations: Vec<TermLocation>,
 }
 
-/// The locations of more terms than this are not kept, since they would take much memory.
-const MAX_KEPT_TERMS: usize = 32;
+/// The locations of more terms than this are not kept, since they would take much memory. A search of several
+/// collections may have thousands of views.
+const MAX_KEPT_TERMS: usize = 128;
+const MAX_KEPT_TERMS_OF_SEVERAL: usize = 32;
 
 /// Statistics bring up to so many posting lists into the page cache in one batch, and so don't wait for each in turn.
 const LISTS_AT_ONCE: usize = 64;
@@ -307,7 +309,9 @@ impl View {
             query.terms.iter().map(move |term| (segment.postings(), &*term.term, reads_lists))
         });
         let mut terms = look_up_some_for_lists(wanted);
-        let kept_query = (query.terms.len() <= MAX_KEPT_TERMS).then(|| Arc::new(query.clone()));
+        let is_of_several = views.iter().any(|view| !view.qualifier().is_empty());
+        let most_kept = if is_of_several { MAX_KEPT_TERMS_OF_SEVERAL } else { MAX_KEPT_TERMS };
+        let kept_query = (query.terms.len() <= most_kept).then(|| Arc::new(query.clone()));
         let share = |(view, segments): (&&View, &Result<&[SegmentView]>)| {
             let segments = segments.clone()?;
             let count = segments.len() * query.terms.len();
