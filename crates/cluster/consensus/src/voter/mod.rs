@@ -21,6 +21,7 @@ mod lead;
 mod members;
 mod outbound;
 mod proposals;
+mod reads;
 mod recover;
 mod timing;
 mod waiting;
