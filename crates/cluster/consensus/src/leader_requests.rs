@@ -272,17 +272,14 @@ impl Log {
     ) -> Result<Vec<Outcome>, LeaderError> {
         let position = self.context.tail.position();
         let (outcome, update) = match binding {
-            _ if route == self.context.me => timeout(limit, self.serve(request, None, None, position))
+            _ if route == self.context.me => timeout(limit, self.serve(request, None, position))
                 .await
                 .unwrap_or(Err(LeaderError::Unsure))?,
             Some(binding) => {
                 self.send(route, LogRequest::LeadOnce { binding, request, position }, limit).await?
             }
             None if route == leader => {
-                // This must be read after `position`, or the leader could be held to a commit of its successor.
-                let reader = self.voter.get().filter(|_| matches!(request, LeaderRequest::Read));
-                let follower = reader.and_then(|voter| voter.as_follower());
-                self.send(route, LogRequest::Lead { request, position, follower }, limit).await?
+                self.send(route, LogRequest::Lead { request, position }, limit).await?
             }
             None => self.send(route, LogRequest::Relay { request, position }, limit).await?,
         };

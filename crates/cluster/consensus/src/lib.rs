@@ -74,7 +74,7 @@ pub use unused_positions::position_beyond;
 use context::Context;
 use disks::{Heard, Identity, Refusal, ReplicasRecord, Verdict};
 use liveness::CUT_OFF_AFTER;
-use message::{Binding, Follower, LeaderError, LeaderReply, LeaderRequest, LogRequest};
+use message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
 
 /// No request is worked on for longer than this, so that requests whose senders have given up can't pile up.
@@ -291,12 +291,11 @@ impl Log {
                     follow::unless_reached(&self.context, wanted, self.pull_from(source)).await;
                     Some(encode(&self.context.tail.update_from(position)))
                 }
-                LogRequest::Lead { request, position, follower } => {
-                    let reply = self.serve(request, None, follower, position).await;
-                    Some(encode(&(reply, self.context.liveness.leader())))
+                LogRequest::Lead { request, position } => {
+                    Some(encode(&(self.serve(request, None, position).await, self.context.liveness.leader())))
                 }
                 LogRequest::LeadOnce { binding, request, position } => {
-                    let reply = self.serve(request, Some(binding), None, position).await;
+                    let reply = self.serve(request, Some(binding), position).await;
                     Some(encode(&(reply, self.context.liveness.leader())))
                 }
                 LogRequest::Relay { request, position } => {
@@ -350,14 +349,12 @@ impl Log {
         &self,
         request: LeaderRequest,
         binding: Option<Binding>,
-        follower: Option<Follower>,
         position: Snapshot,
     ) -> LeaderReply {
         if self.context.refusal().is_some() {
             return Err(LeaderError::Refused(self.no_quorum()));
         }
-        let outcome =
-            self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request, binding, follower).await?;
+        let outcome = self.voter.get().ok_or(LeaderError::NotLeading)?.serve(request, binding).await?;
         Ok((outcome, self.context.tail.update_from(position)))
     }
 

@@ -33,9 +33,6 @@ pub enum LogRequest {
         #[serde(rename = "errand")]
         request: LeaderRequest,
         position: Snapshot,
-        /// A voter sends this with a read. A program that lacks version 7 ignores it.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        follower: Option<Follower>,
     },
     /// Like `Lead`, for one process only.
     LeadOnce { binding: Binding, request: LeaderRequest, position: Snapshot },
@@ -87,13 +84,6 @@ pub enum LogRequest {
     GoOnWithout(BTreeSet<NodeId>),
     /// Asks whether the sender is removed for good, by a log that has these commits. The reply is a `bool`.
     ConfirmRemoval(Vec<LogPlace>),
-}
-
-/// A voter, and the vote that it held at some moment after its read began.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Follower {
-    pub node: NodeId,
-    pub vote: Vote,
 }
 
 /// Makes a leader's refusal final. The leader remembers which tickets it has turned away until it restarts, and

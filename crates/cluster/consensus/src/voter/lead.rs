@@ -20,7 +20,7 @@ use super::{HEARTBEAT_MS, Voter, metrics};
 use crate::context::Context;
 use crate::controller;
 use crate::liveness::{ANNOUNCE_INTERVAL, Announcement, CUT_OFF_AFTER, Edition, Leader};
-use crate::message::{Binding, Follower, LeaderError, LeaderRequest};
+use crate::message::{Binding, LeaderError, LeaderRequest};
 use crate::state_machine::Raft;
 use crate::types::{Proposal, Types};
 use crate::unused_positions::position_beyond;
@@ -46,7 +46,6 @@ impl Voter {
         &self,
         request: LeaderRequest,
         binding: Option<Binding>,
-        follower: Option<Follower>,
     ) -> Result<Vec<Outcome>, LeaderError> {
         if binding.is_some_and(|binding| binding.process != self.process) {
             return Err(LeaderError::NotLeading);
@@ -65,13 +64,13 @@ impl Voter {
                 };
                 self.propose_once(&raft, ticket, commands).await
             }
-            LeaderRequest::Read => {
-                let is_confirmed = match follower {
-                    Some(follower) if self.is_confirmed_by(&raft, follower).await => true,
-                    _ => self.leadership.confirmations.share(confirm(&raft)).await,
-                };
-                is_confirmed.then(Vec::new).ok_or(LeaderError::NotLeading)
-            }
+            LeaderRequest::Read => self
+                .leadership
+                .confirmations
+                .share(confirm(&raft))
+                .await
+                .then(Vec::new)
+                .ok_or(LeaderError::NotLeading),
         }
     }
 

@@ -21,7 +21,6 @@ mod lead;
 mod members;
 mod outbound;
 mod proposals;
-mod reads;
 mod recover;
 mod timing;
 mod waiting;

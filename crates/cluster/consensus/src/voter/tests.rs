@@ -291,9 +291,7 @@ async fn a_leader_that_applies_late_gives_the_sender_of_a_copy_no_cause_for_an_a
             tideline_state::Ticket { sender: NodeId(2), session: 0, number, oldest: 0, digest: None };
         let command = Command::Once { ticket, command: Box::new(Command::Tick(number)) };
         let voter = voter.clone();
-        tokio::spawn(
-            async move { voter.serve(LeaderRequest::Commit(vec![command.into()]), None, None).await },
-        )
+        tokio::spawn(async move { voter.serve(LeaderRequest::Commit(vec![command.into()]), None).await })
     };
     for number in [1, 2] {
         delay_applying(&raft).await;
@@ -318,7 +316,7 @@ async fn a_forced_leader_that_is_asked_at_once_still_begins_its_lineage() {
     voter.tell(NodeId(1), RaftRequest::Campaign);
     raft.wait(None).metrics(|now| now.state.is_leader(), "elected").await.unwrap();
     let tick = LeaderRequest::Commit(vec![Arc::new(Command::Tick(1))]);
-    assert!(voter.serve(tick, None, None).await.is_ok());
+    assert!(voter.serve(tick, None).await.is_ok());
     assert!(voter.context.tail.cluster_state().position().0 > 1 << 32);
 }
 

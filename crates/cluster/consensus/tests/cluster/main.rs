@@ -9,7 +9,6 @@ mod harness;
 mod intents;
 mod laggards;
 mod late_copies;
-mod reads;
 mod rollbacks;
 mod slow_links;
 mod tight_disks;

@@ -176,7 +176,6 @@ async fn the_certificate_of_a_removed_node_gets_nothing_of_the_log() {
     let commit = LogRequest::Lead {
         request: LeaderRequest::Commit(vec![Command::Tick(0).into()]),
         position: Snapshot(0),
-        follower: None,
     };
     let (position, source) = (Snapshot(0), to);
     let follow: LogRequest = serde_json::from_value(json!({"Follow": {"position": 0, "heard": []}})).unwrap();
