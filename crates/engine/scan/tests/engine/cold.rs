@@ -102,9 +102,11 @@ async fn vectors_that_are_not_swept_lose_no_hit_that_ties_with_the_threshold() {
 async fn a_vector_that_is_damaged_or_unreadable_fails_the_search_by_its_place() {
     for is_unreadable in [false, true] {
         let twin = cold_shard(100, HOUR);
-        let (path, _) = twin.disk.files().into_iter().find(|file| file.0.ends_with(".segment")).unwrap();
         let best = [0.8f32, 0.6].map(f32::to_le_bytes).concat();
-        let offset = twin.disk.read(&path).unwrap().unwrap().chunks(8).position(|it| it == best).unwrap() * 8;
+        let place_in =
+            |path: &str| twin.disk.read(path).unwrap().unwrap().chunks(8).position(|it| it == best);
+        let mut files = twin.disk.files().into_iter();
+        let (offset, path) = files.find_map(|(path, _)| Some((8 * place_in(&path)?, path))).unwrap();
         match is_unreadable {
             true => twin.disk.set_unreadable(&path, Some(offset)),
             false => twin.disk.flip_bit(&path, 8 * offset as u64),
