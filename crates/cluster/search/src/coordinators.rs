@@ -69,11 +69,6 @@ impl Traffic {
     }
 }
 
-/// The strain of a coordinator whose threads have this [busy share](Traffic::busy_share).
-pub(crate) fn strain_at(busy_share: f32) -> f32 {
-    (busy_share - BUSY_ENOUGH) / (1.0 - BUSY_ENOUGH)
-}
-
 /// The most that any traffic makes [`Traffic::coordinators_wanted`].
 pub(crate) fn most(nodes: usize) -> usize {
     (nodes / FEWEST_NODES_PER_COORDINATOR).max(FEWEST_COORDINATORS)

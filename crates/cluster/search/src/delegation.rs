@@ -25,7 +25,6 @@ use tokio::time::{Instant, timeout};
 
 use crate::accounting::{Admitted, admitted, is_refusal};
 use crate::coordinator::Coordinator;
-use crate::coordinators::strain_at;
 use crate::rota::Work;
 use crate::several::SeveralIds;
 use crate::trace::Trace;
@@ -117,9 +116,7 @@ impl Searcher {
             true => self.admission.latency_goal(),
             false => began.elapsed().saturating_sub(time_on_shards() - before),
         };
-        let (paces, now) = (&self.rounds.rotas.paces, Instant::now());
-        paces.lock().note_wait(coordinators[0], Work::Coordination, wait, now);
-        paces.lock().note_strain(first, Work::Coordination, strain_at(busy_share), now);
+        self.rounds.rotas.paces.lock().note_wait(coordinators[0], Work::Coordination, wait, Instant::now());
         self.rounds.traffic.note(busy_share, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
         // One coordinator that refuses may just be slow. Once a second has, this node takes the cluster to be full.

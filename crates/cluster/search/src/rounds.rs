@@ -203,7 +203,7 @@ impl Rounds {
         }
     }
 
-    /// The nodes that should coordinate a search, best first, which is this one if it is among them and keeps up. There are none
+    /// The nodes that should coordinate a search, best first, which is this one if it is among them. There are none
     /// if every node coordinates its own, or if this one is cut off from the log and can't know. It also
     /// returns how many they were drawn from.
     pub fn coordinators(&self, random: u64) -> (Vec<NodeId>, usize) {
@@ -217,16 +217,10 @@ impl Rounds {
         let first = random as usize % picked.len().max(1);
         picked.rotate_left(first);
         picked.retain(|&node| node == self.me || !self.peers.is_silent(node));
-        let (paces, now) = (self.rotas.paces.lock(), Instant::now());
-        let mut shares = paces.shares(&picked, Work::Coordination, now);
-        // Its own searches cost this node work wherever they wait, so it hands them over only to relieve its threads.
-        if let Some(place) = picked.iter().position(|&node| node == self.me) {
-            shares[place] = paces.kept(&picked, Work::Coordination, now).nth(place).unwrap_or(1.0);
-        }
-        drop(paces);
+        let shares = self.rotas.paces.lock().shares(&picked, Work::Coordination, Instant::now());
         let is_slow = |(&node, share): (&NodeId, f32)| (draw_for(node, random) >= share).then_some(node);
         let slow = Vec::from_iter(picked.iter().zip(shares).filter_map(is_slow));
-        picked.sort_by_key(|node| (slow.contains(node), *node != self.me));
+        picked.sort_by_key(|node| (*node != self.me, slow.contains(node)));
         let count = picked.len();
         picked.truncate(COORDINATORS_TRIED);
         (picked, count)
@@ -474,7 +468,7 @@ impl<R: Round> Running<'_, R> {
         let usual = paces.usual_time(self.work, now);
         let lag = stragglers.lag(usual, rounds.latency_goal);
         if lag > 0.5 {
-            stragglers.awaited().for_each(|node| paces.note_strain(node, self.work, 2.0 * lag - 1.0, now));
+            stragglers.awaited().for_each(|node| paces.note_strain(node, 2.0 * lag - 1.0, now));
         }
         drop(paces);
         stragglers.hedge(&rounds.log.router().grid(), usual, lag, trace.tolerates_slow_nodes)

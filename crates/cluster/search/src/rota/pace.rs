@@ -62,14 +62,13 @@ struct Pace {
     cost: FadingMean,
     /// For each kind of work, the seconds of an attempt that were neither its own work nor a wait for others.
     waits: [FadingMean; 3],
-    /// See [`Paces::note_strain`]. It is kept apart for work on shards and for coordinating, each with its time.
-    strains: [(f32, Instant); 2],
+    /// See [`Paces::note_strain`], and when that was called.
+    strain: (f32, Instant),
 }
 
 impl Pace {
-    fn strain(&self, work: Work, now: Instant) -> f32 {
-        let (strain, at) = self.strains[usize::from(work == Work::Coordination)];
-        strain * (-(now - at).div_duration_f32(STRAIN_MEMORY)).exp()
+    fn strain(&self, now: Instant) -> f32 {
+        self.strain.0 * (-(now - self.strain.1).div_duration_f32(STRAIN_MEMORY)).exp()
     }
 }
 
@@ -109,7 +108,7 @@ impl Paces {
             cores: None,
             cost: FadingMean::new(SPEED_MEMORY, now),
             waits: WAITS.map(|(memory, _)| FadingMean::new(memory, now)),
-            strains: [(0.0, now); 2],
+            strain: (0.0, now),
         })
     }
 
@@ -123,16 +122,15 @@ impl Paces {
 
     /// Says how near the node is to making searches late, from 0 to 1. Means show that only after those searches have
     /// ended, and a node that is relieved looks faster than it is. So this counts at once, and fades slowly.
-    pub fn note_strain(&mut self, node: NodeId, work: Work, strain: f32, now: Instant) {
+    pub fn note_strain(&mut self, node: NodeId, strain: f32, now: Instant) {
         let pace = self.of(node, now);
-        pace.strains[usize::from(work == Work::Coordination)] =
-            (strain.min(1.0).max(pace.strain(work, now)), now);
+        pace.strain = (strain.min(1.0).max(pace.strain(now)), now);
     }
 
     /// For each node, the share of its work that it keeps for being under more strain than the median node.
-    pub fn kept(&self, nodes: &[NodeId], work: Work, now: Instant) -> impl Iterator<Item = f32> + use<> {
+    fn kept(&self, nodes: &[NodeId], now: Instant) -> impl Iterator<Item = f32> + use<> {
         let strains =
-            Vec::from_iter(nodes.iter().map(|it| self.nodes.get(it).map_or(0.0, |it| it.strain(work, now))));
+            Vec::from_iter(nodes.iter().map(|it| self.nodes.get(it).map_or(0.0, |it| it.strain(now))));
         let usual = median(strains.iter().copied()).unwrap_or_default();
         strains.into_iter().map(move |strain| 1.0 - MOST_RELIEF * (strain - usual).max(0.0))
     }
@@ -184,7 +182,7 @@ impl Paces {
     pub fn shares(&self, nodes: &[NodeId], work: Work, now: Instant) -> Vec<f32> {
         let by_wait =
             self.promptness(nodes, work, now).map(|promptness| (TOLERATED_WAIT * promptness).min(1.0));
-        by_wait.zip(self.kept(nodes, work, now)).map(|(share, kept)| share * kept).collect()
+        by_wait.zip(self.kept(nodes, now)).map(|(share, kept)| share * kept).collect()
     }
 
     /// How many shards each node should scan for each one of a usual node.
@@ -207,7 +205,7 @@ impl Paces {
             (speed * kept * promptness.min(MOST_PROMPTNESS).powf(WAIT_EXPONENT)).clamp(1.0 / 64.0, 64.0)
         };
         let measured = paces.into_iter().zip(self.promptness(nodes, Work::Long, now));
-        measured.zip(self.kept(nodes, Work::Long, now)).map(speed).collect()
+        measured.zip(self.kept(nodes, now)).map(speed).collect()
     }
 
     pub(super) fn terms(&self, now: Instant) -> Terms {
@@ -253,20 +251,13 @@ mod tests {
     #[test]
     fn only_a_node_under_more_strain_than_most_is_relieved_and_only_for_a_while() {
         for (strains, kept) in [([3.0, 0.0, -1.0], 10.0), ([1.0, 0.5, 0.5], 55.0), ([1.0; 3], 100.0)] {
-            for (work, other) in [(Work::Long, Work::Coordination), (Work::Coordination, Work::Short)] {
-                let (mut paces, now) = (Paces::new(Instant::now()), Instant::now());
-                NODES.iter().zip(strains).for_each(|(&node, it)| paces.note_strain(node, work, it, now));
-                paces.note_strain(NODES[0], work, 0.0, now);
-                let percents =
-                    |shares: Vec<f32>| Vec::from_iter(shares.iter().map(|it| (it * 100.0).round()));
-                assert_eq!(percents(paces.shares(&NODES, work, now)), [kept, 100.0, 100.0]);
-                assert_eq!(
-                    percents(paces.speeds(&NODES, now))[0],
-                    if work == Work::Long { kept } else { 100.0 }
-                );
-                assert_eq!(percents(paces.shares(&NODES, other, now)), [100.0; 3]);
-                assert_eq!(percents(paces.shares(&NODES, work, now + 6 * STRAIN_MEMORY)), [100.0; 3]);
-            }
+            let (mut paces, now) = (Paces::new(Instant::now()), Instant::now());
+            NODES.iter().zip(strains).for_each(|(&node, strain)| paces.note_strain(node, strain, now));
+            paces.note_strain(NODES[0], 0.0, now);
+            let percents = |shares: Vec<f32>| Vec::from_iter(shares.iter().map(|it| (it * 100.0).round()));
+            assert_eq!(percents(paces.shares(&NODES, Work::Short, now)), [kept, 100.0, 100.0]);
+            assert_eq!(percents(paces.speeds(&NODES, now)), [kept, 100.0, 100.0]);
+            assert_eq!(percents(paces.speeds(&NODES, now + 6 * STRAIN_MEMORY)), [100.0; 3]);
         }
     }
 
