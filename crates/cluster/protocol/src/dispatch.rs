@@ -260,6 +260,7 @@ impl Dispatch {
     }
 
     /// Asks no replica again that has been silent or has refused. That suits a caller which has another way to its end.
+    /// All of its work starts again then, so probes don't slow down while that could still be in time.
     pub fn give_one_turn(&mut self) {
         self.gives_one_turn = true;
     }
@@ -369,7 +370,8 @@ impl Dispatch {
         }
         if let Some(attempt) = self.attempts.get_mut(&id.number).filter(|attempt| attempt.node == from) {
             (attempt.quiet_ticks, attempt.spared_ticks) = (0, 0);
-            if matches!(reply, Reply::Running(_)) {
+            let stays_alert = self.gives_one_turn && attempt.age_ticks < SILENCE_TICKS;
+            if matches!(reply, Reply::Running(_)) && !stays_alert {
                 attempt.probe_ticks = SLOWEST_PROBE_TICKS.min(2 * attempt.probe_ticks);
             }
         }
