@@ -246,6 +246,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 
 - [The baseline](baseline.md): the first whole version, timed beside the latest.
 - [The first release against its targets](figures-of-the-first-release.md): every row of version 0.1 beside FAISS and tantivy, with the misses.
+- [Figures from before the manual was shortened](figures-before-the-short-manual.md): all the tables of the page on speed.
 - [A benchmark that can't flatter](bench.md): open loop, and answers checked beside writes.
 - [A day of review](a-day-of-review.md): the benchmark's second mix.
 - [What the cures cost](cost-of-the-cures.md): versions 0.3, 0.4 and 0.6 beside `bcd56c1`.
