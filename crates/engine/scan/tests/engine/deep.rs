@@ -67,9 +67,12 @@ async fn a_damaged_vector_is_not_scored_with_those_that_are_read_together() {
     let corpus =
         Corpus::new(tideline_corpus::Settings { documents: DOCUMENTS, dimensions: 40, ..Default::default() });
     let (schema, mut write) = (corpus.schema(), corpus.write(0..DOCUMENTS));
-    let Change::Upsert(Document { vector, passages, .. }) = &mut write.changes[7] else { unreachable!() };
-    let vectors = (DOCUMENTS..DOCUMENTS + 6).filter_map(|number| corpus.document(number).vector);
-    (*vector, *passages) = (None, vectors.map(|vector| Passage { start: 0, end: 0, vector }).collect());
+    // Rows are read four at a time, so these documents begin and end at all places in a group.
+    for (number, change) in (0..).zip(&mut write.changes).skip(7).step_by(50) {
+        let Change::Upsert(Document { vector, passages, .. }) = change else { continue };
+        let vectors = (0..6).filter_map(|it| corpus.document(DOCUMENTS + 6 * number + it).vector);
+        (*vector, *passages) = (None, vectors.map(|vector| Passage { start: 0, end: 0, vector }).collect());
+    }
     let write = schema.validate_write(write).unwrap();
     let Change::Upsert(long) = &write.changes[7] else { unreachable!("the corpus only upserts") };
     for passage in [0, 5] {
