@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::Either;
-use tideline_index::{Format, ShardStore as Index};
+use tideline_index::ShardStore as Index;
 use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_runtime::Purpose;
 use tideline_state::{Backlog, ShardRole, ShardState};
@@ -36,16 +36,13 @@ impl Replicas {
     /// The settings with which to open an index. Replicas copy each other's files, so those keep the old format
     /// until no node can go back to a program that knows no other.
     pub(crate) fn index_settings(&self) -> tideline_index::Settings {
-        let version = self.log.cluster_state().version();
-        let format = if version < Version::V5 { Format::One } else { Format::Two };
-        tideline_index::Settings { format, packs_patches: version >= Version::V7, ..self.settings.index }
+        let packs_patches = self.log.cluster_state().version() >= Version::V7;
+        tideline_index::Settings { packs_patches, ..self.settings.index }
     }
 
     /// Lets an open index write what the cluster's version now allows.
     fn allow_formats(&self, index: &Index) {
-        let settings = self.index_settings();
-        index.allow_format(settings.format);
-        if settings.packs_patches {
+        if self.index_settings().packs_patches {
             index.allow_packed_patches();
         }
     }
