@@ -260,3 +260,31 @@ async fn a_shard_that_can_not_answer_is_named_with_its_collection() {
     assert!(error.code.is_retryable() && error.message.contains("shard 0 of a, shard "), "{error:?}");
     assert!(error.shards.is_empty(), "their numbers would say nothing");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tally_that_fails_names_the_collection_of_its_own_shard() {
+    let cluster = Cluster::of(3, 1, 3).await;
+    let node = &cluster.nodes[0];
+    let write =
+        async |name: &str, change| node.replication.writer.write(name, Write::new(vec![change]), None).await;
+    let (names, mut before) = (Vec::from_iter((0..9).map(|it| format!("mail-{it}"))), Snapshot(0));
+    for name in &names {
+        let attributes = [("family".to_owned(), AttributeKind::Keyword)].into();
+        let schema = Schema { attributes, ..Schema::default() };
+        let spec = CollectionSpec { name: name.clone(), schema, shards: Some(1), replicas: Some(3) };
+        node.create_collection(spec).await.unwrap();
+    }
+    for name in &names {
+        before =
+            write(name, Change::Upsert(Document { id: "a".into(), ..Document::default() })).await.unwrap();
+    }
+    // With three groups, that is not the first shard of its own.
+    write("mail-8", Change::Purge("a".into())).await.unwrap();
+    let cluster_state = node.log.read_index().await.unwrap();
+    let all = cluster_state.collections_beginning("mail").cloned().collect();
+    let several = Several::new(&cluster_state, all, Some(before)).unwrap();
+    let filter = Some(Filter::related("family", Filter::Exists("family".into())));
+    let search = several.validate(Search { snapshot: Some(before), filter, ..listing() }).unwrap();
+    let error = node.searcher.search_several(&several, search, Options::default(), None).await.unwrap_err();
+    assert!(error.code == ErrorCode::SnapshotPurged && error.message.contains("mail-8"), "{error:?}");
+}
