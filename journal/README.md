@@ -18,6 +18,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [The fixed cost of a search](fixed-cost.md): one scan for each node, and fewer changes of thread.
 - [Many shards on one node](many-shards.md): views without futures, endings in batches, and cache misses that remain.
 - [One search of many matters](searching-many-matters.md): shards asked in groups, and a target for its cost that was missed.
+- [Many matters, a stage at a time](many-matters-by-stages.md): the profile, tallies in runs, a sieve, and the figures of closing and a second site.
 - [The CPU of the default mix](cpu-of-the-default-mix.md): a profile, too many threads, the price of HTTP/2, and why the benchmark did not rise.
 - [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.

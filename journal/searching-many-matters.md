@@ -25,7 +25,7 @@ A search of one collection showed no change, but the runs can hide a fifth. Keyw
 
 ## What stands in the way
 
-No profile was taken, so the causes come from these figures and from reading the code.
+[A later entry](many-matters-by-stages.md) has a profile and a second design. Here none was taken, so the causes come from these figures and from reading the code.
 
 - **Keywords** cost about 9 µs a matter, whatever k is. Each matter has its own dictionary, and each term is looked up in every one.
   Twice one collection would allow 1.5 µs, so trimming won't do. A node would need one directory of terms for all its small matters.
