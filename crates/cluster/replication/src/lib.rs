@@ -38,6 +38,7 @@
 //! ```
 
 mod erasure_reports;
+mod erasure_room;
 mod errands;
 mod exports;
 mod followed;
