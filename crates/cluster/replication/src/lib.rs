@@ -38,7 +38,6 @@
 //! ```
 
 mod erasure_reports;
-mod erasure_room;
 mod errands;
 mod exports;
 mod followed;

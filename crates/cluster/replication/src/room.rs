@@ -29,8 +29,7 @@ impl Replicas {
     /// collection. Otherwise writes could fill the disk so far that a purge would never be erased.
     pub(crate) async fn require_room_to_erase(&self, collection: CollectionId, bytes: u64) -> Result<()> {
         let disk = self.env.disk.clone();
-        let with_held = move || free_bytes(&*disk).map(|free| free + crate::erasure_room::held_bytes(&*disk));
-        let free_bytes = self.env.blocking(with_held).await?;
+        let free_bytes = self.env.blocking(move || free_bytes(&*disk)).await?;
         let [first, last] = [0, u32::MAX].map(|shard| ShardRef { collection, shard: ShardId(shard) });
         let own_bytes = self.bytes_to_rewrite(first..=last) + bytes;
         require_bytes(free_bytes, self.space.room_to_keep(own_bytes))?;
@@ -61,7 +60,7 @@ impl Replicas {
     }
 
     /// The size of the largest file of these replicas, and of all that they have yet to save.
-    pub(crate) fn bytes_to_rewrite(&self, shards: impl RangeBounds<ShardRef>) -> u64 {
+    fn bytes_to_rewrite(&self, shards: impl RangeBounds<ShardRef>) -> u64 {
         let (mut largest_bytes, mut unsaved_bytes) = (0, 0);
         for index in self.replica_table.borrow().replicas.range(shards).filter_map(|it| it.1.index()) {
             largest_bytes = index.largest_file_bytes().max(largest_bytes);

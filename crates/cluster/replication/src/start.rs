@@ -78,7 +78,6 @@ impl Replicas {
         tokio::spawn(once_serving);
         tokio::spawn(self.clone().keep_growing_collections());
         tokio::spawn(self.clone().keep_retiring_parents());
-        tokio::spawn(self.clone().keep_room_to_erase());
         tokio::spawn(self.clone().keep_scrubbing());
         tokio::spawn(self.clone().keep_pinning());
         tokio::spawn(self.clone().adopt_lowered_limit());

@@ -101,12 +101,6 @@ impl Replicas {
 }
 
 impl Replica {
-    pub(crate) fn is_stuck_on_a_purge(&self) -> bool {
-        self.goal()
-            .map(|goal| goal.shard.last_purge)
-            .is_some_and(|it| self.owes(it) && self.lacks_disk_to_erase(it))
-    }
-
     fn owes(&self, purge: Snapshot) -> bool {
         let holder = self.goal.borrow().as_ref().and_then(|goal| goal.shard.holder(self.me).copied());
         holder.is_some_and(|it| it.emptied_through.max(it.durable.unwrap_or_default()) < purge)
