@@ -47,3 +47,15 @@ during or after the emptying.
 With one or two replicas, or if most of a shard's disks are full, the files in question are needed for a majority. An erasure must then write the rest of a file before it
 deletes the old one, or a power cut would lose confirmed writes, and that takes room. Our own writes can't take that room, because the majority that confirms one keeps it.
 Another program can. The erasure then waits, and `erasing` names the nodes. `a_purge_ends_although_most_of_a_shards_disks_are_full` is expected to fail.
+
+## A file that holds the room
+
+That was built later, and taken out again ("replication: hold the room for an erasure as a file", and the commit after it). Each node kept a file of noise as large as the room that writes must leave, and deleted it once a purge lacked room.
+
+- The test above passed, since its other program fills the disks only once.
+- With a program that takes what is freed ten times a second, the purge still never ended. The file's room is free between its deletion and the end of the rewrite. To write into the file instead, every checkpoint and segment would have to live in space that was allocated beforehand,
+  and a file system that copies on write promises not even that.
+- Writes that fitted were refused, because the reserve's other checks saw the file as used (`writes_to_a_collection_of_smaller_files_leave_the_room_that_an_erasure_needs`). Seven tests of moving and emptying no longer reached their cases.
+- Every node would write and keep over 128 MiB of noise plus the size of its largest file, even with no other program on its disk.
+
+So the wait stays, and `erasing` shows it. A disk of the node's own rules it out.

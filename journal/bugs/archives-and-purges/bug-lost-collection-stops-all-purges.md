@@ -17,3 +17,5 @@ Kept files from before cluster version 5, which name no collection, did the same
 Only the log knew the lost collection's name and holds. It may have been the same matter, loaded again since, or another with the same document and a hold on it.
 The files are the same in both histories. P54 wants the content erased in the first, and P13 and P56 want it kept in the second, so only the operator can decide.
 [Files from before version 5](bug-purge-misses-old-kept-replicas.md) have an entry of their own.
+
+To refuse every purge until the operator has decided was considered, and not built. It would leave the document searchable, where today it is erased from all that is served and `erasing` names the rest. Neither way reports an erasure that has not happened.
