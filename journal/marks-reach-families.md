@@ -49,5 +49,7 @@ only those that pass (`View::deleted`). The route takes no ids, so an export ask
 
 A purge erases the marks, so a purged document counts as marked for the family that is named after it. That stops some exports after a purge that had nothing to do with privilege, until `--released` names it.
 A purged document whose id says nothing of its family can't be traced by anything, since the purge has erased just that. `disclose` asks for `--accept-contents` then, because it shows what no search has found.
+A model that tested the cure found that an export said nothing of it. It now stops under `--withhold-families`, whose promise can't be kept. A plain export goes on, or every export of a load file's matter would stop for good after any purge.
+That model also found that a slip sheet frees the family if it is upserted without a delete. That stays, since a redacted version is released in just that way.
 
 A confined key is told only of versions that it could still fetch, and one with a filter of no purge. The tests are in `tests/test_removed_relatives.py`.

@@ -109,3 +109,37 @@ def test_the_console_stops_until_its_family_is_withheld(visit, cluster, mail, ho
     withhold(page, "Withhold their families")
     expect(page.locator("#export-dialog h2").first).to_have_text("Export 1 document")
     assert exported_ids(page) == ["d"]
+
+
+@pytest.fixture
+def untraced(cluster):
+    """The purged and privileged a was in the family of b, which is not named after it."""
+    records = [
+        {"family": "F-17", "privileged": True},
+        {"family": "F-17"},
+        {"family": "F-18", "privileged": True},
+    ]
+    cases = collection_of(cluster, KINDS, *(it | {"text": "drive"} for it in records))
+    cases.purge(["a"])
+    return cases
+
+
+def test_withholding_families_stops_at_a_purged_document_of_no_known_family(visit, cluster, untraced):  # noqa: F811
+    assert "can't find the families of purged documents" in refusal(cluster, untraced, FAMILIES)
+    assert written(cluster, untraced, FAMILIES, "--released=a") == ["b"]
+    page = visit(cluster, untraced)
+    search(page, words='"drive"')
+    page.click("#export")
+    withhold(page, "Withhold their whole families")
+    expect(page.locator("#export-dialog h2").first).to_have_text("Export 1 document")
+    page.click("#export-jsonl")
+    expect(page.locator("#search-error")).to_contain_text("a, perhaps a relative of a hit, has gone")
+    page.click("#export")
+    page.get_by_label("Export their relatives").check()
+    assert exported_ids(page) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_plain_export_stops_at_a_purged_document_of_no_known_family(cluster, untraced):
+    untraced.write(patch=[{"id": "c", "unset": ["privileged"]}])
+    assert lines_beside_an_export(cluster, untraced, "out.jsonl") == []

@@ -81,6 +81,9 @@ object!(RemovedRequest);
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RemovedResponse {
     pub removed: Vec<RemovedBody>,
+    /// If `withheld` has a `related`: the purged documents whose ids don't show which family they were in.
+    #[schema(value_type = Vec<String>)]
+    pub untraced: Vec<DocId>,
 }
 
 /// A document that is gone, and one family that it was in.

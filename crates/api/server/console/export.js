@@ -81,7 +81,7 @@ async function warnOfPrivilege(result, onWithhold) {
     for (const [by, removed] of await removedOf(result, hits)) {
       const consent = element("input", { type: "checkbox" });
       const withhold = () => onWithhold("withhold", keyOfMarks({ name: by }, [...new Set(removed.map(({ family }) => family))]));
-      box.append(warningOfRemoved(removed, consent, result.isRerun ? [] : [remedy("Withhold their families", withhold)]));
+      box.append(by === null ? warningOfUntraced(removed, consent) : warningOfRemoved(removed, consent, result.isRerun ? [] : [remedy("Withhold their families", withhold)]));
       warned.set(`removed ${by}`, { ids: new Set(removed.map(({ id }) => id)), consent });
     }
     for (const negation of negations) {
@@ -139,6 +139,11 @@ function warningOfRemoved(removed, consent, remedies) {
   return warning(`${text} An export stops at any of them, unless you choose:`, [...remedies, element("label", { className: "inline" }, consent, "Export those relatives")]);
 }
 
+function warningOfUntraced(purged, consent) {
+  const text = `The families of ${plural(purged.length, "purged document")}, such as ${purged[0].id}, can't be found, and so are not withheld.`;
+  return warning(`${text} An export stops unless you choose:`, [element("label", { className: "inline" }, consent, "Export their relatives, if there are any")]);
+}
+
 function warningOfNegation({ filter }, ids, consent) {
   const text = `This search leaves out ${toJson(filter.not).slice(0, 200)}, which now holds for ${plural(ids.size, "document")} that it found.`;
   return warning(`${text} An export stops unless you choose:`, [element("label", { className: "inline" }, consent, "That condition is not meant to withhold")]);
@@ -194,19 +199,21 @@ async function marksOf({ collection, withholdings, request: { scope, snapshot } 
   return new Map([...groups].sort(([one], [other]) => (one < other ? -1 : 1)));
 }
 
-// The deleted and purged documents that a node says keep some of the hits back, by the attribute of their families.
+// The deleted and purged documents that a node says keep some of the hits back, by the attribute of their families, or `null` if those are unknown.
 async function removedOf({ collection, withholdings, request: { scope, snapshot } }, hits, signal) {
   if (hits.length === 0) return new Map();
   const own = new Set(hits.map(({ id }) => id));
-  const { removed } = await post(collection, "removed", { scope, snapshot, withheld: withholdings.map(({ filter }) => filter.not) }, signal);
-  return Map.groupBy(removed.filter(({ relatives }) => relatives.some((id) => own.has(id))), ({ by }) => by);
+  const { removed, untraced } = await post(collection, "removed", { scope, snapshot, withheld: withholdings.map(({ filter }) => filter.not) }, signal);
+  const groups = Map.groupBy(removed.filter(({ relatives }) => relatives.some((id) => own.has(id))), ({ by }) => by);
+  if (untraced.length > 0 && withholdings.some(({ familiesOf }) => familiesOf)) groups.set(null, untraced.map((id) => ({ id })));
+  return groups;
 }
 
 async function refuseRemoved(result, hits, warned, signal) {
   for (const [by, removed] of await removedOf(result, hits, signal)) {
     const known = warned.get(`removed ${by}`);
     const other = removed.find(({ id }) => !(known?.consent.checked && known.ids.has(id)));
-    if (other) throw new Error(`Nothing was exported, because ${other.id}, a relative of a hit, has gone and may have been privileged. Export again to choose what to do.`);
+    if (other) throw new Error(`Nothing was exported, because ${other.id}, ${by === null ? "perhaps " : ""}a relative of a hit, has gone and may have been privileged. Export again to choose what to do.`);
   }
 }
 

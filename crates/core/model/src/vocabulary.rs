@@ -150,6 +150,12 @@ pub fn families_named_after(id: &str) -> impl Iterator<Item = &str> {
     [id].into_iter().chain(id.rsplit_once('.').filter(|it| is_number(it.1)).map(|it| it.0))
 }
 
+/// An import names a message's family after its id, so that can't have been in another.
+pub fn is_imported_message(id: &str) -> bool {
+    let hash = id.strip_prefix("M-").and_then(|it| it.get(..24));
+    hash.is_some_and(|hash| hash.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
 /// The ways to write yes, or no, in lower case.
 pub fn spellings_of(flag: bool) -> &'static [String] {
     &WORDS.traits[if flag { "yes" } else { "no" }].among

@@ -12,7 +12,7 @@ use tideline_api::{
     FilterBody, MarksRequest, RemovedBody, RemovedCause, RemovedRequest, RemovedResponse, SearchRequest,
     parse,
 };
-use tideline_model::vocabulary::{Judge, Verdict, families_named_after, is_family};
+use tideline_model::vocabulary::{Judge, Verdict, families_named_after, is_family, is_imported_message};
 use tideline_model::{DeletedQuery, DocId, Filter, Result, Schema, Scope, Snapshot, Value, Version};
 
 use super::Shared;
@@ -72,10 +72,13 @@ pub async fn find(
     let second = SecondSnapshot { app: &app, caller: &caller, collection: &collection, deadline };
     let question =
         Question { second, request: &request, schema: &schema, scope: schema.validate_scope(search.scope)? };
+    let withholds_families = !decided.with_family.is_empty();
     let families = Box::pin(question.removed(decided)).await?;
     let (removed, bytes) = Box::pin(question.with_relatives(families)).await?;
+    let untraced = if withholds_families { Box::pin(question.untraced(&removed)).await? } else { Vec::new() };
+    let bytes = bytes + untraced.iter().map(|id| size_of::<DocId>() + id.json_bytes()).sum::<usize>();
     caller.confirm(&app).await?;
-    Ok(app.responses.send(bytes, move || to_json(&RemovedResponse { removed })).await?)
+    Ok(app.responses.send(bytes, move || to_json(&RemovedResponse { removed, untraced })).await?)
 }
 
 impl Decided {
@@ -171,25 +174,34 @@ impl Question<'_> {
         Ok(())
     }
 
-    /// A key with a filter is told of none, since they may have been hidden from it.
+    /// This also has the ids that have been written again, unless the caller is confined.
     async fn purged(&self) -> Result<Vec<DocId>> {
         let SecondSnapshot { app, caller, collection, .. } = self.second;
-        match caller.grant().access_filter_in(self.schema)? {
-            _ if caller.grant().access_filter.is_some() => Ok(Vec::new()),
-            Some(scopes) => {
-                app.node.purged_ids(collection, Some(&scopes), self.scope.clone(), "", usize::MAX).await
-            }
-            None => {
-                let cluster_state = app.node.log.read_index().await?;
-                let ids = app
-                    .node
-                    .replication
-                    .history
-                    .purged_after(cluster_state.collection(collection)?, Snapshot(0))
-                    .await?;
-                Ok(Vec::from_iter(ids))
-            }
+        if caller.grant().is_confined() {
+            return self.purged_in_scope().await;
         }
+        let cluster_state = app.node.log.read_index().await?;
+        let history = &app.node.replication.history;
+        Ok(Vec::from_iter(history.purged_after(cluster_state.collection(collection)?, Snapshot(0)).await?))
+    }
+
+    /// A key with a filter is told of none, since they may have been hidden from it.
+    async fn purged_in_scope(&self) -> Result<Vec<DocId>> {
+        let SecondSnapshot { app, caller, collection, .. } = self.second;
+        if caller.grant().access_filter.is_some() {
+            return Ok(Vec::new());
+        }
+        let scopes = caller.grant().access_filter_in(self.schema)?;
+        app.node.purged_ids(collection, scopes.as_ref(), self.scope.clone(), "", usize::MAX).await
+    }
+
+    async fn untraced(&self, removed: &[RemovedBody]) -> Result<Vec<DocId>> {
+        let settled = BTreeSet::from_iter(removed.iter().map(|it| &it.id).chain(&self.request.released));
+        let mut purged = self.purged_in_scope().await?;
+        purged.retain(|id| {
+            !settled.contains(id) && !families_named_after(id.as_str()).any(is_imported_message)
+        });
+        Ok(purged)
     }
 
     /// The answer, and about how long its JSON is.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tideline_model::vocabulary::families_named_after;
+use tideline_model::vocabulary::{families_named_after, is_imported_message};
 use tideline_model::{Change, DocId, Document, Filter, Snapshot, TokenRule, Value};
 use tideline_reference::{Analyzed, passes};
 
@@ -150,13 +150,6 @@ impl Policy {
     fn families_named(&self, id: &str) -> impl Iterator<Item = (String, Vec<u8>)> {
         self.families.iter().map(|name| (name.clone(), Value::key_of_keyword(id)))
     }
-}
-
-/// An import names a message's family after its id, so that can't have been in another.
-fn is_imported_message(id: &str) -> bool {
-    id.strip_prefix("M-")
-        .and_then(|it| it.get(..24))
-        .is_some_and(|hash| hash.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 fn meets(filter: &Filter, state: &mut Analyzed) -> bool {

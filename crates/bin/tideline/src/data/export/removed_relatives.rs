@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use tideline_api::{Attribute, FilterBody, RemovedBody, RemovedCause, RemovedRequest, SearchRequest};
+use tideline_api::{
+    Attribute, FilterBody, RemovedBody, RemovedCause, RemovedRequest, RemovedResponse, SearchRequest,
+};
 use tideline_model::{DocId, Filter, Snapshot, Value};
 
 use super::later_marks::Exported;
@@ -22,7 +24,12 @@ pub struct Released {
 }
 
 /// The removed documents that count, less those whose marks the user has waived.
-pub struct Removed(Vec<(RemovedBody, Vec<Mark>)>);
+#[derive(Default)]
+pub struct Removed {
+    members: Vec<(RemovedBody, Vec<Mark>)>,
+    /// Purged documents that may have been in any family.
+    untraced: Vec<DocId>,
+}
 
 /// What an export asks, before it reads its documents and again at its end.
 pub(super) struct RemovedRelatives<'a> {
@@ -61,7 +68,14 @@ impl<'a> RemovedRelatives<'a> {
     }
 
     pub async fn refuse(&self, exported: &Exported) -> Result<()> {
-        self.find(&exported.scope, Some(exported.snapshot)).await?.refuse(&exported.documents, NOTHING)
+        let removed = self.find(&exported.scope, Some(exported.snapshot)).await?;
+        removed.refuse(&exported.documents, NOTHING)?;
+        let Some(id) = removed.untraced.first() else { return Ok(()) };
+        bail!(
+            "{NOTHING}, because --withhold-families can't find the families of purged documents ({} in all, such as {id}).\n\
+             If one was privileged, --withhold its relatives. Then give --released '{id}', or --released '*' for all of them",
+            removed.untraced.len()
+        )
     }
 
     async fn find(&self, scope: &Option<Attribute>, snapshot: Option<Snapshot>) -> Result<Removed> {
@@ -80,7 +94,7 @@ impl Released {
     ) -> Result<Removed> {
         let has_marks = marks.candidates_for(&[Verdict::Privileged]).is_some();
         if self.released.iter().any(|it| it == "*") || !has_marks && request.withheld.is_empty() {
-            return Ok(Removed(Vec::new()));
+            return Ok(Removed::default());
         }
         let released = self.released.iter().map(|id| DocId::from(id.as_str())).collect();
         let request = &RemovedRequest { released, ..request.clone() };
@@ -95,19 +109,21 @@ impl Released {
             RemovedCause::Purged { is_withheld: false } if !has_marks => None,
             _ => Some((body, Vec::new())),
         };
-        Ok(Removed(answer.await?.removed.into_iter().filter_map(judged).collect()))
+        let RemovedResponse { removed, untraced } = answer.await?;
+        Ok(Removed { members: removed.into_iter().filter_map(judged).collect(), untraced })
     }
 }
 
 impl Removed {
     pub fn iter(&self) -> impl Iterator<Item = &RemovedBody> {
-        self.0.iter().map(|it| &it.0)
+        self.members.iter().map(|it| &it.0)
     }
 
     /// Fails if one of them is a relative of one of `documents`. `outcome` says what was not done.
     pub fn refuse(&self, documents: &BTreeSet<DocId>, outcome: &str) -> Result<()> {
-        let found =
-            Vec::from_iter(self.0.iter().filter(|it| it.0.relatives.iter().any(|id| documents.contains(id))));
+        let found = Vec::from_iter(
+            self.members.iter().filter(|it| it.0.relatives.iter().any(|id| documents.contains(id))),
+        );
         let Some((RemovedBody { id, by, family, .. }, _)) = found.first() else { return Ok(()) };
         let marks = BTreeSet::from_iter(found.iter().flat_map(|it| &it.1));
         let remedy = match marks.is_empty() {
