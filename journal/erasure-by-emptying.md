@@ -50,7 +50,7 @@ Another program can. The erasure then waits, and `erasing` names the nodes. `a_p
 
 ## A file that holds the room
 
-That was built later, and taken out again ("replication: hold the room for an erasure as a file", and the commit after it). Each node kept a file of noise as large as the room that writes must leave, and deleted it once a purge lacked room.
+That was built in f6be37ee, and taken out again in a146d2cb. Each node kept a file of noise as large as the room that writes must leave, and deleted it once a purge lacked room.
 
 - The test above passed, since its other program fills the disks only once.
 - With a program that takes what is freed ten times a second, the purge still never ended. The file's room is free between its deletion and the end of the rewrite. To write into the file instead, every checkpoint and segment would have to live in space that was allocated beforehand,
