@@ -58,6 +58,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Patterns in a matter](patterns-in-a-matter.md): zones, signatures and literals for patterns without a prefix.
 - [Remembered matches](remembered-matches.md): a page evaluates its filter once, later pages name their families, and shards cut the excerpts.
 - [Dealing out families](dealing-out-families.md): each shard gets only the values of `related` that it may hold, and what is left of a page.
+- [Review beside the last release](review-beside-the-last-release.md): each target and cost on a quiet machine, and a mean that only seemed twice the median.
 - [Excerpts of term lists](excerpts-of-term-lists.md): filing phrases by their last word, and finding the passage of a proximity.
 - [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
 - [One core and 1.25 million documents](a-quarter-node.md): the limits of that case, larger files, planes that follow the scans, and what stands in the way.
@@ -91,6 +92,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [The log's store](log-store.md): torn or damaged, and disks that fail or are slow.
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers; and keeping the link busy in a copy.
+- [A replica that is behind](a-replica-that-is-behind.md): four ways in which it indexed or fetched a part twice.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Formats that can change](formats.md): tags by name, frozen types for old data, and a version for the cluster.
 - [The first rolling upgrade](rolling-upgrades.md): more replicas as the new feature, and two real programs in one cluster.

@@ -27,7 +27,7 @@ Neither can be a default, so the request is refused until it says which. The com
 
 ## Rewriting less
 
-A matter of 20 documents rewrote 3,225 MB of a shard's 3,316, since every large file has a slice of every matter. None of these was built, and the figures are estimates.
+A matter of 20 documents rewrote 3,225 MB of a shard's 3,316, since every large file has a slice of every matter. These figures are estimates.
 
 | option | what it would gain | what it would cost |
 |---|---|---|
@@ -42,10 +42,32 @@ There are as many files as before and no more is written, so searches without a 
 
 With eight files and 500 interleaved matters, successive purges wrote 101, 51, 51, 25, 25, 25 and 26% of the shard, and each of the next 17 wrote 12 or 13%.
 
-That counts bytes. Each half reads the postings of both files, so such a purge takes more CPU than before. That was not timed.
+That counts bytes. Each half reads the postings of both files, so such a purge takes more CPU than before. [One purge of 264,000](review-beside-the-last-release.md) took half as long again.
 
 - **The first purge is no smaller,** and a shard with one large file gains nothing. `the_purge_of_a_small_matter_leaves_most_of_the_shard_as_it_is` has one file, and still fails.
 - A file is left out if the purge would pass most of its vectors on uncopied, since regrouping would copy them all. So is a pair for which there is no room.
 - Files of patches are in the order of ids, and are rewritten as before.
+
+### A second design: ranges from the start
+
+Only files that are apart already can make the first purge smaller. So the first option was built too: a merge writes files of up to 256 MB, each with a range of the matters, and those are not merged again.
+It is `8d4d7038`, and `6badaafc` takes it out. Each design loaded a million documents of real text in 851 interleaved matters once, on a busy Zen 5.
+
+| | whole files | ranges |
+|---|---|---|
+| Large files | 1 | 10 |
+| The first purge of 20 documents: MB written | 1,499 of 1,502 | 496 of 1,556 |
+| Its CPU, s | 6.6 | 2.6 |
+| Loading, CPU s | 111 | 113 |
+| Memory, MiB | 230 | 269 |
+| Three words in all matters, top 10, CPU ms | 0.43 | 0.58 |
+| A prefix in all matters, counted | 1.0 | 1.9 |
+| Facets in all matters | 4.3 | 10.1 |
+| A review page in one matter | 1.9 | 3.2 |
+
+Every search would pay a third or more, so that a rare purge saves four seconds. The ranges lost.
+
+**What stands in the way** is that one inverted index mixes all its documents, and a file is never changed in place. The purge of the whole file spends 45% in the kernel, here on a disk in memory, 32% on postings and 7% on hashes.
+So records in files of their own could save no more than about half.
 
 A collection for each matter has none of this, and is dropped at once.

@@ -59,7 +59,22 @@ Ten times the patches still made a start three to four times as dear. The shard 
 - **The Raft log** had 5 bytes for each patched id, and a start reads and rewrites it. It is now compacted once it has been quiet for 5 s. A busy log is bounded as before.
 
 Neither was timed by itself, and together they did not end the growth. In one run on a quiet AMD EPYC, a start took 0.05 s of CPU after 300,000 patches, 0.19 s after 3 million and 0.40 s after 10 million.
-What stands in the way is the hashing. A patch's row could lose its digest, which follows from the rest and is over half of it. That needs a new format.
+What stood in the way was the hashing.
+
+## Fewer bytes, and a quicker check
+
+Of the 105 ms that ten times the patches added to a profiled start, 40 were BLAKE3 over 180 MB. Most of the rest was reading that, and fresh pages for the log's window of recent ids, which is bounded.
+
+| option | |
+|---|---|
+| Be ready before the files of history have been read | It is the only way to a start that doesn't grow at all, and it would weaken what readiness promises. |
+| Store each id once in a file | It saves a quarter, but only where the same documents are tagged again and again. |
+| **Leave out the patches' digests** | Chosen, from version 7. A patch takes 28 bytes and not 60. Its digest is computed for the hash chain and for the check of a merge, which now covers its content. |
+| **Check by XXH3 at a start** | Chosen. The manifest has that checksum for each new file, of documents too. Copies and the periodic scrub check BLAKE3 as well. |
+
+The first by itself took the ratio of the two starts to 2.2 on a busy Zen 5. Another run there gave 16, perhaps because its checkpoint had not ended before the stop.
+With both, a start on a quiet AMD EPYC took 0.05 s of CPU after 300,000 patches, 0.07 s after 3 million and 0.11 s after 10 million, three times each. Patching took 6% more CPU than in 0.8.0, in one run.
+A start still reads every byte, at about 5 ms of CPU for a million patches. Over half of those bytes are salts, which can't be shared or compressed.
 
 ## A fetch that held all amendments
 
