@@ -72,7 +72,7 @@ pub use store::stopped;
 pub use unused_positions::position_beyond;
 
 use context::Context;
-use disks::{Heard, Identity, Refusal, ReplicasRecord, Verdict};
+use disks::{DiskVerdict, Heard, Identity, Refusal, ReplicasRecord};
 use liveness::CUT_OFF_AFTER;
 use message::{Binding, LeaderError, LeaderReply, LeaderRequest, LogRequest};
 use voter::Voter;
@@ -261,7 +261,7 @@ impl Log {
 
     /// Judges the node's replicas and parts by a cluster state that this process has had. A refusal counts only if
     /// the state came from a [`Self::read_index`] that began after the record was made.
-    pub fn judge(&self, replicas: ReplicasRecord, state: &ClusterState) -> Verdict {
+    pub fn judge(&self, replicas: ReplicasRecord, state: &ClusterState) -> DiskVerdict {
         let (lineage, head) = (self.lineage(), state.position());
         self.context.tail.judge(None, Some(replicas), Heard::Leader { lineage, state, head, asked_at: head })
     }

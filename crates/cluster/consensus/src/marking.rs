@@ -13,7 +13,7 @@ use tideline_state::{ClusterId, ClusterState};
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
-use crate::disks::{DataRecord, Heard, Identity, Mark, Marks, Refusal, Verdict, judge};
+use crate::disks::{DataRecord, DiskVerdict, Heard, Identity, Mark, Marks, Refusal, judge};
 use crate::liveness::{Announcement, CUT_OFF_AFTER};
 use crate::message::LogRequest;
 use crate::recovery::Tip;
@@ -47,7 +47,7 @@ pub async fn check_disks(context: &Context, store: &Store) -> io::Result<()> {
         }
     }
     let data = DataRecord { identity, log: store.record(), replicas: None };
-    if let Verdict::Refuse(refusal) = judge(*me, &data, mark, Heard::Nothing) {
+    if let DiskVerdict::Refuse(refusal) = judge(*me, &data, mark, Heard::Nothing) {
         tail.disks.refuse(refusal);
         return Ok(());
     }

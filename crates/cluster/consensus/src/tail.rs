@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Settings;
-use crate::disks::{DataRecord, DiskCheck, Heard, Identity, LogRecord, ReplicasRecord, Verdict, judge};
+use crate::disks::{DataRecord, DiskCheck, DiskVerdict, Heard, Identity, LogRecord, ReplicasRecord, judge};
 use crate::recovery::{Alarm, Tip};
 
 /// A command that took effect, and its position.
@@ -184,7 +184,12 @@ impl LogTail {
     }
 
     /// Judges the disks of this running node, with the parts of their record that the caller holds.
-    pub fn judge(&self, log: Option<LogRecord>, replicas: Option<ReplicasRecord>, heard: Heard) -> Verdict {
+    pub fn judge(
+        &self,
+        log: Option<LogRecord>,
+        replicas: Option<ReplicasRecord>,
+        heard: Heard,
+    ) -> DiskVerdict {
         let identity = self.identity();
         judge(identity.node, &DataRecord { identity, log, replicas }, self.disks.mark(), heard)
     }
@@ -232,10 +237,10 @@ impl LogTail {
         let (lineage, state) = self.whole();
         let verdict =
             self.judge(None, None, Heard::Leader { lineage, state: &state, head, asked_at: position });
-        if let Verdict::Refuse(refusal) = verdict {
+        if let DiskVerdict::Refuse(refusal) = verdict {
             self.disks.refuse(refusal);
         }
-        let is_usable = verdict == Verdict::Serve && self.alarm().is_none();
+        let is_usable = verdict == DiskVerdict::Serve && self.alarm().is_none();
         if is_usable {
             self.disks.confirm();
         }

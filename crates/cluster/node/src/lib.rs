@@ -28,7 +28,7 @@ use bytes::Bytes;
 use late::{
     KnownProtections, addressee, any_addressee, require_first_life, require_no_regrant, require_undropped,
 };
-pub use load::{Load, LoadPlan, Loaded, Loader, Record, Verdict, lacks_vector};
+pub use load::{Load, LoadOutcome, LoadPlan, Loaded, Loader, Record, lacks_vector};
 use scope_chains::ScopeChainer;
 pub use scope_purge::PurgedScope;
 pub use signer::ReceiptSigner;

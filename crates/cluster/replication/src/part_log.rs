@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tideline_consensus::Log;
-use tideline_consensus::disks::{ReplicasRecord, Verdict};
+use tideline_consensus::disks::{DiskVerdict, ReplicasRecord};
 use tideline_model::{Error, NodeId, Result, Snapshot};
 use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command, LogPlace, ShardRef};
@@ -64,12 +64,12 @@ impl PartLog {
     /// commit does, so only a read of the log can show that one is lost.
     pub async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
         let (evidence, known) = (self.evidence(), self.log.cluster_state());
-        if !matches!(self.log.judge(evidence.clone(), &known), Verdict::Refuse(_)) {
+        if !matches!(self.log.judge(evidence.clone(), &known), DiskVerdict::Refuse(_)) {
             return Ok(known);
         }
         let confirmed = self.log.read_index().await?;
         match self.log.judge(evidence, &confirmed) {
-            Verdict::Refuse(refusal) => Err(self.log.refuse(refusal)),
+            DiskVerdict::Refuse(refusal) => Err(self.log.refuse(refusal)),
             _ => Ok(confirmed),
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tideline_consensus::disks::{ReplicasRecord, Verdict};
+use tideline_consensus::disks::{DiskVerdict, ReplicasRecord};
 use tideline_model::{Error, ErrorCode, Result};
 use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
@@ -124,10 +124,12 @@ impl Replicas {
         let replicas = Vec::from_iter(on_disk.iter().copied().filter(|&shard| !self.quarantine.holds(shard)));
         let shards = replicas.iter().copied().chain(self.part_log.parts().shards()).collect();
         match self.log.judge(ReplicasRecord { shards, ..self.part_log.evidence() }, cluster_state) {
-            Verdict::Serve => self.part_log.followed.mark_explained(),
-            Verdict::Quarantine { was_forced } => self.quarantine_all(replicas, was_forced).await?,
-            Verdict::Refuse(refusal) => return Err(self.log.refuse(refusal)),
-            Verdict::Recover => unreachable!("a read of the log succeeds only once the node has recovered"),
+            DiskVerdict::Serve => self.part_log.followed.mark_explained(),
+            DiskVerdict::Quarantine { was_forced } => self.quarantine_all(replicas, was_forced).await?,
+            DiskVerdict::Refuse(refusal) => return Err(self.log.refuse(refusal)),
+            DiskVerdict::Recover => {
+                unreachable!("a read of the log succeeds only once the node has recovered")
+            }
         }
         Ok(())
     }

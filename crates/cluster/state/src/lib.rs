@@ -13,6 +13,7 @@
 //! This crate does no IO. `docs/explanation/safety/writes.md` argues why its rules lose no write.
 
 mod access;
+mod ancestors;
 mod closing;
 mod cluster_state;
 mod collection;
@@ -29,7 +30,6 @@ mod intake;
 mod key_ends;
 mod leader_epochs;
 mod life_records;
-mod lineage;
 mod moment;
 mod node;
 mod origin;

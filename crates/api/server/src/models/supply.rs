@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tideline_api::{EmbedRequest, TextRole};
 use tideline_model::{Digest, Result, Schema};
-use tideline_node::{LoadPlan, Verdict, lacks_vector};
+use tideline_node::{LoadOutcome, LoadPlan, lacks_vector};
 use tideline_runtime::{Charge, Env, Purpose};
 use tokio::time::{Instant, sleep_until};
 
@@ -65,9 +65,9 @@ impl<'a> VectorSupply<'a> {
         plan.revise(|document| match self.embedded.get(wanted.get(&document.id)?) {
             Some(coverage) if given_bytes < MAX_GIVEN_BYTES => {
                 given_bytes += coverage.vector_bytes();
-                coverage.give_to(document).err().map(Verdict::Unembedded)
+                coverage.give_to(document).err().map(LoadOutcome::Unembedded)
             }
-            _ => Some(Verdict::Pending),
+            _ => Some(LoadOutcome::Pending),
         });
         self.given = Some(self.env.memory.reserve(given_bytes as u64, Purpose::Growth)?);
         Ok(())

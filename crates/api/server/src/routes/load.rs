@@ -7,7 +7,7 @@ use tideline_api::{
     Difference, DocumentBody, LoadRequest, LoadResponse, Removal, Unembedded, check_label, parse,
 };
 use tideline_model::{Dated, Result, Sent};
-use tideline_node::{Load, Loaded, Loader, Record, Verdict, WriteTarget};
+use tideline_node::{Load, LoadOutcome, Loaded, Loader, Record, WriteTarget};
 use tideline_runtime::joined;
 use tideline_scheduler::{Permit, Phase, inherit, timed};
 use tracing::Instrument;
@@ -127,15 +127,15 @@ fn response(Loaded { snapshot, verdicts, overruled }: Loaded) -> LoadResponse {
     let mut response = LoadResponse { snapshot, overruled, ..LoadResponse::default() };
     for (id, verdict) in verdicts {
         match verdict {
-            Verdict::Inserted => response.inserted.push(id),
-            Verdict::Replaced => response.replaced.push(id),
-            Verdict::Unchanged => response.unchanged.push(id),
-            Verdict::Different(fields) => response.different.push(Difference { id, fields }),
-            Verdict::Overruled => {}
-            Verdict::Deleted => response.deleted.push(id),
-            Verdict::Purged => response.purged.push(id),
-            Verdict::Pending => response.pending.push(id),
-            Verdict::Unembedded(reason) => response.unembedded.push(Unembedded { id, reason }),
+            LoadOutcome::Inserted => response.inserted.push(id),
+            LoadOutcome::Replaced => response.replaced.push(id),
+            LoadOutcome::Unchanged => response.unchanged.push(id),
+            LoadOutcome::Different(fields) => response.different.push(Difference { id, fields }),
+            LoadOutcome::Overruled => {}
+            LoadOutcome::Deleted => response.deleted.push(id),
+            LoadOutcome::Purged => response.purged.push(id),
+            LoadOutcome::Pending => response.pending.push(id),
+            LoadOutcome::Unembedded(reason) => response.unembedded.push(Unembedded { id, reason }),
         }
     }
     response

@@ -12,7 +12,7 @@
 //! | | `seen` | How far the node has seen the log committed. |
 //! | | `held` | Where the node's own log ended. |
 //!
-//! [`judge`] maps the records, and what the node has heard from its cluster, to a [`Verdict`]. `marking` keeps the
+//! [`judge`] maps the records, and what the node has heard from its cluster, to a [`DiskVerdict`]. `marking` keeps the
 //! marks up to date.
 
 mod check;
@@ -33,7 +33,7 @@ pub use cluster_record::ClusterRecord;
 pub use data::{DataRecord, Followed, Identity, LogRecord, ReplicasRecord, Settled};
 pub(crate) use marks::Marks;
 pub use marks::{Mark, MarksRecord};
-pub use verdict::{Heard, Refusal, Verdict, judge};
+pub use verdict::{DiskVerdict, Heard, Refusal, judge};
 
 use crate::frame;
 

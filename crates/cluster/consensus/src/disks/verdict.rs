@@ -40,7 +40,7 @@ pub enum Heard<'a> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Verdict {
+pub enum DiskVerdict {
     /// The log continues all that the disks hold.
     Serve,
     /// Nothing speaks against the disks, but the node must hear more before it serves.
@@ -74,16 +74,16 @@ pub enum Refusal {
 }
 
 /// Judges the disks of the node `me`. `mark` is what it had seen before this start.
-pub fn judge(me: NodeId, data: &DataRecord, mark: Option<&Mark>, heard: Heard) -> Verdict {
+pub fn judge(me: NodeId, data: &DataRecord, mark: Option<&Mark>, heard: Heard) -> DiskVerdict {
     if let Some(refusal) = mismatch(me, data, mark) {
-        return Verdict::Refuse(refusal);
+        return DiskVerdict::Refuse(refusal);
     }
     match heard {
-        Heard::Nothing => Verdict::Recover,
+        Heard::Nothing => DiskVerdict::Recover,
         Heard::Voters(target) => {
-            data.log.map_or(Verdict::Recover, |log| log.verdict(data.identity.cluster, target))
+            data.log.map_or(DiskVerdict::Recover, |log| log.verdict(data.identity.cluster, target))
         }
-        Heard::Leader { state, .. } if state.cluster_id().is_none() => Verdict::Recover,
+        Heard::Leader { state, .. } if state.cluster_id().is_none() => DiskVerdict::Recover,
         Heard::Leader { lineage, state, head, asked_at } => {
             let marked = mark.filter(|mark| mark.lineage == lineage).map(|mark| mark.moment);
             let mut noted = data.replicas.iter().flat_map(ReplicasRecord::commits);
@@ -91,11 +91,13 @@ pub fn judge(me: NodeId, data: &DataRecord, mark: Option<&Mark>, heard: Heard) -
                 || marked.is_some_and(|moment| head < moment.position || state.contradicts(moment))
                 || noted.any(|commit| state.has_lost(lineage, commit));
             if has_lost_a_commit {
-                Verdict::Refuse(Refusal::Diverged(Alarm { lineage, node: me }))
+                DiskVerdict::Refuse(Refusal::Diverged(Alarm { lineage, node: me }))
             } else if mark.is_some_and(|mark| lineage < mark.lineage) {
-                Verdict::Recover
+                DiskVerdict::Recover
             } else {
-                data.replicas.as_ref().map_or(Verdict::Serve, |replicas| replicas.verdict(me, lineage, state))
+                data.replicas
+                    .as_ref()
+                    .map_or(DiskVerdict::Serve, |replicas| replicas.verdict(me, lineage, state))
             }
         }
     }
@@ -116,12 +118,12 @@ impl LogRecord {
     /// Raft mends any log but two kinds. It never questions a snapshot or a past change of members, although a forced
     /// recovery may have given them up. And it would take the first entries of a founding that the other seeds didn't
     /// go on with for the real ones, since their terms match.
-    fn verdict(self, cluster: Option<ClusterId>, target: RecoveryTarget) -> Verdict {
+    fn verdict(self, cluster: Option<ClusterId>, target: RecoveryTarget) -> DiskVerdict {
         let was_forced = self.tip.lineage() < target.lineage();
         let is_superseded = self.tip == Tip::FOUNDED && self.founded_as != cluster;
         match was_forced && self.implies_commits || is_superseded {
-            true => Verdict::Quarantine { was_forced },
-            false => Verdict::Recover,
+            true => DiskVerdict::Quarantine { was_forced },
+            false => DiskVerdict::Recover,
         }
     }
 }
@@ -130,7 +132,7 @@ impl ReplicasRecord {
     /// A replica or a part that the log doesn't name is garbage only if the log continues the history under which it
     /// was stored. A drop, a move or an expiry has then made it so. Any other log may even use the same numbers for
     /// other things.
-    fn verdict(&self, me: NodeId, lineage: Lineage, state: &ClusterState) -> Verdict {
+    fn verdict(&self, me: NodeId, lineage: Lineage, state: &ClusterState) -> DiskVerdict {
         let is_followed = match &self.followed {
             Some(followed) => followed.lineage == lineage && followed.leads_to(state, me),
             None => state.incarnation(me).is_some(),
@@ -139,7 +141,7 @@ impl ReplicasRecord {
             && self.noted.iter().all(|it| (it.cluster, it.lineage) == (state.cluster_id(), lineage))
             && self.shards.iter().all(|&shard| state.may_have_had(shard));
         let was_forced = self.followed.as_ref().is_some_and(|followed| followed.lineage < lineage);
-        if is_continued { Verdict::Serve } else { Verdict::Quarantine { was_forced } }
+        if is_continued { DiskVerdict::Serve } else { DiskVerdict::Quarantine { was_forced } }
     }
 }
 

@@ -39,7 +39,7 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
-use crate::disks::{Heard, Marks, Verdict};
+use crate::disks::{DiskVerdict, Heard, Marks};
 use crate::liveness::{ANNOUNCE_INTERVAL, CUT_OFF_AFTER, Leader, ProcessId};
 use crate::marking::check_disks;
 use crate::message::{LogRequest, RaftRequest};
@@ -254,8 +254,8 @@ impl Voter {
     /// Quarantines the log if Raft can't be trusted to bring it to `target`.
     async fn check_log(&self, target: RecoveryTarget) {
         match self.context.tail.judge(self.store.record(), None, Heard::Voters(target)) {
-            Verdict::Recover => {}
-            Verdict::Quarantine { .. } => {
+            DiskVerdict::Recover => {}
+            DiskVerdict::Quarantine { .. } => {
                 self.progress.lock().standing.give_up_log();
                 tracing::warn!("the log may be of another history; its files are kept as log/*.abandoned");
                 self.store.quarantine().await;

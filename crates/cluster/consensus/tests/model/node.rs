@@ -1,6 +1,6 @@
 //! One node of the model, and what it tells a voter that recovers.
 
-use tideline_consensus::disks::{DataRecord, Heard, Identity, LogRecord, Verdict, judge};
+use tideline_consensus::disks::{DataRecord, DiskVerdict, Heard, Identity, LogRecord, judge};
 use tideline_consensus::recovery::{
     Era, Founding, Integrity, Recovery, RecoveryRequest, RecoveryTarget, Standing, Tip, VoterReport,
     VoterReports,
@@ -145,7 +145,7 @@ impl Node {
         let (cluster, implies_commits) = (self.store.cluster(), self.store.compacted > 0);
         let log = self.store.tip().map(|tip| LogRecord { tip, founded_as: cluster, implies_commits });
         let data = DataRecord { identity: Identity { node: id(me), cluster }, log, replicas: None };
-        if let Verdict::Quarantine { .. } = judge(id(me), &data, None, Heard::Voters(target)) {
+        if let DiskVerdict::Quarantine { .. } = judge(id(me), &data, None, Heard::Voters(target)) {
             self.store = Store { vote: self.store.vote, reserved: self.store.reserved, ..Store::default() };
         }
     }

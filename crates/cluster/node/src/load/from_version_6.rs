@@ -7,7 +7,7 @@ use tideline_model::{Error, ErrorCode, Result, Snapshot};
 use tideline_replication::IdempotencyKey;
 use tideline_search::Arrival;
 
-use super::{LoadPlan, Loaded, Loader, Verdict};
+use super::{LoadOutcome, LoadPlan, Loaded, Loader};
 
 impl Loader<'_> {
     /// Returns the number of the key's write, or `None` if the key stays unused.
@@ -37,9 +37,9 @@ impl Loader<'_> {
         }
         for ((id, verdict), arrival) in plan.verdicts.iter_mut().zip(arrivals) {
             match (arrival, &verdict) {
-                (Some(Arrival::Inserted), _) => *verdict = Ok(Verdict::Inserted),
-                (Some(Arrival::Replaced), _) => *verdict = Ok(Verdict::Replaced),
-                (None, Ok(it)) if !(it.is_written() || is_resend && *it == Verdict::Pending) => {}
+                (Some(Arrival::Inserted), _) => *verdict = Ok(LoadOutcome::Inserted),
+                (Some(Arrival::Replaced), _) => *verdict = Ok(LoadOutcome::Replaced),
+                (None, Ok(it)) if !(it.is_written() || is_resend && *it == LoadOutcome::Pending) => {}
                 (None, _) => {
                     let message = format!(
                         "this load took effect as write {number}, before the cluster kept answers, and did not write \

@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Error, Result, Snapshot};
 use tideline_state::KeptAnswer;
 
-use super::Verdict;
+use super::LoadOutcome;
 
 /// The limit on an answer's size before it is compressed.
 const MAX_PLAIN_BYTES: usize = 16 << 20;
 
 /// A record's verdict, and its overruled fields.
-pub type Outcome = (Verdict, Vec<String>);
+pub type Outcome = (LoadOutcome, Vec<String>);
 
 /// The outcomes of a load's first records. Any others are pending.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -87,15 +87,15 @@ fn mask(bytes: &mut [u8], secret: Digest, nonce: &[u8; 16]) {
 mod tests {
     use super::*;
 
-    fn kept(outcomes: impl Iterator<Item = Verdict>) -> (KeptAnswer, usize) {
+    fn kept(outcomes: impl Iterator<Item = LoadOutcome>) -> (KeptAnswer, usize) {
         let outcomes = Outcomes::new(Snapshot(1 << 30), outcomes.map(|verdict| (verdict, Vec::new())));
         outcomes.into_kept(Digest::of(b"request"), [7; 16])
     }
 
     #[test]
     fn an_answer_takes_a_few_bytes_and_can_be_read_only_with_its_request() {
-        assert!(kept(std::iter::repeat_n(Verdict::Inserted, 1000)).0.0.len() < 100);
-        let reason = Verdict::Unembedded("it refuses: Ja9x".into());
+        assert!(kept(std::iter::repeat_n(LoadOutcome::Inserted, 1000)).0.0.len() < 100);
+        let reason = LoadOutcome::Unembedded("it refuses: Ja9x".into());
         let (answer, _) = kept([reason.clone()].into_iter());
         assert!(!answer.0.windows(4).any(|bytes| bytes == b"Ja9x"));
         assert!(Outcomes::from_kept(&answer, Digest::of(b"another")).is_err());
@@ -104,7 +104,7 @@ mod tests {
 
     #[test]
     fn an_answer_that_is_too_large_keeps_its_first_records() {
-        let verdict = |rank: usize| Verdict::Unembedded(Digest::of(&rank.to_le_bytes()).to_string());
+        let verdict = |rank: usize| LoadOutcome::Unembedded(Digest::of(&rank.to_le_bytes()).to_string());
         let (answer, count) = kept((0..20_000).map(verdict));
         assert!(answer.0.len() <= KeptAnswer::MAX_BYTES && (1000..20_000).contains(&count), "{count}");
         let outcomes = Outcomes::from_kept(&answer, Digest::of(b"request")).unwrap();

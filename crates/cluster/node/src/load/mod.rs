@@ -82,7 +82,7 @@ struct Comparison {
 
 /// What a plan does with one record.
 struct Judgement {
-    verdict: Verdict,
+    verdict: LoadOutcome,
     /// What is to be written.
     document: Option<Document>,
     /// The outdated fields in which the document still differs from the record after a load that replaces.
@@ -91,7 +91,7 @@ struct Judgement {
 
 /// What a load does with one record. The log keeps these, so their names are fixed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum LoadOutcome {
     Inserted,
     Replaced,
     Unchanged,
@@ -113,7 +113,7 @@ pub enum Verdict {
 #[derive(Debug)]
 pub struct Loaded {
     pub snapshot: Snapshot,
-    pub verdicts: Vec<(DocId, Verdict)>,
+    pub verdicts: Vec<(DocId, LoadOutcome)>,
     /// The fields that have kept a patch's value against their record's, whether or not the rest was written.
     pub overruled: Vec<(DocId, Vec<String>)>,
 }
@@ -146,7 +146,7 @@ struct Contention {
 pub struct LoadPlan {
     snapshot: Snapshot,
     /// For each record its verdict, or why the key may not load it.
-    verdicts: Vec<(DocId, Result<Verdict>)>,
+    verdicts: Vec<(DocId, Result<LoadOutcome>)>,
     /// The documents to write, by the places of their records.
     documents: BTreeMap<usize, Document>,
     overruled: BTreeMap<usize, Vec<String>>,
@@ -167,20 +167,20 @@ impl Record {
     }
 }
 
-impl Verdict {
+impl LoadOutcome {
     fn is_written(&self) -> bool {
         matches!(self, Self::Inserted | Self::Replaced)
     }
 }
 
 impl Judgement {
-    fn plain(verdict: Verdict, document: Option<Document>) -> Self {
+    fn plain(verdict: LoadOutcome, document: Option<Document>) -> Self {
         Self { verdict, document, overruled: Vec::new() }
     }
 
     /// What the fields that it names take, in the plan and then in the answer's JSON.
     fn field_bytes(&self) -> usize {
-        let different = if let Verdict::Different(fields) = &self.verdict { &fields[..] } else { &[] };
+        let different = if let LoadOutcome::Different(fields) = &self.verdict { &fields[..] } else { &[] };
         different.iter().chain(&self.overruled).map(|name| size_of::<String>() + 2 * name.capacity()).sum()
     }
 }
@@ -301,7 +301,7 @@ impl LoadPlan {
     }
 
     /// Lets the caller add validated vectors to each of those, or take it out by giving it another verdict.
-    pub fn revise(&mut self, mut revise: impl FnMut(&mut Document) -> Option<Verdict>) {
+    pub fn revise(&mut self, mut revise: impl FnMut(&mut Document) -> Option<LoadOutcome>) {
         self.documents.retain(|&place, document| {
             let Some(verdict) = revise(document) else { return true };
             self.verdicts[place].1 = Ok(verdict);
@@ -322,7 +322,7 @@ impl LoadPlan {
 
     /// Leaves some of those documents for a later request.
     fn postpone(&mut self, mut is_postponed: impl FnMut(&Document) -> bool) {
-        self.revise(|document| is_postponed(document).then_some(Verdict::Pending));
+        self.revise(|document| is_postponed(document).then_some(LoadOutcome::Pending));
     }
 
     /// Keeps about as many documents as lay between two that changed, and if possible none of those, which are the
@@ -494,7 +494,7 @@ impl<'a> Loader<'a> {
     }
 
     fn blank_plan(&self, snapshot: Snapshot) -> LoadPlan {
-        let pending = |record: &Record| (record.document.id.clone(), Ok(Verdict::Pending));
+        let pending = |record: &Record| (record.document.id.clone(), Ok(LoadOutcome::Pending));
         let (documents, overruled, memory) = Default::default();
         let verdicts = self.load.records.iter().map(pending).collect();
         let for_fields = self.node.env.memory.room_for_searches().held();
@@ -542,7 +542,7 @@ impl<'a> Loader<'a> {
                 return Err(outside("the last version of", id));
             }
             LastVersion::Purged(scope) => self.judge_purged(record, scope),
-            LastVersion::Missing => Judgement::plain(Verdict::Inserted, Some(record.document.clone())),
+            LastVersion::Missing => Judgement::plain(LoadOutcome::Inserted, Some(record.document.clone())),
             LastVersion::Kept(version) => self.judge_beside(record, *version, access_filter, pace).await?,
         };
         match &judgement.document {
@@ -557,16 +557,16 @@ impl<'a> Loader<'a> {
         let mut remains = Document { id: record.document.id.clone(), ..Document::default() };
         if let (ErasedScope::Known(held), Some((name, _))) = (scope, schema.scoped_by()) {
             if let Some(field) = load.foreign_field(record, held.as_ref(), load.brings_back_purged, schema) {
-                return Judgement::plain(Verdict::Different(field), None);
+                return Judgement::plain(LoadOutcome::Different(field), None);
             }
             remains.attributes.extend(held.map(|value| (name.to_owned(), value)));
         }
         match load.brings_back_purged {
             true => Judgement::plain(
-                Verdict::Inserted,
+                LoadOutcome::Inserted,
                 Some(load.merged(record, remains, &BTreeSet::new(), schema)),
             ),
-            false => Judgement::plain(Verdict::Purged, None),
+            false => Judgement::plain(LoadOutcome::Purged, None),
         }
     }
 
@@ -588,18 +588,18 @@ impl<'a> Loader<'a> {
         let would_change = !is_same && (!is_deleted || load.brings_back_deleted);
         let foreign = load.foreign_field(record, scope, would_change, self.schema());
         let verdict = match is_deleted {
-            false if !is_same && !load.replaces => Verdict::Different(differences),
-            _ if foreign.is_some() => Verdict::Different(foreign.unwrap_or_default()),
-            true if !load.brings_back_deleted => Verdict::Deleted,
-            _ if !doubtful.is_empty() => Verdict::Different(doubtful),
-            true => Verdict::Inserted,
-            false if !is_same || load.renews(&stored) => Verdict::Replaced,
-            false if load.replaces && self.embeds() && lacks_vector(&stored) => Verdict::Replaced,
-            false if !overruled.is_empty() => Verdict::Overruled,
-            false => Verdict::Unchanged,
+            false if !is_same && !load.replaces => LoadOutcome::Different(differences),
+            _ if foreign.is_some() => LoadOutcome::Different(foreign.unwrap_or_default()),
+            true if !load.brings_back_deleted => LoadOutcome::Deleted,
+            _ if !doubtful.is_empty() => LoadOutcome::Different(doubtful),
+            true => LoadOutcome::Inserted,
+            false if !is_same || load.renews(&stored) => LoadOutcome::Replaced,
+            false if load.replaces && self.embeds() && lacks_vector(&stored) => LoadOutcome::Replaced,
+            false if !overruled.is_empty() => LoadOutcome::Overruled,
+            false => LoadOutcome::Unchanged,
         };
         let is_written = verdict.is_written();
-        overruled.retain(|_| is_written || verdict == Verdict::Overruled);
+        overruled.retain(|_| is_written || verdict == LoadOutcome::Overruled);
         let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
         Ok(Judgement { verdict, document, overruled })
     }

@@ -10,7 +10,7 @@ use tideline_model::{
     AttributeKind, Change, DocId, Document, Edit, ErrorCode, Operation, Patch, Result, Schema, Snapshot,
     Value, Write,
 };
-use tideline_node::{Load, Loaded, Loader, Node, Record, Verdict, WriteTarget};
+use tideline_node::{Load, LoadOutcome, Loaded, Loader, Node, Record, WriteTarget};
 use tideline_state::CollectionSpec;
 use tokio::time::{sleep, timeout};
 
@@ -194,13 +194,13 @@ async fn import(
     ids: &[DocId],
     text: &str,
     replaces: bool,
-) -> Vec<(DocId, Verdict)> {
+) -> Vec<(DocId, LoadOutcome)> {
     let (mut rest, mut verdicts) = (ids.to_vec(), Vec::new());
     while !rest.is_empty() {
         let key = rng.next_u64().to_string();
         let loaded = settled(cluster, rng, async |node| load(node, &key, &rest, text, replaces).await).await;
         let (pending, done): (Vec<_>, _) =
-            loaded.unwrap().verdicts.into_iter().partition(|it| it.1 == Verdict::Pending);
+            loaded.unwrap().verdicts.into_iter().partition(|it| it.1 == LoadOutcome::Pending);
         verdicts.extend(done);
         rest = pending.into_iter().map(|(id, _)| id).collect();
     }
@@ -258,7 +258,7 @@ async fn race_loads(seed: u64) {
     };
     let (versions, documents) = settled(&cluster, &mut rng(6), read).await.unwrap();
     for (id, versions) in ids.iter().zip(versions) {
-        let written = (count(id, Verdict::Inserted), count(id, Verdict::Replaced));
+        let written = (count(id, LoadOutcome::Inserted), count(id, LoadOutcome::Replaced));
         assert_eq!(written, (1, versions.len() - 1), "seed {seed}, {id}");
     }
     let documents = BTreeMap::from_iter(documents.into_iter().map(|it| (it.id, it.attributes)));

@@ -30,7 +30,7 @@ const MAY_BE_DELETED: &str = "it may be in a document that was deleted from a ma
 
 /// Why a record is not sent.
 #[derive(Clone)]
-pub enum Verdict {
+pub enum Omission {
     IsThere,
     WasRemoved,
     /// It is a bad record, for this reason.
@@ -41,7 +41,7 @@ pub enum Verdict {
 #[derive(Default)]
 pub struct Findings {
     /// The records that are not to be sent, by their own ids.
-    pub verdicts: Vec<(DocId, Record, Verdict)>,
+    pub verdicts: Vec<(DocId, Record, Omission)>,
     /// The ids that messages have in the collection, by their own.
     pub held_ids: BTreeMap<DocId, Held>,
     /// The documents that have a text and are marked `text_missing`, as their records are.
@@ -133,7 +133,7 @@ impl<'a> MailCheck<'a> {
                  that import. If it is another custodian's, give --set custodian=NAME. --new-mail adds it in any \
                  case, without tags"
             );
-            let doubtful = |it: Record| (it.document.id.clone(), it, Verdict::Doubtful(reason.clone()));
+            let doubtful = |it: Record| (it.document.id.clone(), it, Omission::Doubtful(reason.clone()));
             findings.verdicts.extend(family.into_iter().map(doubtful));
         }
         Ok(findings)
@@ -178,13 +178,13 @@ impl<'a> MailCheck<'a> {
             let mut verdicts = self.judge_family(&family, &own_ids, &standings, whole_file.is_some()).await?;
             for (record, verdict) in family.iter().zip(&mut verdicts) {
                 if renamed.contains(&record.document.id) || renamed.contains(&family[0].document.id) {
-                    verdict.get_or_insert_with(|| Verdict::Doubtful(RENAMED.into()));
+                    verdict.get_or_insert_with(|| Omission::Doubtful(RENAMED.into()));
                 }
             }
             let is_stranger =
                 standings[0] == Standing::New && family[0].document.id == own_ids[0] && !self.is_new_mail;
             if is_stranger && verdicts[0].is_none() && self.may_have_been_deleted(&family[0]).await? {
-                verdicts.fill(Some(Verdict::Doubtful(MAY_BE_DELETED.into())));
+                verdicts.fill(Some(Omission::Doubtful(MAY_BE_DELETED.into())));
             }
             let mut strangers = Vec::new();
             for ((id, record), verdict) in own_ids.into_iter().zip(family).zip(verdicts) {
@@ -301,7 +301,7 @@ impl<'a> MailCheck<'a> {
         own_ids: &[DocId],
         standings: &[Standing],
         is_whole_file: bool,
-    ) -> Result<Vec<Option<Verdict>>> {
+    ) -> Result<Vec<Option<Omission>>> {
         let message = &family[0];
         if standings[0] != Standing::New {
             self.first_known
@@ -312,18 +312,18 @@ impl<'a> MailCheck<'a> {
         {
             let reason =
                 format!("a message within it is or was the document {id}; {READ_ANEW}, and do so with both");
-            return Ok(vec![Some(Verdict::Doubtful(reason)); family.len()]);
+            return Ok(vec![Some(Omission::Doubtful(reason)); family.len()]);
         }
         let there =
             family.iter().zip(standings).skip(1).filter(|it| *it.1 == Standing::Exists).map(|it| it.0);
         let is_renumbered = standings.contains(&Standing::New)
             && older_mail::is_renumbered(self.remote, there.collect()).await?;
         let judge = |(place, (own_id, standing)): (usize, (&DocId, &Standing))| match standing {
-            _ if is_renumbered && place > 0 => Some(Verdict::Doubtful(format!(
+            _ if is_renumbered && place > 0 => Some(Omission::Doubtful(format!(
                 "the collection may have its family's attachments under other numbers; {READ_ANEW}"
             ))),
-            Standing::Exists if is_whole_file => Some(Verdict::IsThere),
-            Standing::New if standings[0] == Standing::Removed => Some(Verdict::WasRemoved),
+            Standing::Exists if is_whole_file => Some(Omission::IsThere),
+            Standing::New if standings[0] == Standing::Removed => Some(Omission::WasRemoved),
             Standing::New => self.judge_by_purges(message, own_id),
             _ => None,
         };
@@ -332,14 +332,14 @@ impl<'a> MailCheck<'a> {
 
     /// The verdict on a new record of this message's family, if it may be purged mail. Another custodian's copy, or
     /// one that may be, is not left out unnamed.
-    fn judge_by_purges(&self, message: &Record, own_id: &DocId) -> Option<Verdict> {
+    fn judge_by_purges(&self, message: &Record, own_id: &DocId) -> Option<Omission> {
         let (purged, origin) = (self.purged.as_ref()?, message.origin());
         let has_custodian = self.fields.constants.keys().any(|it| names_custodian(it));
         if has_custodian && purged.copies_of(own_id).any(|it| Identity::have_same_set(it, own_id)) {
-            return Some(Verdict::WasRemoved);
+            return Some(Omission::WasRemoved);
         }
         if let Some(id) = purged.copies_of(own_id).next() {
-            return Some(Verdict::Doubtful(format!(
+            return Some(Omission::Doubtful(format!(
                 "it was purged as {id}, from another file or with another --set. If you want this copy, give \
                  --bring-back purged"
             )));
@@ -349,7 +349,7 @@ impl<'a> MailCheck<'a> {
         let doubt = purged.doubt.or(may_have_been_one.then_some(MAY_BE_PURGED));
         doubt
             .filter(|_| purged.is_hidden || !self.takes_untraceable)
-            .map(|reason| Verdict::Doubtful(reason.into()))
+            .map(|reason| Omission::Doubtful(reason.into()))
     }
 
     async fn kept_texts(

@@ -12,7 +12,7 @@ use tideline_model::{Digest, DocId};
 
 use super::Arguments;
 use super::edits::Edits;
-use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Verdict};
+use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Omission};
 use super::records::{Held, Record, Records};
 use super::totals::Totals;
 use crate::data::Remote;
@@ -143,9 +143,9 @@ impl Survey {
             }
             last.is_to_be_sent = false;
             match verdict {
-                Verdict::IsThere => totals.unchanged += 1,
-                Verdict::WasRemoved => totals.removed += 1,
-                Verdict::Doubtful(reason) => totals.reject(&record.named(reason))?,
+                Omission::IsThere => totals.unchanged += 1,
+                Omission::WasRemoved => totals.removed += 1,
+                Omission::Doubtful(reason) => totals.reject(&record.named(reason))?,
             }
         }
         Ok(())

@@ -3,15 +3,15 @@
 use tideline_model::{CollectionId, ShardId};
 use tideline_state::{Command, Incarnation, LeaderEpoch, LogPlace, Moment, NodeSpec, ShardRef};
 
-use super::Verdict::{Quarantine, Recover, Refuse, Serve};
+use super::DiskVerdict::{Quarantine, Recover, Refuse, Serve};
 use super::*;
 use crate::disks::Identity;
 
 const ME: NodeId = NodeId(1);
 const OWN: Identity = Identity { node: ME, cluster: Some(ClusterId(7)) };
 const NONCE: u64 = 99;
-const SET_ASIDE: Verdict = Quarantine { was_forced: false };
-const GIVEN_UP: Verdict = Quarantine { was_forced: true };
+const SET_ASIDE: DiskVerdict = Quarantine { was_forced: false };
+const GIVEN_UP: DiskVerdict = Quarantine { was_forced: true };
 
 /// A history of five commands in the leader epoch 7. This node has registered with the fourth.
 fn history() -> ClusterState {
@@ -31,7 +31,7 @@ fn leader(lineage: u32, state: &ClusterState) -> Heard<'_> {
     Heard::Leader { lineage: Lineage(lineage), state, head: state.position(), asked_at: state.position() }
 }
 
-fn diverged(lineage: u32) -> Verdict {
+fn diverged(lineage: u32) -> DiskVerdict {
     Refuse(Refusal::Diverged(Alarm { lineage: Lineage(lineage), node: ME }))
 }
 
