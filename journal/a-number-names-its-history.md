@@ -113,3 +113,6 @@ Before, it was served as soon as the log had reached its position. The state gro
 | Four levels, and no plain window | A window of 65,536 commands takes five times the room, and a busy cluster passes it in minutes however much was lost. |
 
 What is open is the client that saw few lost commands and stays away for long. By the argument above, only a store that grows with every command can close that. Where one level decides, it also misses by chance, once in 65,536 times.
+
+The first build refused true places after 0.8.0 had been started on a node by mistake. That release rewrites its journal at a start, before it meets the version, and so dropped the digests. It would have dropped any other
+field of version 7 in a command that it knows. A ticket with a digest now has a shape that 0.8.0 can't decode, so it refuses the journal and changes no file.

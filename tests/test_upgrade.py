@@ -21,6 +21,7 @@ from zones import ZonedCluster
 
 #: The cluster's version under the previous release, and under this one.
 OLD_VERSION, NEW_VERSION = 6, 7
+UNREADABLE = "a later version of Tideline wrote it"
 
 
 def status(cluster, index=0):
@@ -224,10 +225,10 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         node["command"][0] = previous
         cluster.start(2)
         log = Path(node["log"])
-        # That program calls no peer if its log has a command that it doesn't know, such as token rule 3.
+        # That program calls no peer if its journal has a new command. A compacted one may have none.
         by_peers = "the caller supports versions 4-6, and the node it called 7-7"
-        refusal = "a later version of Tideline wrote it" if disk == "kept" else by_peers
-        eventually("the refusal", lambda: refusal in log.read_text())
+        refusals = {"kept": [UNREADABLE], "compacted": [UNREADABLE, by_peers], "empty": [by_peers]}[disk]
+        eventually("the refusal", lambda: any(it in log.read_text() for it in refusals))
         cases.write([{"id": "meanwhile"}])
         assert not cluster.answers(2, "/readyz")
         assert digests_of_files(node).items() >= files.items()
@@ -238,7 +239,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         assert cases.ranking().count == 301
 
 
-def test_the_old_program_ends_on_a_lone_node_although_it_knows_every_command(previous, tmp_path):
+def test_the_old_program_changes_no_file_of_a_lone_node_although_it_knows_every_command(previous, tmp_path):
     # It has no keys, since the log would record a root key by a command that the old program doesn't know.
     with ZonedCluster(tmp_path / "cluster", "a") as cluster:
         cluster.start_zones("a")
@@ -247,9 +248,17 @@ def test_the_old_program_ends_on_a_lone_node_although_it_knows_every_command(pre
         fill(cases, 30)
         answer = cases.search(text="price")
         cluster.stop(0)
-        command = [previous, *cluster.nodes[0]["command"][1:]]
-        old = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-        assert old.returncode and f"the cluster is at version {NEW_VERSION}" in old.stderr
+        node, log = cluster.nodes[0] | {"data": tmp_path / "cluster/n1/data"}, tmp_path / "old.log"
+        files = digests_of_files(node)
+        with (
+            log.open("w") as stderr,
+            subprocess.Popen([previous, *node["command"][1:]], stderr=stderr) as old,
+        ):
+            try:
+                eventually("the refusal", lambda: UNREADABLE in log.read_text())
+            finally:
+                old.kill()
+        assert files and digests_of_files(node).items() >= files.items()
         cluster.start(0)
         assert client.rerun(answer.receipt).hits == answer.hits
 

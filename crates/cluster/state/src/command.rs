@@ -379,6 +379,7 @@ pub enum ScopeCommand {
 
 /// Names one sending of a command. A client that sends its request again gets a new ticket, and so a new verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredTicket", into = "StoredTicket")]
 pub struct Ticket {
     pub sender: NodeId,
     /// A random number that the sender draws at each start.
@@ -387,8 +388,35 @@ pub struct Ticket {
     /// The sender no longer waits for the outcome of any ticket before this one.
     pub oldest: u64,
     /// A digest of the command, from version 7 on. The sender works it out, since later programs may encode it otherwise.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<u32>,
+}
+
+/// Release 0.8.0 rewrites any journal that it can decode, without the fields that it doesn't know. So a ticket of version 7
+/// has `awaited` in place of `oldest`, and that release refuses the journal instead.
+#[derive(Serialize, Deserialize)]
+struct StoredTicket {
+    sender: NodeId,
+    session: u64,
+    number: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    oldest: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    awaited: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    digest: Option<u32>,
+}
+
+impl From<Ticket> for StoredTicket {
+    fn from(Ticket { sender, session, number, oldest, digest }: Ticket) -> Self {
+        let (oldest, awaited) = if digest.is_some() { (None, Some(oldest)) } else { (Some(oldest), None) };
+        Self { sender, session, number, oldest, awaited, digest }
+    }
+}
+
+impl From<StoredTicket> for Ticket {
+    fn from(StoredTicket { sender, session, number, oldest, awaited, digest }: StoredTicket) -> Self {
+        Self { sender, session, number, oldest: oldest.or(awaited).unwrap_or_default(), digest }
+    }
 }
 
 /// Consecutive writes of an archive, under their old numbers. Each part of the commit holds one shard's
