@@ -51,3 +51,13 @@ stages single cases.
   `lost-log` puts the logs and marks back, and requires that a salvage returns every acknowledged write and no purged content.
 - [`node/tests/searches/calls.rs`](../crates/cluster/node/tests/searches/calls.rs) has relays that go silent, repeat
   calls or change bytes.
+
+## The long checks before 0.9.0
+
+These are the checks that CI leaves out. They ran unoptimised on a busy AMD Zen 5, at `80a529ca`, and found no counterexample.
+
+| check | result |
+|---|---|
+| `wider_moves_are_safe` | It passed, with 3.2 million states in eight scenarios. |
+| `writes_stay_evident_beside_each_other_and_through_a_move` | It passed, with 2.2 million states. |
+| `no_two_faults_change_an_answer` | Two of its three scopes passed, with 5.3 million states. The one with a third shard was stopped unfinished after 80 minutes of CPU. It needs an optimised build. |
