@@ -216,6 +216,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [An undated write just after a purge was refused needlessly](log-and-replicas/bug-write-after-a-purge-is-refused.md)
 - [A collection that was opened during drains had one replica](log-and-replicas/bug-opened-with-one-replica.md)
 - [A recovering voter refused on another's alarm, and didn't record it](log-and-replicas/bug-recovering-voter-marks-no-alarm.md)
+- [A lone voter without marks took its own call for another node's](log-and-replicas/bug-lone-voter-heeds-its-own-call.md)
 
 ## Import and export
 

@@ -61,6 +61,8 @@ impl Voter {
         let is_raft = matches!(request, LogRequest::Raft(_) | LogRequest::RaftFor(..));
         let is_known = match request {
             LogRequest::Follow(follow) => follow.position > Snapshot(0) && self.is_new(),
+            // A voter without a leader tells all members who they are, even if it is the only one.
+            LogRequest::Meet(it) if from == self.context.me && members(it).iter().eq([&from]) => false,
             LogRequest::Meet(_) => self.is_new(),
             _ => is_raft,
         };

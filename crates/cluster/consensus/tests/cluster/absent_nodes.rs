@@ -161,3 +161,15 @@ async fn a_copy_of_a_lone_voter_of_version_6_serves_nothing_while_it_is_cut_off(
     cluster.start(1);
     cluster.expect_all_or_nothing(1, 2).await;
 }
+
+/// A lone seed is left like this if it loses power between its first entries and its first mark.
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_of_version_6_without_marks_does_not_take_its_own_call_for_anothers() {
+    let mut cluster = Cluster::growing_from(1, 0);
+    cluster.start(1);
+    cluster.found().await;
+    cluster.crash(1);
+    cluster.bootstrap_disk.remove(&1);
+    cluster.start(1);
+    cluster.expect_collections(0).await;
+}
