@@ -27,9 +27,9 @@ pub(crate) struct Reference<'a> {
     entries: BTreeMap<Tip, Option<Arc<Command>>>,
 }
 
-type DiskVerdict = Result<(), String>;
+type Fit = Result<(), String>;
 
-fn require(holds: bool, otherwise: impl FnOnce() -> String) -> DiskVerdict {
+fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Fit {
     if holds { Ok(()) } else { Err(otherwise()) }
 }
 
@@ -39,7 +39,7 @@ impl<'a> Reference<'a> {
     }
 
     /// Says why the node's folders don't fit, if they don't.
-    pub fn check(&self, node: &Inspection) -> DiskVerdict {
+    pub fn check(&self, node: &Inspection) -> Fit {
         let checks =
             [Self::check_names, Self::check_log, Self::check_marks, Self::check_shards, Self::check_proof];
         let verdict = checks.iter().try_for_each(|check| check(self, node));
@@ -47,7 +47,7 @@ impl<'a> Reference<'a> {
             .map_err(|reason| format!("{}: {reason} (compared with the log of {})", node.name, self.source))
     }
 
-    pub fn check_names(&self, node: &Inspection) -> DiskVerdict {
+    pub fn check_names(&self, node: &Inspection) -> Fit {
         let identities =
             [("data folder", node.identity), ("folder of marks", node.mark.as_ref().map(|it| it.identity))];
         for (folder, identity) in identities.into_iter().filter_map(|(folder, it)| Some((folder, it?))) {
@@ -61,7 +61,7 @@ impl<'a> Reference<'a> {
         require(is_own, || "the log is of another cluster".into())
     }
 
-    fn check_log(&self, node: &Inspection) -> DiskVerdict {
+    fn check_log(&self, node: &Inspection) -> Fit {
         require(node.log.tip <= self.log.tip || node.log.is_damaged, || {
             "the log goes further. If the cluster has run since it was inspected, inspect and plan again"
                 .into()
@@ -76,7 +76,7 @@ impl<'a> Reference<'a> {
         }
     }
 
-    fn check_marks(&self, node: &Inspection) -> DiskVerdict {
+    fn check_marks(&self, node: &Inspection) -> Fit {
         // Marks that name the cluster were made after the migration, beside a data folder that has since gone back.
         if !node.is_migrated() && node.mark.as_ref().is_some_and(|mark| mark.identity.cluster.is_some()) {
             return Ok(());
@@ -102,7 +102,7 @@ impl<'a> Reference<'a> {
         !is_held && Some(committed.lineage()) >= log.tip.map(Tip::lineage)
     }
 
-    fn check_shards(&self, node: &Inspection) -> DiskVerdict {
+    fn check_shards(&self, node: &Inspection) -> Fit {
         // A forced recovery may have given up a collection. Its parts stay for as long as others share their file.
         let was_forced = self.log.tip.is_some_and(|tip| tip.lineage() > Lineage(0));
         for at in node.inventory.shards() {
@@ -132,7 +132,7 @@ impl<'a> Reference<'a> {
 
     /// Another cluster's replicas and parts may contradict nothing, because the log forgets a write once it is trimmed.
     /// So they need a fact in their favour. Without one the node would replace them, and they may be a last copy.
-    fn check_proof(&self, node: &Inspection) -> DiskVerdict {
+    fn check_proof(&self, node: &Inspection) -> Fit {
         let (shards, inventory) = (node.inventory.shards(), &node.inventory);
         let is_in_log = |&at: &ShardRef| {
             let mut pending = self.end.shard(at).into_iter().flat_map(|shard| &shard.pending);
