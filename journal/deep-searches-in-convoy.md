@@ -25,15 +25,20 @@ Counters then showed three things that no profile does. Only 15 of the 96 search
 | change | by itself |
 |---|---|
 | **The first round reads a sixteenth more than k.** It takes the highest upper bounds, so a few rows with wide bounds got in, and the worst of those set the cutoff for the second round. | 13,100 rows read in place of 16,100 |
-| **A typical level.** The poorest of 63 slices is far poorer than the average. The cutoff is now the lower of two levels, as `scan/src/speculation.rs` explains. | 18,000 listed in place of 21,000, and for the top 1,000 2,300 in place of 4,000. Fewer than 0.05 slices a search were swept again, before and after. |
+| **A typical level.** The poorest of 63 slices is far poorer than the average. The cutoff is now the lower of two levels, as `scan/src/speculation.rs` explains. | 18,000 listed in place of 21,000, and for the top 1,000 3,300 in place of 4,000. On 200,000 real embeddings, which have few slices, it gained nothing clear. Fewer than 0.05 slices a search were swept again, before and after. |
 | **Long from the start.** A user's short and long requests each get half of the time. A deep search was short while it swept and long while it read, so each few newcomers led a pass of their own. | 90 searches in a sweep in place of 12, and 17.8 ms in place of 22.3 |
 | **Rows are shared more often, and copied in one pass.** The old price of a late read, 240 ns, had left out finding the row: it took 510. The shared path now copies and checks four rows side by side. | 13.3 ms in place of 17.8, with sharing forced. The two were not timed apart. |
 | A row's place is read in a loop of its own. A branch on the place had kept the cache misses from overlapping. | 2 to 4% of the profile in place of 8% |
 | Scored survivors skip the rounds, lower bounds are counted late, the flat part shows its survivors once a window, and `push` is inlined, which had waited for a store. | Not timed apart. With all of the above, 200,000 real embeddings take 5.8 ms in place of 6.9, side by side on one core. |
 | **A sum of 33 to 128 words shares passes.** | 17.5 ms in place of 26.5, for the first 70 words of a document. Most of the rest is finding its best texts. |
 
+Those are single runs, of the first 192 to 576 searches of one series, and the two sides often had different numbers. That matters: with 576 the top 1,000 listed 2,300, which the commit's message wrongly sets beside the 4,000 of 192.
+
 Through HTTP, one run each in turn, the top 10,000 of the million took **13.5 ms in place of 27.9**. Side by side on the 200,000, the top 100, the top 1,000, lone searches and the mix changed by 6% or less.
 FAISS 1.16.1 took 2.8, 3.1 and 6.1 ms there for the top 10, 1,000 and 10,000, though not in turn with us. So at that size we are now only level with it for the top 10,000.
+
+**The target's own case was not measured on a quiet machine, nor on real vectors.** The nearest is one run through HTTP on the synthetic million: 1.6, 4.7 and 16.6 ms for the top 10, 1,000 and 10,000. Those closed loops check no answers,
+but in process the old and new digests of all scores were equal. If FAISS took five times its top 10 of 200,000, and as much more for depth as it did there, we would be at about 9, 3 and 1.0 to 1.3 times its speed, where the targets are 12, 3 and 1.5.
 
 The change to the queue helps only where one user has many deep searches in flight. Those of different users already went oldest first.
 
