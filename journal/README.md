@@ -23,6 +23,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
 - [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
+- [Nodes that lag](nodes-that-lag.md): why a sudden fall made searches late, hedges in an overload, and two cures that lost.
 - [Serving on 200 machines](serving-on-200-machines.md): what a coordinator costs, when more are added, and a sudden fall that is not solved.
 - [The rota](rota.md): shards dealt by measured speed, a hedge for a node that has just slowed down, and late searches that make way.
 - [Ticks](ticks.md): a few coordinators that send in shared packets, in place of hubs.
