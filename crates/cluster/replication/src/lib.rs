@@ -18,7 +18,7 @@
 //! |---|---|---|
 //! | [`Peers`] | Calls to other nodes | `peers`, `messages` |
 //! | `PartLog` | The log of parts, and what it shows of commits | `part_log`, `parts`, `noting`, `followed` |
-//! | [`Replicas`] | Starting the node | `replicas`, `start`, `lowered_limit` |
+//! | [`Replicas`] | Starting the node | `start`, `readiness`, `lowered_limit` |
 //! | | Keeping the replicas | `table`, `replica`, `indexing`, `views`, `readable`, `room`, `exports`, `split` |
 //! | | Telling the log how far they are, and freeing their parts | `reporter`, `erasure_reports`, `part_collector` |
 //! | | Data that the log doesn't explain | `quarantine`, and for stopped nodes `salvage` and `inventory` |
@@ -55,10 +55,10 @@ mod parts;
 mod peers;
 mod quarantine;
 mod readable;
+mod readiness;
 mod removal;
 mod replay_turns;
 mod replica;
-mod replicas;
 mod reporter;
 mod room;
 mod salvage;
@@ -79,28 +79,100 @@ mod work_limits;
 mod workload;
 mod write;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
+use exports::Exports;
+use followed::FollowedFile;
 pub use history::History;
 pub use history::backups::BackupPage;
+use indexing::prepared::PreparedCache;
+use indexing::removals::RemovalAccounts;
 use intake::Intake;
 pub use inventory::Inventory;
+use lowered_limit::LoweredLimit;
 pub use messages::ScopeQuestion;
-use part_log::PartLog;
 pub use parts::Lease;
+use parts::PartStore;
 pub use peers::Peers;
+use quarantine::Quarantine;
 pub use replica::EMPTY_REPLICA_BYTES;
-pub use replicas::Replicas;
+use reporter::Reporter;
 pub use salvage::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 pub use settings::Settings;
+use space::SpaceReservations;
+use split::Divisions;
 pub use status::{ReplicaPhase, ReplicaStatus, ReplicationStatus};
+use table::ReplicaTable;
 use tideline_consensus::Log;
+use tideline_model::NodeId;
 use tideline_runtime::Env;
 use tideline_transport::Network;
+use tokio::sync::watch;
 pub use usage::NodeUsage;
+use warmth::Warmth;
+use work_limits::WorkLimits;
 pub use write::conditions::{Check, Checked, Conditions, Guard};
 pub use write::restore::StoredBatch;
 pub use write::{IdempotencyKey, Writer};
+
+/// The log of parts and notes, and what it shows of the cluster's commits.
+struct PartLog {
+    env: Env,
+    log: Arc<Log>,
+    settings: Settings,
+    me: NodeId,
+    /// Set once the files of parts have been read at the start.
+    store: OnceLock<PartStore>,
+    followed: FollowedFile,
+}
+
+/// Keeps each replica of this node equal to what the cluster state says, and gives views of them.
+pub struct Replicas {
+    env: Env,
+    log: Arc<Log>,
+    settings: Settings,
+    peers: Arc<Peers>,
+    part_log: Arc<PartLog>,
+    replica_table: watch::Sender<ReplicaTable>,
+    prepared: PreparedCache,
+    removals: RemovalAccounts,
+    lowered_limit: LoweredLimit,
+    exports: Exports,
+    divisions: Divisions,
+    reporter: Reporter,
+    quarantine: Quarantine,
+    work_limits: WorkLimits,
+    space: SpaceReservations,
+    merges: AtomicU64,
+    indexed_parts: AtomicU64,
+    warmth: Warmth,
+}
+
+impl Replicas {
+    fn new(env: Env, log: Arc<Log>, settings: Settings, peers: Arc<Peers>) -> Self {
+        Self {
+            part_log: Arc::new(PartLog::new(env.clone(), log.clone(), settings.clone(), peers.me())),
+            replica_table: watch::Sender::default(),
+            prepared: PreparedCache::new(settings.memory_bytes),
+            removals: RemovalAccounts::default(),
+            lowered_limit: LoweredLimit::default(),
+            exports: Exports::new(settings.copy_bytes_per_second),
+            divisions: Divisions::default(),
+            reporter: Reporter::default(),
+            quarantine: Quarantine::new(env.clone(), log.clone()),
+            work_limits: WorkLimits::new(&settings),
+            space: SpaceReservations::new(&env, settings.reserve_bytes),
+            merges: AtomicU64::new(0),
+            indexed_parts: AtomicU64::new(0),
+            warmth: Warmth::default(),
+            env,
+            log,
+            settings,
+            peers,
+        }
+    }
+}
 
 /// Joins the parts of a node that keep and write its data, and answers other nodes for them.
 pub struct Replication {

@@ -12,22 +12,12 @@ use tideline_runtime::Env;
 use tideline_state::{ClusterState, Command, LogPlace, ShardRef};
 use tokio::time::{Instant, sleep};
 
-use crate::Settings;
 use crate::followed::FollowedFile;
 use crate::parts::{Part, PartFiles, PartStore, worth_expiring};
 use crate::space::free_bytes;
+use crate::{PartLog, Settings};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-
-pub(crate) struct PartLog {
-    pub env: Env,
-    pub log: Arc<Log>,
-    settings: Settings,
-    me: NodeId,
-    /// Set once the files of parts have been read at the start.
-    store: OnceLock<PartStore>,
-    pub followed: FollowedFile,
-}
 
 impl PartLog {
     pub fn new(env: Env, log: Arc<Log>, settings: Settings, me: NodeId) -> Self {

@@ -8,10 +8,10 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Digest, HistoryTag, Lineage, Place, Snapshot, Version};
+use tideline_model::{HistoryTag, Lineage, Place, Snapshot, Version};
 
-use crate::moment::{ClusterId, LeaderEpoch, LeaderEpochs, LogPlace, Moment};
-use crate::{ClusterState, Collection, PendingWrite};
+use crate::moment::{ClusterId, LeaderEpoch, LeaderEpochs, LogPlace, Moment, tag_of};
+use crate::{ClusterState, Collection, PendingWrite, Ticket};
 
 /// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
 const LEADER_EPOCHS_KEPT: usize = 1024;
@@ -19,6 +19,13 @@ const LEADER_EPOCHS_KEPT: usize = 1024;
 const MAX_LINEAGES: u64 = 256;
 
 impl ClusterState {
+    /// Must follow each command with a ticket. Those without are the leader's own, and change no client's data.
+    pub(crate) fn extend_trail(&mut self, at: Snapshot, ticket: &Ticket) {
+        if let Some(digest) = ticket.digest.filter(|_| self.position == at) {
+            self.trail.extend(at, digest);
+        }
+    }
+
     /// It is `None` until the cluster has reached version 4.
     pub fn cluster_id(&self) -> Option<ClusterId> {
         Some(self.leader_epochs.as_ref()?.cluster)
@@ -173,17 +180,12 @@ fn trail_mask(cluster: ClusterId, moment: Moment) -> u64 {
     tag_of(&[moment.position.0, moment.leader_epoch.map_or(0, |it| it.0), cluster.0, 0])
 }
 
-pub(crate) fn tag_of(words: &[u64]) -> u64 {
-    let digest = Digest::of_each(words.iter(), |word, bytes| bytes.extend(word.to_le_bytes()));
-    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"))
-}
-
 #[cfg(test)]
 mod tests {
     use tideline_model::NodeId;
 
     use super::*;
-    use crate::{Command, Ticket};
+    use crate::Command;
 
     fn history(leader_epochs: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
         let mut state = ClusterState::default();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Lineage, Snapshot};
+use tideline_model::{Digest, Lineage, Snapshot};
 
 /// Names the commands that one leader has appended in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,4 +39,9 @@ pub(crate) struct LeaderEpochs {
     /// state that has passed through release 0.3 lacks it for the leader epochs until then.
     #[serde(default)]
     pub gaps: BTreeMap<Snapshot, Snapshot>,
+}
+
+pub(crate) fn tag_of(words: &[u64]) -> u64 {
+    let digest = Digest::of_each(words.iter(), |word, bytes| bytes.extend(word.to_le_bytes()));
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"))
 }

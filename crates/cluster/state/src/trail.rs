@@ -12,8 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::Snapshot;
 
-use crate::leader_epochs::tag_of;
-use crate::{ClusterState, Ticket};
+use crate::moment::tag_of;
 
 /// A place has one value of each, which together fill a word.
 const LEVELS: usize = 4;
@@ -34,7 +33,7 @@ impl Trail {
         self.commands == 0
     }
 
-    fn extend(&mut self, at: Snapshot, digest: u32) {
+    pub fn extend(&mut self, at: Snapshot, digest: u32) {
         self.commands += 1;
         self.hash = tag_of(&[self.hash, at.0, digest.into()]);
         let is_due = |level: &u32| self.commands.is_multiple_of(STRIDE.pow(*level));
@@ -68,15 +67,6 @@ impl Trail {
     pub fn contradicts(&self, position: Snapshot, word: u64) -> bool {
         let (own, known) = self.word_at(position);
         (own ^ word) & known != 0
-    }
-}
-
-impl ClusterState {
-    /// Must follow each command with a ticket. Those without are the leader's own, and change no client's data.
-    pub(crate) fn extend_trail(&mut self, at: Snapshot, ticket: &Ticket) {
-        if let Some(digest) = ticket.digest.filter(|_| self.position == at) {
-            self.trail.extend(at, digest);
-        }
     }
 }
 
