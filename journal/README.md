@@ -112,6 +112,9 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Cheap searches](cheap-searches.md): refusing until the async threads have caught up, and where the fixed cost of a search goes.
 - [Small collections beside the last release](small-collections.md): the huge pages that the allocator had turned off, and what small writes now cost.
 - [Around the scan](around-the-scan.md): recycled blocks, merges that searches pay for, phrases by the batch, and a weak basis that lost.
+- [Profile-guided builds](profile-guided-builds.md): what they gain, their recipe and their price.
+- [Reads without heartbeats](reads-without-heartbeats.md): one round trip in place of two, and why it was taken out.
+- [Long queries](long-queries.md): a closer bound for the keyword scorer, and a seeded threshold that gained too little.
 - [A whole request](a-whole-request.md): where its time goes on three nodes, scans that stay on one node, huge pages, and a profile-guided build.
 - [Admission at the coordinator](admission-at-the-coordinator.md): a few nodes that see many searches, in place of many that see few.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.

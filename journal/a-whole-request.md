@@ -73,7 +73,7 @@ With its stacks turned off, a search took 1.13, 1.14 and 1.20 ms against 1.00, 1
 
 ## A profile-guided build
 
-Three fifths of the time is in code that runs once for a search, so this is the largest general gain left. It is built, in "build: guide release builds by a profile", and "build: use no profile" takes it out again.
+Three fifths of the time is in code that runs once for a search, so this is the largest general gain left. It is built, in "build: guide release builds by a profile", and "build: use no profile" takes it out again. [It has since been measured, and is back](profile-guided-builds.md).
 
 - **A plain `cargo build --release` gets it** through a wrapper of rustc that `.cargo/config.toml` names. A flag there won't do, since its path would be relative to each library's own folder.
 - **The profile outlives other changes.** Cargo puts a hash of a crate's version, features and dependencies into every symbol, and the wrapper leaves those out. A build in another folder, with other features and with LTO, found the counts of `blake3`.
