@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tideline_api::{SearchResponse, Secret};
 use tideline_model::ErrorCode;
 
@@ -43,6 +43,28 @@ async fn old_data_folders_open_and_rerun() {
         let data = tempfile::tempdir().unwrap();
         copy_folder(&fixture.join("data"), data.path());
         require_answers(&serve_with_keys(data.path()), &fixture).await;
+    }
+}
+
+#[tokio::test]
+async fn old_closed_collections_open_and_searches_of_several_rerun() {
+    let closed = Vec::from_iter(fixtures().into_iter().filter(|it| it.join("cold").exists()));
+    assert!(!closed.is_empty());
+    for fixture in closed {
+        let copy = tempfile::tempdir().unwrap();
+        copy_folder(&fixture, copy.path());
+        let root = Secret::generate();
+        let serve = Serve::spawn(&copy.path().join("data"), &["--root-key-hash", &root.hash().to_string()]);
+        with_retries(|| serve.client.ready()).await.unwrap();
+        let (folder, url, key) = (copy.path().display(), &serve.url, root.expose());
+        let open = format!("collection open bolt --archive {folder}/cold --url {url} --key {key}");
+        tideline(&open).await.unwrap();
+
+        let old: Value =
+            serde_json::from_slice(&std::fs::read(fixture.join("several.json")).unwrap()).unwrap();
+        let same = json!({"hits": old["hits"], "count": old["count"]});
+        let rerun = json!(["POST", "/v1/rerun", {"receipt": old["receipt"]}, key, same]);
+        require_same_reply(&serve, &rerun.to_string()).await;
     }
 }
 
@@ -115,7 +137,7 @@ async fn old_archives_verify_restore_and_rerun() {
         require_answers(&serve, &fixture).await;
 
         // A further backup leaves only files of today's version.
-        serve.ok("POST /v1/collections/cases/write", serde_json::json!({"delete": ["absent"]})).await;
+        serve.ok("POST /v1/collections/cases/write", json!({"delete": ["absent"]})).await;
         let backup = tideline(&format!("backup --archive {folder}/archive --url {url}")).await.unwrap();
         let is_old = |file: &PathBuf| file.extension().is_some_and(|it| it == "zst");
         assert!(!files_under(&copy.path().join("archive")).iter().any(is_old), "{backup}");
