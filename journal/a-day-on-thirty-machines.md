@@ -1,7 +1,7 @@
 # A day of review on thirty machines
 
 With a collection for each matter, thirty cores served 1,400 requests a second of a law firm's day. The same documents in one collection served a sixth of that, since each request then pays for all 120 shards.
-So a firm should give each matter a collection, as the manual says.
+So a firm should give each matter a collection, as the manual says. At a million documents a core, larger merges doubled the rate of the default mix, which is still a sixth of the target.
 
 ## The questions
 
@@ -42,3 +42,21 @@ To cure it, a small matter would have to live on few shards. That is what a coll
 
 **A split ruined the first measurement.** By mistake the one collection had no fixed number of shards, so it went from 30 to 120 just after its load. For the five minutes of that copying, only 7 requests a second held, beside 100 tags a second.
 Nothing paces a split's copies by the searches' latency. That is a known issue, and this is its worst case so far.
+
+## A million documents a core, again
+
+The program was 80a529ca, with 120 shards, and each figure is from one run. These were other machines than the first time, and the program had other changes than the merges.
+
+| | the first run | predicted | now |
+|---|---|---|---|
+| The default mix with 300 clients: searches a second | 218 | | 391 and 417 |
+| Its highest rate in an open loop, with 15 writes a second | 110 | 190 | 230 held, 270 missed 4%, and 310 held with 0.8% missed |
+| The target's share of hits, with 400 clients | 361 | | 807 |
+| Its highest rate in an open loop | 400 | 480 | 500, and not 600 |
+
+The cure is confirmed, and the target of 1,500 is missed by three times even with the target's share of hits. A search then takes 35 ms of the cluster's CPU when it is saturated, and 48 ms at 500 a second, where passes are thinner.
+All 123 sampled answers were right, and all 2,389 acknowledged writes were read back.
+
+The load took 35 minutes, where the first had taken 25 to 28. Replicas again fell gigabytes behind and writes were refused for lack of memory, since this program came before [the cures for that](a-replica-that-is-behind.md).
+
+These runs took 86 core-hours.
