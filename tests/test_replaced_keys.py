@@ -142,18 +142,29 @@ def test_a_node_that_was_down_and_reaches_no_quorum_asks_another_about_its_key(t
         assert send(cluster, cluster.key, "POST /v1/cluster/force-recovery", node=4).status_code == 401
 
 
+def leave_a_voter_alone_that_missed_a_replacement(cluster):
+    await_marks(cluster, cluster.key, range(4))
+    cluster.client().create_collection("mail")
+    cluster.stop(2)
+    set_hash(cluster, 3, "root", cluster.run("key", "root", "new.key").strip())
+    cluster.install(3, PROGRAM)
+    await_marks(cluster, Path("new.key").read_text().strip(), [0, 1, 3])
+    for index in 0, 1, 3:
+        cluster.stop(index)
+    cluster.start(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_replaced_key_gets_no_status_from_a_voter_that_was_down_and_reaches_no_other(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        leave_a_voter_alone_that_missed_a_replacement(cluster)
+        assert send(cluster, cluster.key, "GET /v1/cluster", node=2).status_code != 200
+
+
 def test_a_replaced_key_forces_and_sees_nothing_on_a_voter_that_was_down_and_reaches_no_other(tmp_path):
     """It still gives its status, since it can't tell itself from one whose key was never replaced."""
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
-        await_marks(cluster, cluster.key, range(4))
-        cluster.client().create_collection("mail")
-        cluster.stop(2)
-        set_hash(cluster, 3, "root", cluster.run("key", "root", "new.key").strip())
-        cluster.install(3, PROGRAM)
-        await_marks(cluster, Path("new.key").read_text().strip(), [0, 1, 3])
-        for index in 0, 1, 3:
-            cluster.stop(index)
-        cluster.start(2)
+        leave_a_voter_alone_that_missed_a_replacement(cluster)
         assert "mail" not in send(cluster, cluster.key, "GET /v1/cluster", node=2).text
         force = send(cluster, cluster.key, "POST /v1/cluster/force-recovery", node=2)
         assert force.status_code == 503 and "confirm the key" in force.text
