@@ -3,6 +3,91 @@
 The promises are checked from outside, by someone who wrote none of the code. [The list of promises](the-fixed-list-of-promises.md) keeps only the latest verdicts.
 This entry keeps the runs behind them. The latest come first.
 
+## The check of 0.9.0
+
+A model that wrote none of the product's code checked `a44a7b32`, with the profile-guided release build. Later commits were not checked.
+All nodes were processes on one busy machine (AMD Zen 5, load 50 to 190), each with a network of its own, TLS and keys.
+**No write was lost, and none of 47,373 answers was wrong, under 801 faults.** Two runs raised an alarm, and both were [traced to the checker](#the-two-alarms).
+The checker is in `d768c67d`, and `28f68259` takes it out again, since it has no types.
+
+| run | seed | faults | answers checked | verdict |
+|---|---|---|---|---|
+| 5 nodes, small thresholds, with a second site | 7401 | 160 | 5,280 | the first alarm |
+| 34 nodes in three zones | 7402 | 50 | 3,880 | no breach |
+| 6 nodes, 15,000 documents in 8,000 families, bulk writes and the top 10,000 | 7403 | 50 | 2,048 | no breach |
+| 3 nodes, jumping clocks | 7404 | 57 | 5,664 | no breach |
+| 5 nodes that are upgraded from 0.8.0, one of them twice | 7405 | 76 | 6,064 | no breach |
+| 4 nodes on ext4, with power cuts, failing disks and a second site | 7406 | 127 | 6,612 | no breach |
+| 3 nodes that are upgraded from 0.8.0, small thresholds | 7407 | 38 | 2,071 | the second alarm |
+| The same, with its staging corrected | 7407 | 78 | 5,236 | no breach |
+| 12 nodes in three zones, small thresholds | 7408 | 45 | 2,736 | no breach |
+| 5 nodes and 5 replicas, two old or empty disks at once | 7409 | 55 | 3,700 | no breach |
+| 3 nodes: leaders that are cut off, forgetful voters, removals | 7410 | 65 | 4,082 | no breach |
+
+`chaos run` found no breach in an upgrade from 0.8.0 (seed 7400), or with drills, races and splits (7401).
+
+### What is promised, and what held
+
+[The manual](../docs/reference/promises.md) lists the promises, and [the fixed list](the-fixed-list-of-promises.md) numbers those up to 0.7.0. The records have evidence for
+P1 to P6, P8 to P13, P15 to P17, P19 to P23, P28, P30 to P38, P43, P46, P48, P50 to P57, P62, P72 to P80, P86, P87, P102, P103 and P105 to P110.
+For the others this check has only the outside scripts below, or nothing. It doesn't clear any [known issue](../docs/known-issues.md). These are new in 0.9.0, and all held:
+
+| promise | evidence |
+|---|---|
+| Sharing a tick or a sweep changes no answer | 5,751 answers to bursts of 20 to 120 searches. Searches are delegated on 34 nodes, and from four with small thresholds. |
+| No rota or hedge changes an answer | Nodes ran a quarter of the time, and sampled counters show 12,390 failovers. |
+| No lost, late or guessed cutoff does | They show 10,708 cutoffs, and 5,283 rescans. A fifth of the starts lose their cutoffs. None was forged. |
+| `related` is exact on four nodes or more | About 1,600 searches with many families, most on 4 to 34 nodes. They were made to be dealt out, but no counter shows which were. |
+| Several collections answer as one, fresh and within a key's filter, and rerun and verify | 5,367 answers, beside closings, purges and restores. |
+| A collection refuses exactly while it is closed, leaves every disk, and opens as it was | 65 closings, some given up, with commands and nodes killed. The disks were searched once in each run. |
+| A follower has the first site's hits, never goes back, and refuses changes | Two runs, with faults at both sites. |
+| A promotion keeps every write that was backed up, and shuts the first site out | Two, each with a node and the command killed. The first site was idle by then. |
+| A client's place is never refused by the cluster that gave it | Four requests in five had one. |
+
+### The two alarms
+
+- **A package was `VERIFIED ONLY IF`.** The run's own rotation took effect between `disclose` and the request for the signers, so every key of the package was retired. That is the documented verdict, as a second reader agreed. The rule was left as it is.
+- **One paused node seemed to stop another for a minute.** The upgrade had restarted that other node a second after the pause, so two of three had failed, and [a restarted voter waits](../docs/reference/faults.md#the-faults-that-are-survived). It served once the third was back.
+  The upgrade and that trial now take turns, and the seed was run once more. That lock has had no second reader, and is not in `d768c67d`.
+
+### The outside checks
+
+| check | result |
+|---|---|
+| Conformance: exact, faults, review, growth and limits | All pass |
+| Conformance: a firm's matters | Several collections and closing pass. Decimals, sorts by several fields, search by field and explanations are not built |
+| 99 reproductions of bugs up to 0.5.0 | 98 hold. One with a bad sector hasn't staged its case since `c8e6a4d2` |
+| 63 later finds, and 31 cases of outside files and stores | All hold |
+| 31 finds in 0.8.0 | 30 hold. Python still loses an answer at a proxy's GOAWAY |
+| 1,900 answers on 160,000 embeddings and 150 small collections, on one node and on four | Bit for bit those of `80a529ca`. The 1,000 that 0.8.0 can give are also its own |
+
+Five scripts needed new staging, which a second reader found as strict: three now send a position, one's store answers 404, and one grows its cluster from one node under 0.8.0.
+A sixth has a changed expectation. The family of a document that was deleted with a mark and written again is disclosed only with `--released`.
+The cases of scale and of cost, the script for a generated client, the console's finds, the model checks and the simulation were not part of this check.
+
+### What the earlier passes found
+
+They ran on `80a529ca` and `1bf81d00`, with 28 recorded runs and no wrong answer.
+
+| find | state |
+|---|---|
+| Eleven faults behind a proxy and in deployment had neither a test nor a row in the known issues | Ten are cured in `19102514` |
+| A patch with a keyword of 24 MB took 9.4 s of CPU where 0.8.0 took 2.7, in the test for marks of privilege | Cured in `f72340f6` |
+| An export handed over the relatives of a purged document whose family is not named after it | `--withhold-families` stops now. The plain export is a known issue |
+| A follower that refills told its clients to finish a restore | Cured in `24e330bb` |
+| A backup saves keys, revocations and drops only after its slowest collection | Reported, and not checked again |
+
+### What changed in the checker
+
+It began as `465d517c`, whose five changes of rules had had no second reader. Founding is only staging, and the rules for another scope's records and for hidden last versions each still allow one answer. Two were looser than before:
+
+- A load with a key that wrote nothing could name a stale snapshot. It must now be fresh as of the first try, and no resend may be refused after an answer.
+- A later page was scored by the first page's `as_of`, which nothing checked. The first page must now be true as of that snapshot.
+
+The new rules for followers were widened after three alarms of the first pass. After a closing at the first site, a follower drops the collection and refills it, so it may say `not_found` or `conflict`.
+It may also refuse a rerun whose second snapshot or signing key has yet to arrive. A second reader noted that the first excuse has no end, so only the demand that every follower catches up at the end of a run bounds it.
+The checker caught all 35 lies that were planted in a record of `80a529ca`. Until the version had risen, the upgrades had no loads and no confined writers.
+
 ## The check of `e54f176a`
 
 A model that tested the core made thirteen recorded runs, on 4 to 34 nodes. No write was lost. The one wrong answer was [a history beside a purge](bugs/archives-and-purges/bug-history-denies-a-document-beside-a-purge.md).

@@ -3,7 +3,8 @@
 P1 to P94 are the promises that the project made at `bcd56c1`, and P101 to P117 came with 0.7.0. The list is fixed: changing a document takes no promise off it.
 P1 to P14 hold in full, whatever other pages exclude.
 
-The verdicts are those of [the check of 0.7.0](checks-of-the-promises.md#the-check-of-070), by someone who had written none of the code before it. That page names the commit of each run. They are corrected for today's known issues.
+The verdicts are those of [the check of 0.7.0](checks-of-the-promises.md#the-check-of-070), by someone who had written none of the code before it. That page names the commit of each run. They are corrected for the known issues of 0.8.0.
+[The check of 0.9.0](checks-of-the-promises.md#the-check-of-090) says which of them held in its records, and adds that release's promises.
 
 - **The record** is every request and reply of those runs. Each node was a process with a network of its own, with TLS
   and keys, and faults overlapped. All were on one machine. The checker shares no code with the project, and is not in this repository.
