@@ -56,3 +56,18 @@ It builds programs that count their branches, runs three nodes under several wor
 
 Building `tideline` alone took 58 minutes of CPU and 19 of wall time on the busy machine, half of the CPU in the final link. Its code grew from 97 MB to 114.
 `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=4` or `--profile inspect` gives a build without the profile. A higher bar for hot code might shorten the build, and was not tried.
+On a quiet Zen 3 of 32 cores, the guided build took 1,022 s beside one of 0.8.0 that took 342 s.
+
+## The release beside 0.8.0
+
+`7857552e` and `626af292` ran in turn on that machine, each under its own `tideline bench --shape embedding --shards 3 --clients 96 --seconds 6` with three local nodes. The gain is that of the whole release, and not of the profile alone.
+
+| searches a second | 0.8.0 | 0.9.0 | times | target |
+|---|---|---|---|---|
+| 90,000 documents, the mix | 5,316; 6,389; 6,412 | 8,858; 8,932; 9,613 | 1.40 | 1.5 |
+| The same in one matter | 10,369; 10,734; 11,366 | 14,965; 14,985; 16,006 | 1.40 | 1.5 |
+| 900,000, the mix | 3,282; 3,339; 3,614 | 4,007; 4,023; 4,764 | 1.20 | 1.5 |
+| The same in one matter | 5,080; 4,946; 5,132 | 6,036; 5,859; 6,549 | 1.19 | 1.5 |
+| 90,000, one client | 280; 247; 279 | 333; 341; 385 | 1.22 | no worse |
+
+Answers were checked only in one further run of each, and all 83 were right. The one load of 900,000 was slower, with 26,700 documents a second against 33,300, and we have not looked into that.
