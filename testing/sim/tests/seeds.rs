@@ -226,9 +226,8 @@ fn a_voter_that_runs_short_of_things_keeps_its_snapshot_behind_what_it_has_appli
     assert!(run.status.success(), "a voter's snapshot was ahead of what it had applied");
 }
 
-/// A known issue: see docs/known-issues.md. Any change to the messages may take this seed elsewhere.
+/// Any change to the messages may take this seed elsewhere.
 #[test]
-#[should_panic(expected = "after the rollback, a salvage without None gives")]
 fn a_salvage_prefers_a_whole_history_to_one_with_a_gap() {
     run(4_400_004_439, Scenario::SplitsAndLostLog).unwrap();
 }

@@ -166,7 +166,8 @@ impl<'a> Histories<'a> {
         ends.retain(|&link, _| !checkpoints.iter().any(|it| it.has(link) && it.last() != link));
         let history = |(last, rank)| History::ending_at(last, rank, checkpoints, noted);
         let mut all = Vec::from_iter(ends.into_iter().map(history));
-        all.sort_by_key(|history| Reverse((history.rank, history.last)));
+        // A write behind a gap gets another link than in a whole history, which knows better what came before it.
+        all.sort_by_key(|it| Reverse((it.rank, it.last.number, it.gap.is_none(), it.last)));
 
         let mut purges = BTreeMap::<_, BTreeSet<_>>::new();
         let saved = checkpoints.iter().flat_map(|it| &it.purges).map(|(id, link)| (id, *link));
