@@ -217,7 +217,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A collection that was opened during drains had one replica](log-and-replicas/bug-opened-with-one-replica.md)
 - [A recovering voter refused on another's alarm, and didn't record it](log-and-replicas/bug-recovering-voter-marks-no-alarm.md)
 - [A lone voter without marks took its own call for another node's](log-and-replicas/bug-lone-voter-heeds-its-own-call.md)
-- [A salvage prefers a history with a gap](log-and-replicas/bug-salvage-prefers-a-history-with-a-gap.md) (open)
+- [A salvage prefers a history with a gap](log-and-replicas/bug-salvage-prefers-a-history-with-a-gap.md)
 
 ## Import and export
 
