@@ -132,6 +132,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Results on 400 machines](results-on-400-machines.md) and [on small clusters](results-on-small-clusters.md): the figures of earlier versions.
 - [Cluster version 5](cluster-version-5.md): the facts that the log now records, and the rules for all of them.
 - [Cluster version 7](cluster-version-7.md): one version for the log, segments, archives and receipts of 0.9.0.
+- [Cluster version 8](cluster-version-8.md): the same for 0.10.0.
 - [Late requests](late-requests.md): a request is dated or it isn't, and what counts as a protection.
 - [A number names its history](a-number-names-its-history.md): a client as the witness of a rollback, skips without a clock, and old seals.
 - [Explicit founding](explicit-founding.md): why no file lets a seed found a cluster, and why one node stays one. It replaces setup ids.

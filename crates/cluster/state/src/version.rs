@@ -5,7 +5,7 @@
 
 use tideline_model::{Error, ErrorCode, Snapshot, TokenRule, Version};
 
-use crate::{ClusterState, Command, NodeState, Outcome, ScopeCommand, SplitStep};
+use crate::{ClusterState, Command, NodeState, Outcome};
 
 /// How many nodes a refusal names.
 const MAX_NAMED_NODES: usize = 8;
@@ -15,20 +15,16 @@ impl Command {
     /// older command does counts too.
     pub fn since(&self) -> Option<Version> {
         let is_new = match self {
-            Command::CreateCollection { spec, .. } | Command::BeginRestore { spec, .. } => {
-                spec.schema.token_rule == TokenRule::V3
-            }
-            Command::SetGrant { grant, .. } => grant.as_ref().is_some_and(|it| !it.receives_from.is_empty()),
-            Command::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.need_version_7(),
-            Command::ScopeChains(_, ScopeCommand::Mend { .. } | ScopeCommand::FinishMending)
-            | Command::Split(SplitStep::Arrange { .. })
+            Command::AddNodes(_)
+            | Command::CreateCollection { .. }
+            | Command::BeginRestore { .. }
+            | Command::SetGrant { .. }
             | Command::Succession(..)
             | Command::InheritHolds(..)
             | Command::CopyAccess(..)
             | Command::Life { .. }
             | Command::Follow { .. }
-            | Command::FollowFurther(_) => true,
-            Command::AddNodes(_)
+            | Command::FollowFurther(_)
             | Command::DrainNode { .. }
             | Command::RemoveNode(_)
             | Command::Register { .. }
@@ -76,7 +72,7 @@ impl Command {
             | Command::Intend(_)
             | Command::Once { .. } => false,
         };
-        is_new.then_some(Version::V7)
+        is_new.then_some(Version::V8)
     }
 
     /// The name of its variant, for messages.

@@ -22,11 +22,12 @@ impl Version {
     pub const V4: Self = Self(4);
     /// Records what earlier versions had to infer, such as which parts were committed.
     pub const V5: Self = Self(5);
-    /// The rules, commands and fields that mend faults of version 5. No cluster serves below this one.
+    /// The rules, commands and fields that mend faults of version 5.
     pub const V6: Self = Self(6);
-    /// Names each history, and holds what else `journal/cluster-version-7.md` lists. A cluster takes it as soon as all
-    /// its nodes support it.
+    /// Names each history, and holds what else `journal/cluster-version-7.md` lists. No cluster serves below this one.
     pub const V7: Self = Self(7);
+    /// Records what `journal/cluster-version-8.md` lists. A cluster takes it as soon as all its nodes support it.
+    pub const V8: Self = Self(8);
 }
 
 /// A log that has never recorded a version is of version 1.
@@ -52,7 +53,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// What this program supports. A release that raises `newest` keeps the one before it in the range, so
     /// that nodes can be upgraded one at a time.
-    pub const SUPPORTED: Self = Self { oldest: Version::V6, newest: Version::V7 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V7, newest: Version::V8 };
 
     pub fn overlaps(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

@@ -33,14 +33,13 @@ fn a_node_that_has_not_said_what_it_supports_counts_as_version_2() {
 }
 
 #[test]
-fn a_command_needs_the_version_of_the_newest_field_that_it_uses() {
-    let creation = |token_rule| {
-        let schema = tideline_model::Schema { token_rule, ..Default::default() };
-        Command::CreateCollection { spec: CollectionSpec { schema, ..Default::default() }, seen: Snapshot(0) }
+fn a_command_of_the_last_release_waits_for_no_version() {
+    let schema = tideline_model::Schema { token_rule: tideline_model::TokenRule::V3, ..Default::default() };
+    let creation = Command::CreateCollection {
+        spec: CollectionSpec { schema, ..Default::default() },
+        seen: Snapshot(0),
     };
-    let [second, third] = [tideline_model::TokenRule::V2, tideline_model::TokenRule::V3].map(creation);
-    assert_eq!([second.since(), third.since()], [None, Some(Version::V7)]);
-    assert_eq!(third.name(), "CreateCollection");
+    assert_eq!((creation.since(), creation.name().as_str()), (None, "CreateCollection"));
 }
 
 /// Makes a collection in this leader epoch, before or after the version rises in a later one, and returns its uid.

@@ -74,11 +74,6 @@ impl ScopeChains {
         self.table.count()
     }
 
-    /// Whether a cluster at version 6 can't hold these.
-    pub fn need_version_7(&self) -> bool {
-        self.count() > Self::MAX_CHAINS_OF_VERSION_6 || !self.missed.is_empty()
-    }
-
     /// The scope's chains, in ascending order.
     pub fn of_scope(&self, scope: ScopeId) -> impl Iterator<Item = (ChainId, Chain)> + Clone {
         self.table.of_scope(scope)
