@@ -5,11 +5,8 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use axum::http::{HeaderMap, header};
-use tideline_api::{Attribute, Secret, USER_HEADER};
-use tideline_model::{
-    AccessFilter, AccessRole, Author, Change, CollectionId, Digest, DocId, Document, Error, ErrorCode, Grant,
-    GroupGrant, Result, Scope, Write,
-};
+use tideline_api::{Secret, USER_HEADER};
+use tideline_model::{AccessRole, Author, Digest, Error, ErrorCode, Grant, Result};
 use tideline_scheduler::Account;
 use tideline_state::{ApiKey, ClusterState, ConfiguredKey};
 
@@ -35,14 +32,15 @@ static NO_COLLECTION: Grant = Grant {
     receives_from: BTreeSet::new(),
 };
 
-/// Who sent a request, judged by the key or the token that came with it.
+/// Who sent a request, judged by the key or the token that came with it. A person may have several grants, so a handler
+/// must choose one, and gets a [`Grantee`](super::Grantee), before it reads or changes documents.
 #[derive(Clone)]
 pub enum Caller {
     /// Any caller, on a node that requires no key.
     Anyone,
     /// Each node keeps the hashes of the root and monitor keys, so they work without a quorum.
     Root(Digest),
-    Monitor,
+    Monitor(Digest),
     Key(Arc<ApiKey>),
     Person(Person),
 }
@@ -70,7 +68,7 @@ impl Caller {
     fn holding(key: ConfiguredKey, hash: Digest) -> Self {
         match key {
             ConfiguredKey::Root => Self::Root(hash),
-            ConfiguredKey::Monitor => Self::Monitor,
+            ConfiguredKey::Monitor => Self::Monitor(hash),
         }
     }
 
@@ -123,7 +121,8 @@ impl Caller {
     }
 
     fn check_expiry(&self) -> Result<()> {
-        match self.grant().expires_at {
+        let Self::Key(key) = self else { return Ok(()) };
+        match key.grant.expires_at {
             Some(end) if end <= now() => {
                 Err(Error::new(ErrorCode::Unauthorized, format!("this API key expired at {end}")))
             }
@@ -131,10 +130,16 @@ impl Caller {
         }
     }
 
-    /// Like [`Self::confirm`], before a request begins. A person then gets the grants that they have now.
-    pub(super) async fn renew(&mut self, app: &App) -> Result<()> {
-        let Self::Person(person) = self else { return self.confirm(app).await };
-        *person = person.as_of(&*app.node.log.read_index().await?)?;
+    /// Like [`Self::confirm`], before a request begins. A person then gets the grants that they have now. On a route that
+    /// must work without a quorum, a key of the configuration is judged by what the node knows.
+    pub(super) async fn renew(&mut self, app: &App, needs_quorum: bool) -> Result<()> {
+        match self {
+            Self::Person(person) => *person = person.as_of(&*app.node.log.read_index().await?)?,
+            Self::Anyone | Self::Root(_) | Self::Monitor(_) if !needs_quorum => {
+                self.is_valid_in(app, &app.node.log.cluster_state())?;
+            }
+            _ => self.confirm(app).await?,
+        }
         Ok(())
     }
 
@@ -150,21 +155,21 @@ impl Caller {
         if person.as_of(cluster_state)?.grants == person.grants { Ok(()) } else { Err(grants_changed()) }
     }
 
-    /// Fails if the key was revoked before this call, or if this node can't find out.
+    /// Fails if the key was revoked or replaced before this call, or if this node can't find out.
     ///
     /// A handler that changes something calls this again once it has read the body. Otherwise
     /// someone could keep a request open, and finish it after their key was revoked.
     pub async fn confirm(&self, app: &App) -> Result<()> {
-        if let Self::Key(_) | Self::Person(_) = self {
-            app.node.log.read_index().await?;
-        }
+        app.node.log.read_index().await?;
         self.is_valid_in(app, &app.node.log.cluster_state())
     }
 
     pub fn is_valid_in(&self, app: &App, cluster_state: &ClusterState) -> Result<()> {
+        let is_replaced = |key, hash| app.root_keys.is_replaced(key, hash, cluster_state);
         match self {
             Self::Anyone if cluster_state.has_had_api_keys() => Err(key_needed()),
-            Self::Root(hash) if !app.root_keys.is_root(*hash, cluster_state) => Err(key_invalid()),
+            &Self::Root(hash) if is_replaced(ConfiguredKey::Root, hash) => Err(key_invalid()),
+            &Self::Monitor(hash) if is_replaced(ConfiguredKey::Monitor, hash) => Err(key_invalid()),
             Self::Key(key) if cluster_state.api_key(key.hash).is_none() => Err(key_invalid()),
             Self::Person(person) => person.is_valid_in(cluster_state),
             _ => self.check_expiry(),
@@ -182,7 +187,7 @@ impl Caller {
         match permission {
             Permission::Nothing | Permission::AnyKey => Ok(self.clone()),
             Permission::Collection(role) => self.may(role, collection, cluster_state),
-            Permission::Overview if matches!(self, Self::Monitor) => Ok(self.clone()),
+            Permission::Overview if matches!(self, Self::Monitor(_)) => Ok(self.clone()),
             Permission::Overview => self.narrowed(|grant| {
                 require(
                     grant.sees_everything(),
@@ -214,7 +219,9 @@ impl Caller {
     }
 
     pub fn narrowed(&self, check: impl Fn(&Grant) -> Result<()>) -> Result<Self> {
-        let Self::Person(person) = self else { return check(self.grant()).map(|()| self.clone()) };
+        let Self::Person(person) = self else {
+            return self.grants().try_for_each(check).map(|()| self.clone());
+        };
         Ok(Self::Person(Person { grants: person.grants.passing(check)?, ..person.clone() }))
     }
 
@@ -226,84 +233,12 @@ impl Caller {
         })
     }
 
-    /// Chooses a person's grant for searches in these scopes. The handler must still check them against it.
-    pub fn for_searches<'a>(&self, scopes: impl IntoIterator<Item = &'a Option<Attribute>>) -> Result<Self> {
-        let Some(person) = self.with_choice() else { return Ok(self.clone()) };
-        let scopes = Vec::from_iter(scopes.into_iter().map(|it| it.clone().map(|it| Scope::new(it.into()))));
-        Ok(Self::Person(Person { grants: person.grants.for_searches(&scopes)?, ..person.clone() }))
-    }
-
-    /// Fails if the person's searches of this scope see documents that the chosen grant's filter hides. A `related` would
-    /// then find other families under that grant than the person has seen.
-    pub fn require_sight_of_searches(
-        &self,
-        collection: &str,
-        scope: Option<&Scope>,
-        cluster_state: &ClusterState,
-    ) -> Result<()> {
-        let (Self::Person(person), Some(_)) = (self, self.forced_filter()) else { return Ok(()) };
-        let sees_more = |it: &GroupGrant| {
-            it.grant.access_filter.is_none() && it.grant.names(collection) && it.grant.has_scope(scope)
-        };
-        let Some(wider) = person.as_of(cluster_state)?.grants.all().iter().find(|it| sees_more(it)).cloned()
-        else {
-            return Ok(());
-        };
-        Err(Error::invalid(format!(
-            "you search as the group {:?}, which shows more than you may patch, so `related` could choose other \
-             documents than it found; patch them by id, or choose the group to act as",
-            wider.group
-        )))
-    }
-
-    /// Chooses a person's grant for a request that reads these documents.
-    pub async fn for_ids(&self, app: &App, collection: &str, ids: &[DocId]) -> Result<Self> {
-        let Some(person) = self.with_choice() else { return Ok(self.clone()) };
-        let grants = Box::pin(person.grant_for(&app.node, collection, ids, &[], false)).await?;
-        Ok(Self::Person(Person { grants, ..person.clone() }))
-    }
-
-    /// The caller under each grant that may show what the others don't.
-    pub fn under_each_grant(&self) -> Vec<Self> {
-        let Some(person) = self.with_choice() else { return vec![self.clone()] };
-        let under = |place| Self::Person(Person { grants: person.grants.only(place), ..person.clone() });
-        (0..person.grants.all().len()).map(under).collect()
-    }
-
-    /// Fails unless the caller's role allows the write, and chooses a person's grant for it.
-    pub async fn for_write(&self, app: &App, collection: &str, write: &Write) -> Result<Self> {
-        let changes = || write.changes.iter();
-        let touched = || {
-            (changes().map(Change::id).cloned().collect(), changes().filter_map(Change::document).collect())
-        };
-        self.for_change(|grant| grant.check_write(write))?.for_documents(app, collection, touched).await
-    }
-
-    /// Chooses a person's grant for a change. `touched` gives the ids that it names, and the new versions that it brings.
-    pub async fn for_documents<'a>(
-        &self,
-        app: &App,
-        collection: &str,
-        touched: impl FnOnce() -> (Vec<DocId>, Vec<&'a Document>),
-    ) -> Result<Self> {
-        let Some(person) = self.with_choice() else { return Ok(self.clone()) };
-        let (ids, new) = touched();
-        let grants = Box::pin(person.grant_for(&app.node, collection, &ids, &new, true)).await?;
-        Ok(Self::Person(Person { grants, ..person.clone() }))
-    }
-
-    /// The person, if another of their grants may show what the first doesn't.
-    fn with_choice(&self) -> Option<&Person> {
-        let Self::Person(person) = self else { return None };
-        (person.grants.all().len() > 1 && self.grant().is_confined()).then_some(person)
-    }
-
     /// The name of the key or the person, which is unique among all that the cluster has ever had.
     pub fn name(&self) -> Option<&str> {
         match self {
             Self::Anyone => None,
             Self::Root(_) => Some(Self::RESERVED_NAMES[0]),
-            Self::Monitor => Some(Self::RESERVED_NAMES[1]),
+            Self::Monitor(_) => Some(Self::RESERVED_NAMES[1]),
             Self::Key(key) => Some(&key.name),
             Self::Person(person) => Some(&person.token.name),
         }
@@ -326,54 +261,31 @@ impl Caller {
 
     /// Whether any of the caller's grants is for this collection.
     pub fn names(&self, collection: &str) -> bool {
-        self.grants().any(|grant| grant.names(collection))
+        self.has_grant(|grant| grant.names(collection))
     }
 
-    fn grants(&self) -> impl Iterator<Item = &Grant> {
-        let others = if let Self::Person(person) = self { &person.grants.all()[1..] } else { &[] };
-        [self.grant()].into_iter().chain(others.iter().map(|it| &*it.grant))
+    pub fn administers(&self, collection: &str) -> bool {
+        self.has_grant(|grant| grant.names(collection) && grant.role >= AccessRole::Admin)
     }
 
-    /// The one grant that the request runs under. A handler that narrows the caller must do so before it uses this.
-    pub fn grant(&self) -> &Grant {
-        match self {
-            Self::Anyone | Self::Root(_) => &EVERYTHING,
-            Self::Monitor => &NO_COLLECTION,
-            Self::Key(key) => &key.grant,
-            Self::Person(person) => person.grants.first(),
-        }
+    /// Whether some grant for this collection has neither a filter nor scopes.
+    pub fn sees_all_of(&self, collection: &str) -> bool {
+        self.has_grant(|grant| grant.names(collection) && !grant.is_confined())
     }
 
-    /// The same with its group, if the caller is a person.
-    pub fn group_grant(&self) -> Option<&GroupGrant> {
-        if let Self::Person(person) = self { person.grants.all().first() } else { None }
+    pub fn has_grant(&self, is_wanted: impl Fn(&Grant) -> bool) -> bool {
+        self.grants().any(is_wanted)
     }
 
-    /// The filter that a document of the collection must pass for this caller to fetch or change
-    /// it. It covers both the key's own filter and its scopes, and is valid only for the collection with this id.
-    pub fn access_filter_in(
-        &self,
-        collection: &str,
-        cluster_state: &ClusterState,
-    ) -> Result<Option<(AccessFilter, CollectionId)>> {
-        match self.grant() {
-            grant if grant.is_confined() => {
-                let collection = cluster_state.collection(collection)?;
-                Ok(grant.access_filter_in(&collection.schema)?.map(|filter| (filter, collection.id)))
-            }
-            _ => Ok(None),
-        }
-    }
-
-    /// The key's own filter, without its scopes. To confine a search, add this filter to it and
-    /// also call [`Grant::check_scope`].
-    pub fn forced_filter(&self) -> Option<&AccessFilter> {
-        self.grant().access_filter.as_ref()
-    }
-
-    /// The key's grant, if a filter or scopes confine it. Every search and report must be given this.
-    pub fn confinement(&self) -> Option<Grant> {
-        Some(self.grant()).filter(|grant| grant.is_confined()).cloned()
+    /// There is at least one, and those that hide least come first.
+    pub(super) fn grants(&self) -> impl Iterator<Item = &Grant> {
+        let (own, of_groups) = match self {
+            Self::Anyone | Self::Root(_) => (Some(&EVERYTHING), &[][..]),
+            Self::Monitor(_) => (Some(&NO_COLLECTION), &[][..]),
+            Self::Key(key) => (Some(&key.grant), &[][..]),
+            Self::Person(person) => (None, person.grants.all()),
+        };
+        own.into_iter().chain(of_groups.iter().map(|it| &*it.grant))
     }
 
     /// Prefixes a request id with the key's name, so that no key can cancel another key's search or

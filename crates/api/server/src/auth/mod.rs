@@ -11,6 +11,7 @@ mod browsers;
 mod caller;
 mod clock;
 mod deadline;
+mod grantee;
 mod keyless;
 mod late;
 mod permissions;
@@ -39,8 +40,9 @@ pub use caller::{Caller, User};
 use caller::{MAX_USER_BYTES, Rejection, user_of};
 pub use clock::now;
 pub use deadline::{Deadline, KeyWait};
+pub use grantee::Grantee;
 pub use keyless::KeyHistory;
-use permissions::{Permission, is_repair, is_search, outlasts_removal, required_permission};
+use permissions::{Permission, is_repair, is_search, needs_no_quorum, outlasts_removal, required_permission};
 use place::run_at_place;
 pub use root_keys::RootKeys;
 
@@ -62,6 +64,7 @@ struct AuthenticatedRequest<'a> {
     is_search: bool,
     may_change: bool,
     destroys: bool,
+    needs_quorum: bool,
     /// Why the request is refused whatever its key may do, if it is.
     flaw: Option<Error>,
     /// `None` if the request is not logged.
@@ -153,6 +156,8 @@ pub async fn authorize(
         is_search,
         may_change,
         destroys,
+        // A node that has been removed can no longer read the log.
+        needs_quorum: !needs_no_quorum(route.as_str()) && !app.node.log.is_dismissed(),
         flaw,
         record,
     };
@@ -247,7 +252,7 @@ impl AuthenticatedRequest<'_> {
     async fn enter(&mut self) -> Result<Caller> {
         self.flaw.take().map_or(Ok(()), Err)?;
         if !self.is_search {
-            self.caller.renew(self.app).await?;
+            self.caller.renew(self.app, self.needs_quorum).await?;
         }
         suspension::admit(&self.app.node, &self.caller, self.destroys).await?;
         let allowed =

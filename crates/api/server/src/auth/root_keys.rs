@@ -98,9 +98,9 @@ impl RootKeys {
         Ok(None)
     }
 
-    /// Whether a hash that [`Self::find`] has taken for the root key's is still that.
-    pub(super) fn is_root(&self, hash: Digest, cluster_state: &ClusterState) -> bool {
-        self.succession(ConfiguredKey::Root, cluster_state).current().is_none_or(|current| current == hash)
+    /// Whether a hash that [`Self::find`] has taken for this key's is no longer that.
+    pub(super) fn is_replaced(&self, key: ConfiguredKey, hash: Digest, cluster_state: &ClusterState) -> bool {
+        self.succession(key, cluster_state).current().is_some_and(|current| current != hash)
     }
 
     /// The log's succession, with what only this node knows.

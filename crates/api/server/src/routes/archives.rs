@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use tideline_api::{Closure, Ending, MAX_RESTORE_BYTES, Seal, parse};
 use tideline_archive::wire::{EndingRequest, RenewRequest, Renewed, StoredSeal};
-use tideline_model::{AccessRole, Digest, Error, Version};
+use tideline_model::{Digest, Error, Version};
 use tideline_scheduler::Lane;
 use tideline_state::Stage;
 
@@ -43,7 +43,7 @@ pub async fn plan_backup(
 #[utoipa::path(get, path = "/v1/backup/dropped", responses((status = 200, body = Vec<String>)))]
 pub async fn dropped_names(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
-    Ok(json(&Vec::from_iter(cluster_state.dropped_names().filter(|name| may_back_up(&caller, name)))))
+    Ok(json(&Vec::from_iter(cluster_state.dropped_names().filter(|name| caller.administers(name)))))
 }
 
 /// Sign that a backup's collection was dropped or closed
@@ -104,7 +104,7 @@ pub async fn renew_seals(
     let site = site_of(&cluster_state);
     let renew = move |StoredSeal { collection: name, gist, through, files }| {
         let collection = cluster_state.collection(&name).ok().filter(|it| {
-            may_back_up(&caller, &name)
+            caller.administers(&name)
                 && it.require_writable().is_ok()
                 && cluster_state.undone_purge(it).is_none()
         })?;
@@ -120,10 +120,6 @@ pub async fn renew_seals(
     let renewals =
         app.node.env.compute_in(Lane::Long, move || seals.into_iter().filter_map(renew).collect()).await;
     Ok(json(&Renewed { site, renewals }))
-}
-
-fn may_back_up(caller: &Caller, name: &str) -> bool {
-    caller.for_collection(name).is_ok_and(|it| it.grant().role >= AccessRole::Admin)
 }
 
 /// Read blocks for a backup

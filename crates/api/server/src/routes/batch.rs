@@ -16,7 +16,7 @@ use super::embed::embed_sentences;
 use super::search::{ReplyForm, SearchParts, confined};
 use super::second_snapshot::SecondSnapshot;
 use crate::App;
-use crate::auth::{Caller, KeyWait};
+use crate::auth::{Caller, Grantee, KeyWait};
 use crate::body::{sized, within_limit};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
@@ -146,7 +146,7 @@ fn sentences_of(searches: &mut [SearchRequest]) -> Result<Vec<Sentence<'_>>> {
 /// Confines each search to what the caller's key may see, as if it had been sent alone.
 fn converted(
     requests: Vec<SearchRequest>,
-    caller: &Caller,
+    caller: &Grantee,
     of_batch: &Options,
     version: Version,
 ) -> Result<(Vec<BatchedSearch>, Vec<ReplyForm>)> {

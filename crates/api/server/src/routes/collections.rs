@@ -9,7 +9,7 @@ use tideline_api::{
     AddAttributes, CollectionBody, CollectionList, CollectionSettings, CollectionState, Done, RaiseReplicas,
     Secret, TextRole, parse,
 };
-use tideline_model::{AccessRole, Dated, Error, ErrorCode, Result, Schema, Sent};
+use tideline_model::{Dated, Error, ErrorCode, Result, Schema, Sent};
 use tideline_state::{ClusterState, Collection, CollectionSpec, Stage};
 
 use super::Shared;
@@ -176,11 +176,10 @@ pub fn check_name(name: &str) -> Result<()> {
 /// It is told only whether there has ever been a purge, which an import needs to keep purged mail out.
 fn described_to(caller: &Caller, app: &App, collection: &Collection) -> CollectionBody {
     let mut body = described(app, collection);
-    if !caller.for_collection(&collection.name).is_ok_and(|it| it.grant().role >= AccessRole::Admin) {
+    if !caller.administers(&collection.name) {
         (body.archive, body.unarchived_holds_at, body.follows) = (None, None, None);
     }
-    let sees_all = caller.for_collection(&collection.name).is_ok_and(|it| !it.grant().is_confined());
-    if sees_all {
+    if caller.sees_all_of(&collection.name) {
         return body;
     }
     let last_purge = if body.last_purge.0 > 0 { body.snapshot.max(body.last_purge) } else { body.last_purge };

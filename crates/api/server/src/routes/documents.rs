@@ -24,7 +24,7 @@ use super::Shared;
 use super::embed::{Parsed, embed_sentences};
 use super::second_snapshot::SecondSnapshot;
 use crate::App;
-use crate::auth::{Caller, KeyWait, User};
+use crate::auth::{Caller, Grantee, KeyWait, User};
 use crate::extract::{Path, QueryString};
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, json, to_json, with_audited_snapshot};
@@ -47,7 +47,7 @@ impl Destination {
     /// Fails if the caller's key has been revoked while the body arrived.
     pub async fn confirm(
         app: &App,
-        caller: &Caller,
+        caller: &Grantee,
         user: &User,
         Dated(name, sent): Dated<&str>,
         idempotency_key: Option<String>,
@@ -194,7 +194,7 @@ pub async fn patch(
 }
 
 /// Fails unless the caller's role allows the patch, and chooses a person's grant for it.
-fn for_patch(caller: &Caller, request: &PatchRequest) -> Result<Caller> {
+fn for_patch(caller: &Caller, request: &PatchRequest) -> Result<Grantee> {
     let PatchRequest { set, unset, add, remove, scope, .. } = request;
     let names = || [set, add, remove].into_iter().flat_map(|it| it.0.keys()).chain(unset).map(String::as_str);
     caller.for_change(|grant| grant.check_patch(names()))?.for_searches([scope])
@@ -285,7 +285,7 @@ impl App {
         let id = || self.node.log.cluster_state().collection(name).ok().map(|collection| collection.id);
         loop {
             let (before, outcome) = (id(), read().await);
-            if !caller.grant().is_confined() || id() == before {
+            if caller.sees_all_of(name) || id() == before {
                 return outcome;
             }
         }
@@ -343,7 +343,7 @@ async fn fetch(
 /// What has been hidden from the caller since a snapshot. Unless it may be skipped, the snapshot is refused instead.
 async fn hidden_since(
     app: &App,
-    caller: &Caller,
+    caller: &Grantee,
     collection: &str,
     snapshot: Snapshot,
     may_skip: bool,

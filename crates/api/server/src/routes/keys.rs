@@ -24,8 +24,9 @@ const PLAIN_GRANT_BYTES: usize = 200;
 /// Describe the key or the person that this request comes from
 #[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Identity)))]
 pub async fn whoami(State(app): Shared, Extension(caller): Extension<Caller>) -> HandlerResult {
+    let widest = caller.for_any_passing(|_| Ok(()))?;
     let mut identity =
-        Identity { key: KeyBody::new(caller.name(), caller.grant()), user: None, grants: Vec::new() };
+        Identity { key: KeyBody::new(caller.name(), widest.grant()), user: None, grants: Vec::new() };
     let mut held = app.node.env.memory.room_for_searches().held();
     if let Caller::Person(person) = &caller {
         held.add(person.grants.all().iter().flat_map(|it| &it.grant.access_filter).map(copy_bytes).sum())?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tideline_api::KnownHistory;
 use tideline_model::scope_chain::ChainMask;
-use tideline_model::{AccessRole, CollectionId, Digest, Snapshot};
+use tideline_model::{CollectionId, Digest, Snapshot};
 use tideline_runtime::Charge;
 use tideline_state::{ClusterState, Collection, DroppedSeals};
 use tokio::time::{Instant, timeout_at};
@@ -30,12 +30,13 @@ pub struct KnownHistories {
 
 pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &ClusterState) -> KnownHistories {
     let (deadline, mut known) = (Instant::now() + PATIENCE, KnownHistories::default());
-    for collection in cluster_state.all_collections() {
-        let Ok(caller) = &caller.for_collection(&collection.name) else { continue };
-        let mask = collection.chain_mask().for_caller(caller.grant().is_confined());
+    for collection in cluster_state.all_collections().filter(|it| caller.names(&it.name)) {
+        // The numbers of writes tell when each was made, so they are for those who may read all writes.
+        let sees_all = caller.sees_all_of(&collection.name);
+        let mask = collection.chain_mask().for_caller(!sees_all);
         known.masks.insert(collection.id, mask);
         let Some(through) = reach_of_retired_keys(cluster_state, collection) else { continue };
-        if !collection.has_whole_history() && may_read_all(caller) {
+        if !collection.has_whole_history() && sees_all {
             let (history, mask) = history_by_seals(&cluster_state.seals_of(collection, through));
             known.histories.push(history);
             known.masks.insert(collection.id, mask);
@@ -66,10 +67,10 @@ pub async fn known_histories(app: &App, caller: &Caller, cluster_state: &Cluster
         known.masks.insert(collection.id, mask);
     }
     // These come last, since older verifiers read only the first history of a name.
-    let dropped = cluster_state.dropped_seals().iter().filter(|it| {
-        cluster_state.rotated_at() > Some(Snapshot(it.id.0))
-            && caller.for_collection(&it.name).is_ok_and(|caller| may_read_all(&caller))
-    });
+    let dropped = cluster_state
+        .dropped_seals()
+        .iter()
+        .filter(|it| cluster_state.rotated_at() > Some(Snapshot(it.id.0)) && caller.sees_all_of(&it.name));
     known.histories.extend(dropped.map(|it| history_by_seals(it).0));
     known
 }
@@ -83,11 +84,6 @@ fn history_by_seals(dropped: &DroppedSeals) -> (KnownHistory, ChainMask) {
     let history = KnownHistory::new((name, schema, keys.as_deref()), *through, chains, mask);
     let gap = Some((Snapshot(0), last.number.min(*through)));
     (KnownHistory { gap, lost: lost.clone(), ..history }, mask)
-}
-
-/// The numbers of writes tell when each was made, so they are for those who may read all writes.
-fn may_read_all(caller: &Caller) -> bool {
-    caller.grant().role >= AccessRole::Read && !caller.grant().is_confined()
 }
 
 /// The newest snapshot of the collection for which a key that is no longer in use may have signed.
@@ -104,7 +100,7 @@ async fn chains_for(
     collection: &Collection,
     [early, late, through]: [Snapshot; 3],
 ) -> Option<(BTreeMap<Snapshot, Digest>, Vec<Charge>)> {
-    if !may_read_all(caller) {
+    if !caller.sees_all_of(&collection.name) {
         return None;
     }
     let sealed = collection.sealed.iter().filter(|link| link.number <= through);

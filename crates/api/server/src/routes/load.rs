@@ -15,7 +15,7 @@ use tracing::Instrument;
 use super::Shared;
 use super::documents::Destination;
 use crate::App;
-use crate::auth::{Caller, User};
+use crate::auth::{Caller, Grantee, User};
 use crate::extract::Path;
 use crate::models::VectorSupply;
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
@@ -40,7 +40,7 @@ pub async fn load(
     app.responses.check_overdraft()?;
     // A person's grant is chosen by the documents, so it doesn't say which scope was meant.
     load.has_one_scope =
-        matches!(caller, Caller::Key(_)) && caller.grant().scopes.as_ref().is_some_and(|it| it.len() == 1);
+        matches!(&caller, Caller::Key(key) if key.grant.scopes.as_ref().is_some_and(|it| it.len() == 1));
     let touched = || load.records.iter().map(|it| (it.document().id.clone(), it.document())).unzip();
     let caller = caller.for_documents(&app, &name, touched).await?;
     let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
@@ -89,7 +89,7 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
 
 async fn carry_out(
     app: &App,
-    caller: &Caller,
+    caller: &Grantee,
     target: WriteTarget<'_>,
     load: Load,
     is_dry_run: bool,

@@ -17,7 +17,7 @@ use tideline_search::Options;
 
 use super::Shared;
 use super::second_snapshot::SecondSnapshot;
-use crate::auth::{Caller, KeyWait};
+use crate::auth::{Caller, Grantee, KeyWait};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, to_json};
@@ -76,7 +76,7 @@ pub(super) fn first_page(
     attributes: Vec<String>,
     scope: &Option<Attribute>,
     snapshot: Option<Snapshot>,
-    caller: &Caller,
+    caller: &Grantee,
 ) -> Result<Search> {
     let asked = SearchRequest {
         filter: Some(filter),

@@ -15,7 +15,7 @@ use tideline_search::Options;
 
 use super::Shared;
 use super::second_snapshot::SecondSnapshot;
-use crate::auth::{Caller, KeyWait};
+use crate::auth::{Caller, Grantee, KeyWait};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, to_json};
@@ -77,7 +77,7 @@ pub async fn sign(
 }
 
 /// The search that fetches the request's documents, as far as the caller may see them.
-fn listing_of(request: &ProductionRequest, caller: &Caller) -> Result<Search> {
+fn listing_of(request: &ProductionRequest, caller: &Grantee) -> Result<Search> {
     if request.ids.len() > ProductionRequest::MAX_IDS {
         return Err(Error::invalid(format!("ids: name at most {}", ProductionRequest::MAX_IDS)));
     }

@@ -4,7 +4,7 @@ use tideline_api::Receipt;
 use tideline_model::Value;
 use tideline_node::Node;
 
-use crate::auth::Caller;
+use crate::auth::Grantee;
 
 /// Adds `following` to the JSON of an answer, if its collection follows another site.
 pub(super) fn marked_if_following(node: &Node, collection: &str, json: Vec<u8>) -> Vec<u8> {
@@ -21,7 +21,7 @@ pub(super) fn marked_as_following(mut json: Vec<u8>) -> Vec<u8> {
 
 /// Names the caller. If the answer is of only a part of the collection, this also masks the hash chain, which covers the
 /// other parts too, and adds the root of the scope.
-pub(super) fn issued_to(caller: &Caller, node: &Node, scope: Option<Value>, receipt: Receipt) -> Receipt {
+pub(super) fn issued_to(caller: &Grantee, node: &Node, scope: Option<Value>, receipt: Receipt) -> Receipt {
     let receipt = Receipt { asked_by: caller.name().map(str::to_owned), ..receipt };
     let cluster_state = node.log.cluster_state();
     let is_of_a_part = scope.is_some() || caller.grant().is_confined();

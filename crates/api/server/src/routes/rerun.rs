@@ -112,7 +112,7 @@ pub async fn rerun(
         asked => asked,
     };
     let caller = caller.may(AccessRole::Read, &receipt.collection, &cluster_state)?;
-    let caller = caller.narrowed(|grant| check_confinement(grant, &asked))?;
+    let caller = caller.for_any_passing(|grant| check_confinement(grant, &asked))?;
     if !cluster_state.honours(cluster_state.collection(&receipt.collection)?, &signer) {
         return Err(unknown_signer().into());
     }

@@ -20,7 +20,7 @@ use super::embed::{Parsed, embed_sentences};
 use super::first_page::FirstPage;
 use super::receipts::{issued_to, marked_if_following};
 use super::second_snapshot::SecondSnapshot;
-use crate::auth::{Caller, KeyWait};
+use crate::auth::{Caller, Grantee, KeyWait};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::observe::milliseconds_by_phase;
@@ -49,7 +49,7 @@ pub(super) struct ReplyForm {
 }
 
 /// Adds the caller's filter to a request in a cluster of this version.
-pub(super) fn confined(request: SearchRequest, caller: &Caller, version: Version) -> Result<SearchRequest> {
+pub(super) fn confined(request: SearchRequest, caller: &Grantee, version: Version) -> Result<SearchRequest> {
     if version < Version::V7 && request.statistics_of.is_some() {
         return Err(Error::new(ErrorCode::Conflict, "statistics_of: it needs all nodes to be upgraded"));
     }
@@ -59,7 +59,7 @@ pub(super) fn confined(request: SearchRequest, caller: &Caller, version: Version
 
 impl SearchParts {
     /// The request must be [`confined`].
-    pub fn of(mut request: SearchRequest, caller: &Caller, version: Version) -> Result<Self> {
+    pub fn of(mut request: SearchRequest, caller: &Grantee, version: Version) -> Result<Self> {
         let first_page = FirstPage::take_from(&mut request)
             .filter(|_| version >= Version::V7 && caller.grant().is_confined());
         let essentials = request.essentials();
@@ -99,7 +99,7 @@ impl ReplyForm {
         self,
         answer: Answer,
         collection: &str,
-        caller: &Caller,
+        caller: &Grantee,
         asked_at: SystemTime,
         (node, key): (&Node, &SecretKey),
     ) -> Vec<u8> {

@@ -6,7 +6,7 @@ use tideline_search::{OldSnapshot, Options};
 
 use super::first_page::FirstPage;
 use crate::App;
-use crate::auth::{Caller, Deadline};
+use crate::auth::{Deadline, Grantee};
 
 /// What is hidden by the newest snapshot. Without it, the request's snapshot is checked instead.
 type Hidden = Option<(Hiding, LeftOut)>;
@@ -17,7 +17,7 @@ type Outcome = (Option<HiddenBody>, Option<LeftOut>);
 /// One request's questions about a collection.
 pub(super) struct SecondSnapshot<'a> {
     pub app: &'a App,
-    pub caller: &'a Caller,
+    pub caller: &'a Grantee,
     pub collection: &'a str,
     pub deadline: Deadline,
 }

@@ -1,7 +1,7 @@
 //! The route that tells when documents were deleted or replaced. An export needs that to find the marks that
 //! they had then, and an import to leave out mail that was removed on purpose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Extension;
 use axum::body::Body;
@@ -12,7 +12,7 @@ use tideline_scheduler::Demand;
 
 use super::Shared;
 use crate::App;
-use crate::auth::Caller;
+use crate::auth::{Caller, Grantee};
 use crate::extract::Path;
 use crate::reply::{HandlerResult, to_json, with_audited_snapshot};
 
@@ -87,7 +87,7 @@ async fn look_up(app: &App, caller: &Caller, name: &str, request: &VersionsReque
             versions.insert(id, ranges);
         }
     }
-    let purged = purged_ids(app, caller, name, request).await?;
+    let purged = purged_ids(app, &callers, name, request).await?;
     let bytes = count * VERSION_BYTES
         + versions.keys().chain(purged.iter().flatten()).map(|id| id.as_str().len()).sum::<usize>();
     let response = app
@@ -99,23 +99,24 @@ async fn look_up(app: &App, caller: &Caller, name: &str, request: &VersionsReque
 
 async fn purged_ids(
     app: &App,
-    caller: &Caller,
+    callers: &[Grantee],
     name: &str,
     request: &VersionsRequest,
 ) -> Result<Option<Vec<DocId>>> {
     let Some(after) = &request.purged_after else { return Ok(None) };
     let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
-    let access_filter = caller.grant().access_filter_in(&schema)?;
-    let scope = request.purged_in.clone().map(|it| Scope::new(it.into()));
-    app.node
-        .purged_ids(name, access_filter.as_ref(), scope, after, VersionsRequest::MAX_PURGED_IDS)
-        .await
-        .map(Some)
+    let (mut ids, most) = (BTreeSet::new(), VersionsRequest::MAX_PURGED_IDS);
+    for caller in callers {
+        let access_filter = caller.grant().access_filter_in(&schema)?;
+        let scope = request.purged_in.clone().map(|it| Scope::new(it.into()));
+        ids.extend(app.node.purged_ids(name, access_filter.as_ref(), scope, after, most).await?);
+    }
+    Ok(Some(ids.into_iter().take(most).collect()))
 }
 
 async fn may_have_deleted(
     app: &App,
-    caller: &Caller,
+    caller: &Grantee,
     name: &str,
     request: &VersionsRequest,
 ) -> Result<Option<bool>> {
@@ -128,7 +129,7 @@ async fn may_have_deleted(
     app.node.searcher.may_have_deleted(name, sought, access).await.map(Some)
 }
 
-async fn may_see(app: &App, caller: &Caller, name: &str, id: &DocId, snapshot: Snapshot) -> Result<bool> {
+async fn may_see(app: &App, caller: &Grantee, name: &str, id: &DocId, snapshot: Snapshot) -> Result<bool> {
     let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
     let Some(access_filter) = caller.grant().access_filter_in(&schema)? else { return Ok(true) };
     let access_filter = access_filter.validate(&schema)?;

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use tideline_api::{Wanted, check_count};
-use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_model::{Error, ErrorCode, Grant, Result, Snapshot};
 use tideline_search::Several;
 use tideline_state::{ClusterState, Collection, Stage};
 
-use crate::auth::Caller;
+use crate::auth::{Caller, Grantee};
 
 pub(super) struct Choice {
     pub several: Several,
     /// The closed collections that `open_only` has left out.
     pub left_out: Vec<String>,
     /// Under a grant that has the filter which applies in all of them.
-    pub caller: Caller,
+    pub caller: Grantee,
 }
 
 impl Choice {
@@ -77,7 +77,7 @@ fn add_fitting<'a>(
 
 /// Chooses a grant for each collection as a search of it alone would. A person may have another for each, as long as
 /// they all have the same filter.
-fn under_one_filter(caller: &Caller, collections: &[&Arc<Collection>]) -> Result<Caller> {
+fn under_one_filter(caller: &Caller, collections: &[&Arc<Collection>]) -> Result<Grantee> {
     let choose = |collection: &Collection| {
         let allowed =
             caller.for_collection(&collection.name)?.narrowed(|grant| grant.check_fit(&collection.schema))?;
@@ -86,7 +86,7 @@ fn under_one_filter(caller: &Caller, collections: &[&Arc<Collection>]) -> Result
     };
     let choose = |collection: &Collection| choose(collection).map_err(|error| error.within(&collection.name));
     let first = choose(collections[0])?;
-    for other in collections[1..].iter().filter(|_| !caller.grant().sees_everything()) {
+    for other in collections[1..].iter().filter(|_| !caller.has_grant(Grant::sees_everything)) {
         if choose(other)?.forced_filter() != first.forced_filter() {
             let (one, other) = (&collections[0].name, &other.name);
             return Err(Error::invalid(format!(

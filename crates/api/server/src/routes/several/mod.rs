@@ -21,7 +21,7 @@ use super::receipts::marked_as_following;
 use super::rerun_checks::{check_chain_of, not_under_filter, or_salvaged, unknown_signer};
 use super::search::{confined, with_window};
 use crate::App;
-use crate::auth::{Caller, Deadline, KeyWait};
+use crate::auth::{Caller, Deadline, Grantee, KeyWait};
 use crate::filter_copies::FilterCopies;
 use crate::observe::milliseconds_by_phase;
 use crate::reply::{HandlerResult, with_audited_snapshot};
@@ -133,7 +133,7 @@ pub(super) async fn rerun(
     reply.send(app, answer, (receipt.request.len(), false), |_| receipt).await
 }
 
-fn options_for(caller: &Caller, deadline: Deadline) -> Options {
+fn options_for(caller: &Grantee, deadline: Deadline) -> Options {
     Options { timeout: deadline.time_left(), grant: caller.confinement(), ..Options::default() }
 }
 
