@@ -141,6 +141,8 @@ impl RetentionClient {
             hold_scopes: Default::default(),
             lost: Vec::new(),
             vague_through: None,
+            added_at: Default::default(),
+            names_changed_at: None,
             is_automatic: false,
         };
         this.requests.push_front(Request::Begin(spec, Box::new(origin)));

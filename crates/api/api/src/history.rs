@@ -120,6 +120,14 @@ pub struct Seal {
     /// Whether the collection splits by itself. It is left out unless the request has the header `Prefer: sizing`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub automatic: bool,
+    /// The first snapshot that has each attribute, of those that were added under cluster version 8 or later.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub added_at: BTreeMap<String, Snapshot>,
+    /// From this snapshot up to `through`, the cluster dropped, restored, closed and opened no collection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub names_changed_at: Option<Snapshot>,
     /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
@@ -375,6 +383,8 @@ impl Seal {
                     || self.files.is_some()
                     || self.vague_through.is_some()
                     || self.automatic
+                    || !self.added_at.is_empty()
+                    || self.names_changed_at.is_some()
             }
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
             Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
@@ -432,6 +442,9 @@ impl Seal {
         }
         if !self.hold_scopes.is_empty() {
             values.extend(serde_json::to_vec(&self.hold_scopes).expect("plain data"));
+        }
+        if !self.added_at.is_empty() || self.names_changed_at.is_some() {
+            values.extend(serde_json::to_vec(&(&self.added_at, self.names_changed_at)).expect("plain data"));
         }
         Digest::of_fields([&b"tideline whole seal"[..], &self.first_message().0, &values])
     }

@@ -10,21 +10,26 @@ use crate::Seal;
 #[serde(deny_unknown_fields)]
 pub struct Renewal {
     pub through: Snapshot,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub names_changed_at: Option<Snapshot>,
     pub sealed_at: String,
     pub signer: String,
     pub signature: String,
 }
 
 impl From<Seal> for Renewal {
-    fn from(Seal { through, sealed_at, signer, signature, .. }: Seal) -> Self {
-        Self { through, sealed_at, signer, signature }
+    fn from(Seal { through, names_changed_at, sealed_at, signer, signature, .. }: Seal) -> Self {
+        Self { through, names_changed_at, sealed_at, signer, signature }
     }
 }
 
 impl Seal {
     /// The seal that a renewal stands for. Its signature is valid only if the renewal is of this one.
-    pub fn renewed(&self, Renewal { through, sealed_at, signer, signature }: Renewal) -> Self {
-        let mut renewed = Self { through, sealed_at, signer, signature, ..self.clone() };
+    pub fn renewed(
+        &self,
+        Renewal { through, names_changed_at, sealed_at, signer, signature }: Renewal,
+    ) -> Self {
+        let mut renewed = Self { through, names_changed_at, sealed_at, signer, signature, ..self.clone() };
         for end in renewed.ends.iter_mut().flat_map(|ends| ends.values_mut()) {
             if end.in_use_through == self.through && end.retired_at.is_none() {
                 end.in_use_through = through;
@@ -35,8 +40,14 @@ impl Seal {
 
     /// A digest of all that it says of the collection, which a renewal leaves as it is.
     pub fn gist(&self) -> Digest {
-        let (sealed_at, signer, signature) = Default::default();
-        let timeless = self.renewed(Renewal { through: Snapshot(u64::MAX), sealed_at, signer, signature });
+        let (names_changed_at, sealed_at, signer, signature) = Default::default();
+        let timeless = self.renewed(Renewal {
+            through: Snapshot(u64::MAX),
+            names_changed_at,
+            sealed_at,
+            signer,
+            signature,
+        });
         Digest::of(
             &serde_json::to_vec(&Self { files: None, scope_chains: None, ..timeless }).expect("plain data"),
         )

@@ -292,7 +292,12 @@ impl Node {
             return self
                 .replication
                 .writer
-                .write_if(collection, write, key, &Conditions { check: None, guard, salts_upserts: true })
+                .write_if(
+                    collection,
+                    write,
+                    key,
+                    &Conditions { check: None, guard, salts_upserts: true, last_purge: None },
+                )
                 .await;
         }
         let mut presumed = Vec::from_iter(target.filter_made_for);
@@ -309,7 +314,7 @@ impl Node {
             .await?
             .for_person(target.author.and_then(|author| author.by.as_ref()), target.group_grant);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
-        let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true };
+        let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true, last_purge: None };
         match demands.validated_for {
             Some(_) => self.replication.writer.write_validated_if(collection, write, key, conditions).await,
             None => self.replication.writer.write_if(collection, write, key, conditions).await,

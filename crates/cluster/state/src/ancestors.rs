@@ -53,6 +53,13 @@ impl ClusterState {
         salts.map(|(salt, through)| (IdempotencyHash::chosen(salt, key), through)).collect()
     }
 
+    /// The ids of the collections of this name that have been dropped after the position, while the voters have their keys.
+    pub fn namesakes_dropped_after(&self, name: &str, position: Snapshot) -> BTreeSet<CollectionId> {
+        let recent = self.namesakes.get(name).into_iter().flat_map(|it| &it.recent);
+        let lives = recent.flat_map(|(dropped, ancestors)| once(dropped).chain(ancestors));
+        lives.filter(|it| it.through > position).map(|it| it.id).collect()
+    }
+
     /// The ids with which the keys of the collection's recent writes may have been hashed, newest first.
     pub fn key_salts(&self, collection: &Collection) -> Vec<CollectionId> {
         let ancestors = collection.ancestors.iter().rev().map(|it| it.id);
@@ -115,14 +122,14 @@ impl ClusterState {
         let is_own = self.signers.contains_key(sealed_by) && self.dropped_at(name) > Some(through);
         let restored = self.namesakes.get(name).and_then(|it| it.restored_from.get(&made));
         let is_back =
-            self.any_collection(name).is_ok_and(|it| created(it) == made && self.honours(it, sealed_by));
+            self.any_collection(name).is_ok_and(|it| it.created() == made && self.honours(it, sealed_by));
         (is_own || restored == Some(&(through, chain))) && !is_back
     }
 
     /// A purge of this cluster that the collection's archive lacked, and that has not been repeated since its restore.
     pub fn undone_purge(&self, collection: &Collection) -> Option<Snapshot> {
         let lost = self.lost_snapshots(collection);
-        self.namesakes.get(&*collection.name)?.lacked(created(collection), |number| !is_among(number, &lost))
+        self.namesakes.get(&*collection.name)?.lacked(collection.created(), |number| !is_among(number, &lost))
     }
 
     /// Remembers a purge's ids, to tell whether it has been repeated, if a restore should undo it.
@@ -164,7 +171,7 @@ impl ClusterState {
         for (name, namesakes) in self.namesakes.iter() {
             for (&made, purges) in &namesakes.purged_ids {
                 let size: usize = purges.iter().flat_map(|it| &it.ids).map(IdHashes::count).sum();
-                if size > 0 && (name.as_str(), made) != (&*spared.name, created(spared)) {
+                if size > 0 && (name.as_str(), made) != (&*spared.name, spared.created()) {
                     sizes.push((size, name.clone(), made));
                 }
             }
@@ -188,7 +195,7 @@ impl ClusterState {
     fn namesakes_of(&mut self, collection: &Collection) -> &mut Namesakes {
         let name = collection.name.to_string();
         // Nothing is known of the collections that were dropped under an earlier version.
-        let first_created = if self.dropped.contains_key(&name) { Snapshot(0) } else { created(collection) };
+        let first_created = if self.dropped.contains_key(&name) { Snapshot(0) } else { collection.created() };
         Arc::make_mut(&mut self.namesakes)
             .entry(name)
             .or_insert(Namesakes { first_created, ..Namesakes::default() })
@@ -199,7 +206,7 @@ impl ClusterState {
         if self.version < Version::V4 {
             return;
         }
-        let (created, ticks, version) = (created(collection), self.ticks, self.version);
+        let (created, ticks, version) = (collection.created(), self.ticks, self.version);
         let is_recent = |ancestor: &Ancestor| ticks < ancestor.keys_end_at_tick;
         let namesakes = self.namesakes_of(collection);
         if version >= Version::V6 && collection.last_purge() > Snapshot(0) {
@@ -213,6 +220,7 @@ impl ClusterState {
         {
             namesakes.restored_from.insert(created, (origin.through, origin.chain));
         }
+        namesakes.followed_through = collection.followed_through().filter(|_| version >= Version::V8);
         namesakes.first_created = namesakes.first_created.min(created);
         namesakes.recent.retain(|(dropped, _)| is_recent(dropped));
         let dropped = Ancestor { id: collection.id, through: at, keys_end_at_tick: ticks + TICKS_KEPT };
@@ -244,10 +252,6 @@ impl ClusterState {
         collection.lost = Some(Arc::new(lost));
         collection.ancestors = ancestors.unwrap_or_default();
     }
-}
-
-fn created(collection: &Collection) -> Snapshot {
-    collection.origin.as_ref().map_or(collection.made_at(), |origin| origin.created)
 }
 
 /// Lets one purge stand for the oldest of a history. That hides none, since an archive that lacks one lacks all later ones.
@@ -286,7 +290,7 @@ impl Namesakes {
             let last = Some(collection.last_purge()).filter(|&number| number > Snapshot(0));
             Arc::new(Vec::from_iter(last.map(|number| PurgedIds::new(number, None))))
         };
-        Arc::make_mut(self.purged_ids.entry(created(collection)).or_insert_with(earlier))
+        Arc::make_mut(self.purged_ids.entry(collection.created()).or_insert_with(earlier))
     }
 
     /// A purge that a history lacks. It `has` the writes with some numbers.

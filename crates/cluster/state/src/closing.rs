@@ -166,6 +166,7 @@ impl ClusterState {
         let life = &mut self.collection_mut(id).life;
         (life.stage, life.changed_at) = (stage, at);
         life.unarchived_holds_at.take_if(|_| stage == Stage::Open);
+        self.note_change_of_names(at);
         at
     }
 
@@ -221,7 +222,7 @@ impl ClusterState {
     }
 }
 
-fn starting_with<'a, T>(
+pub(crate) fn starting_with<'a, T>(
     by_name: &'a std::collections::BTreeMap<String, T>,
     beginning: &str,
 ) -> impl Iterator<Item = (&'a String, &'a T)> {

@@ -91,6 +91,12 @@ pub struct ClusterState {
     pub(crate) trail: Trail,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) recent_ids: Option<Arc<RecentIds>>,
+    /// Likewise the ids of the latest [`crate::TakeBack::Affirm`]s.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) affirmed_ids: Option<Arc<RecentIds>>,
+    /// See [`crate::Origin::names_changed_at`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) names_changed_at: Option<Snapshot>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) repair_pause: Option<RepairPause>,
 }

@@ -8,6 +8,7 @@ use tideline_model::scope_chain::{MaskKey, ScopeChains};
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
 
 use crate::origin::{KeyEnds, Origin, SnapshotRange};
+use crate::take_backs::TakeBacks;
 use crate::{ChainLink, Life, ShardRef, ShardState, Splits};
 
 /// What a client asks for when it creates a collection.
@@ -34,6 +35,9 @@ pub struct Collection {
     /// The attributes that were added to the schema after the collection was created.
     #[serde(default)]
     pub added_attributes: Arc<BTreeSet<String>>,
+    /// The position that added each of them, from version 8 on. See [`Self::attribute_added_at`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) added_at: Arc<BTreeMap<String, Snapshot>>,
     /// How many replicas each shard should have. Shards have fewer for a while after it has been raised.
     pub replicas: u32,
     /// What `replicas` was at first, if it has been raised since.
@@ -97,6 +101,8 @@ pub struct Collection {
     /// Drops that were sent before this position are void. It is set from version 6 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_at: Option<Snapshot>,
+    #[serde(default, skip_serializing_if = "TakeBacks::are_none")]
+    pub(crate) take_backs: TakeBacks,
     /// The last purge among the writes of its archive, if that was restored under version 6 or later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_purge: Option<Snapshot>,
@@ -190,6 +196,9 @@ pub(crate) struct Namesakes {
     pub(crate) first_created: Snapshot,
     /// Those whose keys are still needed, each up to its drop, and each with its own ancestors.
     pub(crate) recent: Vec<(Ancestor, Vec<Ancestor>)>,
+    /// See [`crate::Gone::followed_through`]. It is kept from version 8 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) followed_through: Option<Snapshot>,
     /// The last purge of each that had one and was dropped from version 6 on, by the snapshot of its creation.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) last_purges: BTreeMap<Snapshot, Snapshot>,

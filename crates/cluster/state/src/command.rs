@@ -86,6 +86,8 @@ pub enum Command {
     Split(crate::SplitStep),
     /// Commits a write whose parts are stored on their replicas. The command's position becomes the write's number.
     Commit(Commit),
+    /// Makes some writes late, if they are dated before this. This needs version 8.
+    TakeBack(CollectionId, crate::TakeBack),
     /// Tells how far the checkpoints of a node's replicas go, so that older writes can be trimmed from the
     /// shards' queues.
     Report {
@@ -277,6 +279,8 @@ pub enum Command {
     },
     /// Says for each follower, with its hash chain, up to which snapshot its first site has had no other write.
     FollowFurther(Vec<(CollectionId, Digest, Snapshot)>),
+    /// Like `FollowFurther`, with the [`Origin::names_changed_at`] of the newest of those seals. This needs version 8.
+    FollowFurtherAfter(Vec<(CollectionId, Digest, Snapshot)>, Snapshot),
     /// Gives these holds to the restored collection of this name, even if its restore is yet to come.
     InheritHolds(String, crate::DatedHolds),
     /// A step in taking a copy of that site's keys and grants, as of this snapshot. It is refused once a later one is begun.
@@ -340,7 +344,8 @@ impl Command {
                 spec.schema.attributes.len() + backup.key_ends.len() + chains
             }
             Self::InheritHolds(_, dated) => dated.holds.len(),
-            Self::FollowFurther(news) => news.len() / 3,
+            Self::FollowFurther(news) | Self::FollowFurtherAfter(news, _) => news.len() / 3,
+            Self::TakeBack(_, crate::TakeBack::Affirm(ids)) => 1 + ids.bytes() / BYTES_PER_ITEM,
             _ => 1,
         };
         (1 + items) * BYTES_PER_ITEM

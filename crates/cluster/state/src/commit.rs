@@ -44,6 +44,12 @@ pub struct Commit {
     /// came after its document's purge would never be erased.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unpurged_at: Option<Snapshot>,
+    /// The commit is refused if its collection has had a later purge, of any id. This needs version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_purge: Option<Snapshot>,
+    /// The position at which the write was found not to be late. It is refused if a [`crate::TakeBack`] may concern it since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guarded_at: Option<Snapshot>,
     /// If the write consists only of patches, the attributes that they change.
     pub patched: Option<AttributeBits>,
     /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with

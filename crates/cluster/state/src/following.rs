@@ -140,6 +140,7 @@ impl ClusterState {
         &mut self,
         at: Snapshot,
         news: &[(CollectionId, Digest, Snapshot)],
+        names_changed_at: Option<Snapshot>,
     ) -> Snapshot {
         let mut newest = None;
         for &(id, chain, through) in news {
@@ -151,7 +152,8 @@ impl ClusterState {
             else {
                 continue;
             };
-            let origin = Origin { through, ..(**follower.origin.as_ref().expect("it follows")).clone() };
+            let mut origin = Origin { through, ..(**follower.origin.as_ref().expect("it follows")).clone() };
+            origin.names_changed_at = origin.names_changed_at.max(names_changed_at);
             self.trace_lineage(id, at, &origin, None);
             let follower = self.collection_mut(id);
             follower.origin = Some(Arc::new(origin));

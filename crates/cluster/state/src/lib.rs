@@ -33,6 +33,7 @@ mod life_records;
 mod moment;
 mod node;
 mod origin;
+mod patterns;
 mod peers;
 mod placement;
 mod planner;
@@ -51,6 +52,7 @@ mod seals;
 mod shard;
 mod split;
 mod split_records;
+mod take_backs;
 mod tickets;
 mod trail;
 mod uid;
@@ -74,6 +76,7 @@ pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Stage};
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
 pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange};
+pub use patterns::Gone;
 pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, Workload, Workloads,
     ZoneLoss, can_move_to_erase, plan_moves, plan_voters, spread_votes, zone_losses,
@@ -85,4 +88,5 @@ pub use shard::{
     Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardRole, ShardState, Size,
 };
 pub use split_records::{ChildHistory, SplitStep, Splits};
+pub use take_backs::TakeBack;
 pub use tickets::TicketTable;

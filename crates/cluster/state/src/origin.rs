@@ -30,6 +30,12 @@ pub struct Origin {
     /// Whether the collection splits by itself, although its restore names the shards that it had. This needs version 7.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_automatic: bool,
+    /// The position that added each attribute, of those that were added under version 8 or later.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub added_at: BTreeMap<String, Snapshot>,
+    /// From this position up to `through`, its cluster dropped, restored, closed and opened nothing. This needs version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub names_changed_at: Option<Snapshot>,
 }
 
 pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;

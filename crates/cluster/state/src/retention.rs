@@ -137,8 +137,9 @@ impl ClusterState {
             .map(|(first, last)| (first.max(first_own), last.min(self.position)));
         let mut lost = self.lost_snapshots(collection);
         lost.extend(given_up.filter(|(first, last)| first <= last));
+        let added_at = earlier.into_iter().flat_map(|origin| &origin.added_at).chain(&*collection.added_at);
         Origin {
-            created: earlier.map_or(collection.made_at(), |origin| origin.created),
+            created: collection.created(),
             last_write: collection.last_write,
             through: earlier.map_or(self.position, |origin| origin.through.max(self.position)),
             chain: collection.chain,
@@ -148,6 +149,8 @@ impl ClusterState {
             lost: if self.version >= Version::V4 { lost } else { Vec::new() },
             vague_through: collection.vague_through().filter(|_| self.version >= Version::V7),
             is_automatic: collection.is_automatic,
+            added_at: added_at.map(|(name, &at)| (name.clone(), at)).collect(),
+            names_changed_at: self.names_changed_at,
         }
     }
 
@@ -195,6 +198,7 @@ impl ClusterState {
             return self.create_collection(at, spec, seen, order, true);
         }
         self.create_collection(at, spec, seen, order, true)?;
+        self.note_change_of_names(at);
         self.skip_past(at, origin.through);
         self.trace_lineage(CollectionId(at.0), at, origin, sealed_by);
         let collection = self.collection_mut(CollectionId(at.0));

@@ -8,9 +8,9 @@ use crate::recent_ids::{RecentIds, window_ids};
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes};
 
 impl ClusterState {
-    /// About how much memory the window takes. Copies of the state share it.
+    /// About how much memory the windows take. Copies of the state share them.
     pub fn recent_id_bytes(&self) -> u64 {
-        self.recent_ids.as_ref().map_or(0, |window| window.heap_bytes())
+        self.recent_ids.iter().chain(&self.affirmed_ids).map(|window| window.heap_bytes()).sum()
     }
 
     /// How many ids each node may have between their look-up and their commit. All nodes together then fill a quarter
@@ -85,7 +85,7 @@ impl ClusterState {
     }
 
     pub(crate) fn age_ids(&mut self, tick_at: Snapshot) {
-        if let Some(window) = &mut self.recent_ids {
+        for window in self.recent_ids.iter_mut().chain(&mut self.affirmed_ids) {
             Arc::make_mut(window).age(tick_at);
         }
     }

@@ -49,6 +49,7 @@ impl ClusterState {
             Command::KeepCollection(id) => self.keep_collection(at, *id),
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
+            Command::TakeBack(collection, what) => self.take_back(at, *collection, what),
             Command::Split(step) => self.split(at, step),
             Command::Expire(through) => Ok(self.expire(at, *through)),
             Command::AddAttributes { collection, attributes } => {
@@ -118,7 +119,8 @@ impl ClusterState {
             Command::Follow { spec, seen, archive, backup } => {
                 self.follow(at, (spec, *seen), archive, backup)
             }
-            Command::FollowFurther(news) => Ok(self.follow_further(at, news)),
+            Command::FollowFurther(news) => Ok(self.follow_further(at, news, None)),
+            Command::FollowFurtherAfter(news, changed) => Ok(self.follow_further(at, news, Some(*changed))),
             Command::InheritHolds(name, dated) => Ok(self.inherit_holds(at, name, dated)),
             Command::CopyAccess(site, through, step) => self.copy_access(at, site, *through, step),
             Command::Succession(key, step) => self.step_succession(at, *key, step),
@@ -265,6 +267,7 @@ impl ClusterState {
             name: spec.name.as_str().into(),
             schema: Arc::new(spec.schema.clone()),
             added_attributes: Arc::default(),
+            added_at: Arc::default(),
             replicas,
             replicas_at_creation: None,
             shards_at_creation: None,
@@ -288,6 +291,7 @@ impl ClusterState {
             sealed: Arc::default(),
             upgraded_after: None,
             kept_at: None,
+            take_backs: Default::default(),
             restored_purge: None,
             life: Default::default(),
         };
@@ -313,6 +317,9 @@ impl ClusterState {
         let version = self.version;
         let collection = self.collection_mut(id);
         let added = attributes.keys().filter(|&name| !old.attributes.contains_key(name));
+        if version >= Version::V8 {
+            Arc::make_mut(&mut collection.added_at).extend(added.clone().map(|name| (name.clone(), at)));
+        }
         Arc::make_mut(&mut collection.added_attributes).extend(added.cloned());
         collection
             .scope_chains
@@ -362,6 +369,7 @@ impl ClusterState {
     pub(crate) fn remove_collection(&mut self, at: Snapshot, collection: &Collection) -> Snapshot {
         self.remember_namesake(at, collection);
         self.remember_drop(at, collection);
+        self.note_change_of_names(at);
         if self.collections.remove(&collection.id).is_none() {
             Arc::make_mut(&mut self.closed).remove(&collection.id);
         }
@@ -439,6 +447,12 @@ impl ClusterState {
         {
             return Err(Refusal::Outdated);
         }
+        if let Some((seen, part)) = commit.last_purge.zip(commit.parts.first())
+            && collection.last_purge() > seen
+        {
+            return Err(Refusal::Overtaken(part.shard));
+        }
+        self.check_guard(collection, commit)?;
         // A check still stands if the hashes of the writes since say so. Only otherwise are the shards' queues read.
         let is_in_doubt = |since, concern| {
             !commit.ids.as_ref().is_some_and(|ids| self.has_spared(collection, ids, concern, since))

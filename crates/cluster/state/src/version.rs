@@ -15,6 +15,7 @@ impl Command {
     /// older command does counts too.
     pub fn since(&self) -> Option<Version> {
         let is_new = match self {
+            Command::TakeBack(..) | Command::FollowFurtherAfter(..) => true,
             Command::AddNodes(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. }
@@ -126,6 +127,7 @@ impl ClusterState {
         self.require_support_for(version)?;
         self.version = version;
         self.give_missing_uids();
+        self.note_change_of_names(at);
         // Only a founding raises the version before the cluster has an id.
         if version >= Version::V6 && self.cluster_id().is_none() {
             self.confirmed = crate::Safeguard::ALL.map(|it| (it, Default::default())).into();

@@ -173,6 +173,8 @@ fn first_origin() -> Origin {
         hold_scopes: Default::default(),
         lost: Vec::new(),
         vague_through: None,
+        added_at: Default::default(),
+        names_changed_at: None,
         is_automatic: false,
     }
 }

@@ -24,6 +24,8 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         lost,
         vague_through,
         is_automatic,
+        added_at,
+        names_changed_at,
     } = cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
@@ -38,6 +40,8 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         lost,
         vague_through,
         automatic: is_automatic,
+        added_at,
+        names_changed_at,
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
         hold_scopes: hold_scopes.into_iter().map(|(label, scope)| (label, scope.into())).collect(),
@@ -93,6 +97,9 @@ pub fn unseal(
         Some(found) => found.origin.as_ref().is_some_and(|begun| begun.is_automatic),
         None => origin.is_automatic && shards.is_none() && cluster_state.version() >= Version::V7,
     };
+    if cluster_state.version() < Version::V8 {
+        (origin.added_at, origin.names_changed_at) = Default::default();
+    }
     let shards = shards.or(seal.version.and(seal.settings.shards).filter(|_| existing.is_none()));
     let spec =
         CollectionSpec { name: seal.collection, schema: seal.settings.into_schema(), shards, replicas };
@@ -131,6 +138,8 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
         lost: seal.lost.clone(),
         vague_through: seal.version.map_or(Some(through), |_| seal.vague_through.min(Some(through))),
         is_automatic: seal.automatic,
+        added_at: seal.added_at.clone(),
+        names_changed_at: seal.names_changed_at,
     })
 }
 

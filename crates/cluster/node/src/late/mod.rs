@@ -158,6 +158,10 @@ impl Node {
 
 #[async_trait]
 impl Guard for LateGuard {
+    fn date(&self) -> Option<Snapshot> {
+        if let Sent::After(position) = self.sent { Some(position) } else { None }
+    }
+
     fn study(&self, state: &ClusterState, collection: &Collection, write: &Write) -> AttributeBits {
         let protections = self.known.of(state, collection);
         let Reach { sets, lifts } = protections.reach_of(&write.changes);

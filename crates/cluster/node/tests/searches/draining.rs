@@ -40,6 +40,8 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             hold_scopes: Default::default(),
             lost: Default::default(),
             vague_through: None,
+            added_at: Default::default(),
+            names_changed_at: None,
             is_automatic: false,
         },
         Default::default(),

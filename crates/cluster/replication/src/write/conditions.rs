@@ -37,6 +37,9 @@ pub struct Checked {
 /// Refuses a write that may be older than something which it would undo.
 #[async_trait]
 pub trait Guard: Send + Sync {
+    /// The position that the write's sender had seen, if it has said.
+    fn date(&self) -> Option<Snapshot>;
+
     /// Is shown the validated write, before any check. Returns what a write of patches adds to [`Commit::patched`].
     fn study(&self, state: &ClusterState, collection: &Collection, write: &Write) -> AttributeBits;
 
@@ -51,6 +54,8 @@ pub struct Conditions<'a> {
     pub guard: Option<Arc<dyn Guard>>,
     /// Whether its upserts get salts, once the cluster has version 7.
     pub salts_upserts: bool,
+    /// See [`Commit::last_purge`].
+    pub last_purge: Option<Snapshot>,
 }
 
 impl Checked {
@@ -62,6 +67,10 @@ impl Checked {
 }
 
 impl Conditions<'_> {
+    pub(super) fn date(&self) -> Option<Snapshot> {
+        self.guard.as_ref()?.date()
+    }
+
     /// A late write's parts could bring purged text back to disks that have been reported clear of it.
     pub(super) async fn allow_storing(&self, state: &Arc<ClusterState>, split: &Split) -> Result<()> {
         let Err(late) = self.run_guard(state, split.ids.as_ref()).await else { return Ok(()) };
@@ -91,6 +100,7 @@ pub(crate) struct Checker<'a, 'b> {
 struct Passed {
     checked: Option<Checked>,
     unpurged_at: Snapshot,
+    guarded_at: Option<Snapshot>,
 }
 
 impl<'a, 'b> Checker<'a, 'b> {
@@ -105,7 +115,8 @@ impl<'a, 'b> Checker<'a, 'b> {
         let checked = self.conditions.run_check(&cluster_state).await?;
         let guarded = self.conditions.run_guard(&cluster_state, commit.ids.as_ref()).await?;
         let checked = checked.into_iter().chain(guarded).reduce(Checked::and);
-        Ok(self.passed.insert(Passed { checked, unpurged_at }).clone())
+        let guarded_at = self.conditions.date().map(|_| cluster_state.position());
+        Ok(self.passed.insert(Passed { checked, unpurged_at, guarded_at }).clone())
     }
 }
 
@@ -113,7 +124,13 @@ impl Passed {
     fn attach_to(self, commit: Commit) -> Commit {
         let (checked_at, checked_attributes) =
             self.checked.map_or((None, None), |it| (Some(it.at), it.attributes));
-        Commit { checked_at, checked_attributes, unpurged_at: Some(self.unpurged_at), ..commit }
+        Commit {
+            checked_at,
+            checked_attributes,
+            unpurged_at: Some(self.unpurged_at),
+            guarded_at: self.guarded_at,
+            ..commit
+        }
     }
 }
 
@@ -186,7 +203,7 @@ impl Writer {
                     (1, None) => checker.run(self.log.cluster_state(), &commit).await?,
                     _ => checker.run(self.log.read_index().await?, &commit).await?,
                 };
-                commit = passed.attach_to(commit);
+                commit = Commit { last_purge: checker.conditions.last_purge, ..passed.attach_to(commit) };
             }
             let commit = self.past_known_rivals(commit, ids).await;
             match group.commit(&self.log, command(commit)).await? {

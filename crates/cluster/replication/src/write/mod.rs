@@ -15,7 +15,9 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use tideline_consensus::Log;
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, Result, Schema, Snapshot, Version, Write};
+use tideline_model::{
+    CollectionId, Digest, Error, ErrorCode, Late, Result, Schema, Snapshot, Version, Write,
+};
 use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Env, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{
@@ -163,7 +165,7 @@ impl Writer {
 
     async fn validate_and_write(
         self: &Arc<Self>,
-        collection: &str,
+        name: &str,
         write: Write,
         validate: fn(&Schema, Write) -> Result<Write>,
         key: Option<IdempotencyKey<'_>>,
@@ -177,7 +179,7 @@ impl Writer {
             true => self.join_group().await?,
             false => (self.log.read_index().await?, Group::none()),
         };
-        let collection = cluster_state.collection(collection)?.clone();
+        let collection = cluster_state.collection(name)?.clone();
         collection.require_writable()?;
         let id = collection.id;
         let inherited_keys =
@@ -211,8 +213,13 @@ impl Writer {
         let (fingerprint, answer) = key.map_or((None, None), |key| (key.fingerprint, key.answer.cloned()));
         let split = Split { fingerprint, answer, inherited_keys, ..split };
         let _permit = self.coordinating.try_acquire(split.bytes())?;
-        let number = match key.map(|key| IdempotencyHash::chosen(id, key.name)) {
-            Some(key) => match self.commit_once(id, &split, key, conditions, &mut group).await {
+        let number = match key.map(|key| (key.name, IdempotencyHash::chosen(id, key.name))) {
+            Some((key_name, key)) => match self.commit_once(id, &split, key, conditions, &mut group).await {
+                Err(late) if late.late == Some(Late::Dropped) => {
+                    Box::pin(self.require_new_to_namesakes(name, &split, key_name, conditions.date()))
+                        .await?;
+                    return Err(late);
+                }
                 Err(error) => Box::pin(self.unsalted_try_or(error, id, &split, key, unsalted)).await?,
                 Ok(number) => number,
             },
@@ -248,6 +255,31 @@ impl Writer {
             }
             outcome => outcome,
         }
+    }
+
+    /// A client sends a write again if it is refused as older than a drop. So that is only the answer if no copy of it, such
+    /// as a gateway makes, has taken effect before the drop.
+    async fn require_new_to_namesakes(
+        &self,
+        name: &str,
+        split: &Split,
+        key: &str,
+        date: Option<Snapshot>,
+    ) -> Result<()> {
+        let Some(date) = date else { return Ok(()) };
+        for id in self.log.cluster_state().namesakes_dropped_after(name, date) {
+            match self.look_up_outcome(id, split, IdempotencyHash::chosen(id, key)).await {
+                Some(Ok(number)) if number > date => {
+                    let message = format!(
+                        "a copy of this request was write {number}, and {name} has been dropped since"
+                    );
+                    return Err(Error::new(ErrorCode::Conflict, message));
+                }
+                Some(Err(error)) if error.code.is_retryable() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// A key from before version 7, which a restore can bring too, goes with its write's `unsalted` digest and no

@@ -364,6 +364,8 @@ impl Cluster {
             holds,
             lost,
             vague_through: None,
+            added_at: Default::default(),
+            names_changed_at: None,
             is_automatic: false,
         };
         let spec = CollectionSpec { name: name.into(), shards: Some(1), ..CollectionSpec::default() };

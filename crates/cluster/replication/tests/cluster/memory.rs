@@ -173,6 +173,8 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
         holds,
         lost,
         vague_through: None,
+        added_at: Default::default(),
+        names_changed_at: None,
         is_automatic: false,
     };
     let spec = wide_collection();

@@ -9,6 +9,7 @@ mod replica_count;
 mod retention;
 mod scope_chains;
 mod splits;
+mod take_backs;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};

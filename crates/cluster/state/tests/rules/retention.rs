@@ -44,6 +44,8 @@ fn origin() -> Origin {
         holds,
         lost: Vec::new(),
         vague_through: None,
+        added_at: Default::default(),
+        names_changed_at: None,
         is_automatic: false,
     }
 }

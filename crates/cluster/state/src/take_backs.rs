@@ -1,0 +1,96 @@
+//! Records two requests that take a late write back without leaving a trace in its documents: the purge of a scope, which
+//! can't name the ids that are yet to come, and a load that finds its protections in place. It all needs version 8.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tideline_model::{CollectionId, Snapshot, Value};
+
+use crate::recent_ids::RecentIds;
+use crate::{ClusterState, Collection, Commit, Concern, IdHashes, Outcome, Refusal};
+
+/// A request that makes some writes late, if they are dated before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TakeBack {
+    /// A purge of this scope begins. It is `Outdated` if another has begun since the position `seen`.
+    Scope { scope: Value, seen: Snapshot },
+    /// These documents are to keep their protections as they are.
+    Affirm(IdHashes),
+}
+
+/// The positions of a collection's [`TakeBack`]s.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct TakeBacks {
+    scope_purges: Arc<BTreeMap<Value, Snapshot>>,
+    last_scope_purge: Snapshot,
+    last_affirmation: Snapshot,
+}
+
+impl TakeBacks {
+    pub(crate) fn are_none(&self) -> bool {
+        self.last_scope_purge.max(self.last_affirmation) == Snapshot(0)
+    }
+}
+
+impl Collection {
+    /// The position at which the last purge of this scope began.
+    pub fn scope_purged_at(&self, scope: &Value) -> Option<Snapshot> {
+        self.take_backs.scope_purges.get(scope).copied()
+    }
+
+    /// Unlike its id, this outlasts a closing.
+    fn lasting_id(&self) -> CollectionId {
+        CollectionId(self.made_at().0)
+    }
+}
+
+impl ClusterState {
+    /// Whether the protections of one of `ids` may have been affirmed after the position `since`. `None` stands for all ids.
+    pub fn may_have_affirmed(
+        &self,
+        collection: &Collection,
+        ids: Option<&IdHashes>,
+        since: Snapshot,
+    ) -> bool {
+        let may_name = |window: &Arc<RecentIds>| {
+            !window.has_all_after(since)
+                || window.may_name(collection.lasting_id(), ids, (Concern::Everything, &|_| true), since)
+        };
+        collection.take_backs.last_affirmation > since && self.affirmed_ids.as_ref().is_some_and(may_name)
+    }
+
+    pub(crate) fn take_back(&mut self, at: Snapshot, id: CollectionId, what: &TakeBack) -> Outcome {
+        let collection = self.collection_by_id(id)?;
+        collection.require_writable()?;
+        match what {
+            TakeBack::Scope { scope, seen } => {
+                if collection.scope_purged_at(scope) > Some(*seen) {
+                    return Err(Refusal::Outdated);
+                }
+                let record = &mut self.collection_mut(id).take_backs;
+                Arc::make_mut(&mut record.scope_purges).insert(scope.clone(), at);
+                record.last_scope_purge = at;
+            }
+            TakeBack::Affirm(ids) => {
+                let named = Commit {
+                    collection: collection.lasting_id(),
+                    ids: Some(ids.clone()),
+                    ..Commit::default()
+                };
+                let window = self.affirmed_ids.get_or_insert_with(|| RecentIds::new(Snapshot(0)).into());
+                Arc::make_mut(window).remember(at, &named, self.nodes.len());
+                self.collection_mut(id).take_backs.last_affirmation = at;
+            }
+        }
+        Ok(at)
+    }
+
+    /// Sends a commit back to its guard if it may have been taken back since that looked.
+    pub(crate) fn check_guard(&self, collection: &Collection, commit: &Commit) -> Result<(), Refusal> {
+        let Some((since, part)) = commit.guarded_at.zip(commit.parts.first()) else { return Ok(()) };
+        let is_overtaken = collection.take_backs.last_scope_purge > since
+            || self.may_have_affirmed(collection, commit.ids.as_ref(), since);
+        if is_overtaken { Err(Refusal::Overtaken(part.shard)) } else { Ok(()) }
+    }
+}
