@@ -146,9 +146,34 @@ def read_block(heads_file, bodies_file, dimensions):
     assert not heads.read() and not vectors.read()
 
 
+def newest_record(folder, name="manifest.json"):
+    """The file with the highest number, or else the one that earlier releases wrote."""
+    return max(folder.glob(f"{name}.{'[0-9]' * 16}"), default=folder / name)
+
+
+def record_of(folder):
+    while True:
+        path = newest_record(folder)
+        # A running backup may have just deleted it.
+        if (text := read_if_there(path)) is not None or path == newest_record(folder):
+            content = json.loads(text or path.read_text())
+            return content if content["version"] == 5 else {"manifest": content}
+
+
+def read_if_there(path):
+    try:
+        return path.read_text()
+    except FileNotFoundError:
+        return None
+
+
+def manifest_of(folder):
+    return record_of(folder)["manifest"]
+
+
 def texts(folder):
     """Checks a collection's archive, and returns the text of each document of its last snapshot."""
-    manifest = json.loads((folder / "manifest.json").read_text())
+    manifest = manifest_of(folder)
     check_seal(manifest)
 
     def read(run, kind):

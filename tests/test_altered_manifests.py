@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from archive_reader import newest_record
 from support import PROGRAM, ROOT
 from test_strangers_and_audit import CASES, Node
 
@@ -25,13 +26,13 @@ def verify_after(tmp_path):
 
 def verifier(archive, arguments):
     """Returns a function that edits the manifest of a sound archive, and then runs `verify`."""
-    path = archive / "cases/manifest.json"
+    path = newest_record(archive / "cases")
     sound = path.read_text()
 
     def verify_after(edit):
-        manifest = json.loads(sound)
-        edit(manifest)
-        path.write_text(json.dumps(manifest))
+        record = json.loads(sound)
+        edit(record.get("manifest", record))
+        path.write_text(json.dumps(record))
         command = [PROGRAM, "verify", "--archive", archive, *arguments]
         return subprocess.run(command, capture_output=True, text=True)
 

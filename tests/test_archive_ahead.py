@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from archive_reader import newest_record
 from support import TIMEOUT_S, Cluster, Proxy, forget_places
 from test_archives import Case
 from test_runbook import force_recovery, replace_disks
@@ -106,7 +107,7 @@ def test_a_backup_replaces_no_manifest_that_has_what_the_cluster_has_lost(case, 
     else:
         cluster.run("signers", "--rotate")
     case.backup()
-    manifest = (case.folder / "manifest.json").read_bytes()
+    manifest = newest_record(case.folder).read_bytes()
     if lost == "retirement":
         [key] = (cluster.folder / "n1").rglob("signing-key")
         shutil.copy(key, "earlier" / key.relative_to(cluster.folder / "n1"))
@@ -115,7 +116,7 @@ def test_a_backup_replaces_no_manifest_that_has_what_the_cluster_has_lost(case, 
     for _ in range(20):
         other.write("a")
     assert f"only the archive has the {lost}" in cluster.refuse("backup", case.name, "--archive", "archive")
-    assert (case.folder / "manifest.json").read_bytes() == manifest
+    assert newest_record(case.folder).read_bytes() == manifest
 
 
 def test_no_new_cluster_uses_a_number_that_was_given_out_after_the_backup(case, tmp_path):
@@ -146,7 +147,7 @@ def test_a_backup_erases_no_hold_that_a_restore_from_an_older_archive_lacked(cas
         new.run("restore", "--archive", "weekly")
         assert "only the archive has the legal hold trial" in new.refuse("backup", "--archive", "archive")
         for flags in [[], ["--release"]]:
-            assert "trial" in (case.folder / "manifest.json").read_text()
+            assert "trial" in newest_record(case.folder).read_text()
             new.run("hold", case.name, "trial", *flags)
             new.run("backup", "--archive", "archive")
 

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from archive_reader import newest_record
 from test_archive_ahead import go_back, restart
 from test_archives import Case
 from test_archives_that_change import lone_node, new_recipient  # noqa: F401
@@ -46,7 +47,7 @@ def test_backups_fail_while_a_dropped_collection_has_purged_content(lone_node, h
     for case in (late, timely):
         case.ok("DELETE", "")
     if not has_manifest:
-        (late.folder / "manifest.json").unlink()
+        newest_record(late.folder).unlink()
     live.write("b", "news")
     assert lone_node.refuse(*backup).strip().endswith(f"dropped ones: {late.name}")
     assert "news" in live.archived_text()

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import archive_reader
+from archive_reader import newest_record
 from support import Proxy
 from test_archives import Case, refuse_to_sign
 
@@ -84,6 +85,7 @@ def test_a_damaged_file_is_named_and_never_served_and_can_be_mended(cluster, kin
         case.write(name, f"price of {name}")
         case.backup()
     other, file = sorted(case.folder.glob(f"*.{kind}"))
+    sound = file.read_bytes()
     damage(file, other)
     shutil.copytree("archive", "damaged")
     assert file.name in cluster.refuse("check-archive", "--archive", "archive")
@@ -94,7 +96,7 @@ def test_a_damaged_file_is_named_and_never_served_and_can_be_mended(cluster, kin
     refusal = cluster.refuse("restore", "--archive", "damaged")
     assert file.name in refusal
     assert case.found() == ("conflict" if "only partly restored" in refusal else "not_found")
-    shutil.copy(file, f"damaged/{case.name}")
+    Path("damaged", case.name, file.name).write_bytes(sound)
     cluster.run("restore", "--archive", "damaged")
     assert case.found() == ["a", "b"]
 
@@ -124,11 +126,11 @@ def test_no_plain_document_gets_into_an_encrypted_archive_and_a_lost_manifest_is
     cluster.run("backup", first.name, "--archive", "archive", "--recipient", RECIPIENT)
     assert ": encrypted" in second.backup() and second.runs() and "secret" not in second.archived_text()
 
-    (second.folder / "manifest.json").unlink()
+    newest_record(second.folder).unlink()
     first.ok("DELETE", "")
     for command in ("check-archive", "restore"):
         assert f"{second.name}/manifest.json is missing" in cluster.refuse(command, "--archive", "archive")
-    (first.folder / "manifest.json").unlink()
+    newest_record(first.folder).unlink()
     assert "--recipient" in cluster.refuse("backup", second.name, "--archive", "archive")
 
 

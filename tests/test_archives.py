@@ -2,7 +2,6 @@
 
 import fcntl
 import itertools
-import json
 import os
 import shutil
 import struct
@@ -14,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from archive_reader import plain_bytes, texts
+from archive_reader import manifest_of, newest_record, plain_bytes, texts
 from support import PROGRAM, TIMEOUT_S, Proxy, eventually
 
 
@@ -166,7 +165,8 @@ def test_a_backup_takes_its_files_back_if_its_collection_is_replaced(case):
 
     with Proxy(case.cluster, purge_and_then_replace) as proxy:
         assert "was replaced" in case.backup_through(proxy).stderr
-    assert not list(case.folder.iterdir())
+    assert {file.name for file in case.folder.iterdir()} == {"manifest.json", newest_record(case.folder).name}
+    assert manifest_of(case.folder) is None
 
 
 def test_an_interrupted_backup_is_resumed_and_erases_what_was_purged_meanwhile(case):
@@ -228,7 +228,7 @@ def test_a_backup_that_a_rotation_overtakes_is_signed_by_a_key_in_use(case):
 
     with Proxy(case.cluster, rotate) as proxy:
         assert case.backup_through(proxy).returncode == 0
-    seal = json.loads((case.folder / "manifest.json").read_text())["seal"]
+    seal = manifest_of(case.folder)["seal"]
     assert seal["signer"] == seals[1]["signer"] != seals[0]["signer"]
     case.drop_and_restore()
     assert case.write("b", idempotency_key="b") == seal["last_write"]
@@ -261,7 +261,7 @@ def test_only_its_owner_can_read_an_archive(case):
     case.write("a")
     assert case.cluster.spawn("backup", case.name, "--archive", "archive", umask=0).wait(TIMEOUT_S) == 0
     paths = [Path("archive"), *Path("archive").rglob("*")]
-    assert [path.stat().st_mode & 0o077 for path in paths] == [0] * 7
+    assert [path.stat().st_mode & 0o077 for path in paths] == [0] * 8
 
 
 def test_a_restore_of_everything_passes_over_lost_and_found(case):

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from archive_reader import manifest_of, newest_record
 from support import PROGRAM, TIMEOUT_S, Cluster
 from test_archives import Case
 from test_s3 import bucket, refusal, store  # noqa: F401
@@ -21,7 +22,7 @@ def lone_node(tmp_path):
 
 def restore_only_the_first_write(case, first, target, page=None):
     """Leaves what an interrupted command does."""
-    seal = json.loads((case.folder / "manifest.json").read_text())["seal"]
+    seal = manifest_of(case.folder)["seal"]
     for file in case.folder.glob("scope-chains-*"):
         seal["scope_chains"] = file.read_text()
     page = page or case.ok("GET", f"/history?after=0&through={first['last_write']}")
@@ -181,7 +182,7 @@ def test_a_users_own_manifest_is_no_collection(lone_node, encoding):
     lone_node.run("restore", "--archive", "archive")
     assert (full.found(), empty.found()) == (["a"], [])
 
-    (full.folder / "manifest.json").write_bytes(own.read_bytes())
-    (empty.folder / "manifest.json").write_bytes(b"")
+    newest_record(full.folder).write_bytes(own.read_bytes())
+    newest_record(empty.folder).write_bytes(b"")
     names = ", ".join(sorted([full.name, empty.name]))
     assert f"not sound: {names}" in lone_node.refuse("check-archive", "--archive", "archive")

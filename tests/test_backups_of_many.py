@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 import tideline
+from archive_reader import manifest_of, newest_record
 from support import TIMEOUT_S, Cluster, eventually
 from test_archives import Case
 from test_archives_that_change import lone_node  # noqa: F401
@@ -47,7 +48,7 @@ def test_only_a_collection_that_has_changed_is_asked_for_and_written(lone_node):
 
 def test_no_backup_reads_a_manifest_more_than_a_few_times(lone_node, bucket):  # noqa: F811
     cases = filled(lone_node, 12)
-    for _ in range(2):
+    for is_first in (True, False):
         reads = []
 
         def count(request, forward, reads=reads):
@@ -57,9 +58,8 @@ def test_no_backup_reads_a_manifest_more_than_a_few_times(lone_node, bucket):  #
         with bucket.behind(count) as url:
             lone_node.env["AWS_ENDPOINT"] = url
             lone_node.run("backup", "--archive", bucket.archive)
-        assert all(
-            0 < sum(path.endswith(f"{case.name}/manifest.json") for path in reads) <= 3 for case in cases
-        )
+        counts = [sum(f"{case.name}/manifest.json." in path for path in reads) for case in cases]
+        assert max(counts) <= 3 and (is_first or min(counts) > 0)
 
 
 @pytest.mark.parametrize("renewals", ["sound", "altered", "missing"])
@@ -94,7 +94,7 @@ def test_a_change_without_a_write_is_backed_up_too(lone_node, change):  # noqa: 
         "recipient": lambda: None,
     }[change]()
     lone_node.run("backup", *ALL, *(["--recipient", PUBLIC_KEY] if change == "recipient" else []))
-    assert files_of(case)["manifest.json"] != before["manifest.json"] and len(files_of(case)) == len(before)
+    assert newest_record(case.folder).name not in before and len(files_of(case)) == len(before)
     lone_node.run("check-archive", *ALL)
 
 
@@ -102,8 +102,7 @@ def test_a_timer_outlasts_its_cluster(lone_node):  # noqa: F811
     [case] = filled(lone_node, 1)
 
     def has(write):
-        manifest = case.folder / "manifest.json"
-        return manifest.exists() and json.loads(manifest.read_text())["seal"]["last_write"] == write
+        return newest_record(case.folder).exists() and manifest_of(case.folder)["seal"]["last_write"] == write
 
     timer = lone_node.spawn("backup", *ALL, "--every", "100ms")
     try:

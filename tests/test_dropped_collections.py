@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from archive_reader import manifest_of, newest_record, record_of
 from support import Cluster
 from test_archives import Case
 from test_archives_that_change import lone_node  # noqa: F401
@@ -35,7 +36,7 @@ def names(cluster):
 
 
 def endings(case):
-    return list(case.folder.glob("ending-*"))
+    return [newest_record(case.folder)] if record_of(case.folder)["standing"]["ending"] else []
 
 
 @pytest.mark.parametrize("backup", ["of all", "of another", "after a rotation", "of a namesake"])
@@ -105,10 +106,12 @@ def test_a_record_in_doubt_fails_the_restore_and_a_damaged_one_is_replaced(matte
     [record] = endings(gone)
     shutil.rmtree(kept.folder)
     monkeypatch.setenv("XDG_STATE_HOME", str(Path("elsewhere").absolute()))
-    ending = json.loads(record.read_text())
+    content = json.loads(record.read_text())
+    ending = content["standing"]["ending"]
     assert "a key that nothing here knows" in site.refuse("restore", *ALL)
     assert "left out" in site.run("restore", *ALL, "--signer", ending["signer"])
-    record.write_text(json.dumps(ending | {"signed_at": "2001-01-01T00:00:00Z"}))
+    ending["signed_at"] = "2001-01-01T00:00:00Z"
+    record.write_text(json.dumps(content))
     assert record.name in first.refuse("check-archive", *ALL)
     assert record.name in site.refuse("restore", *ALL, "--signer", ending["signer"])
     first.run("backup", *ALL)
@@ -127,7 +130,7 @@ def test_a_drop_is_recorded_beside_a_backup_of_an_earlier_release(site, release)
         site.run("hold", case.name, hold, "--release")
     site.run("collection", "drop", case.name, "--yes")
     site.spawn("backup", *ALL).communicate()
-    assert "left out" in site.run(*restore) and manifest.read_bytes() == before
+    assert "left out" in site.run(*restore) and manifest_of(case.folder) == json.loads(before)
     site.run(*restore, case.name)
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 import tideline
+from archive_reader import newest_record
 from support import TIMEOUT_S, Cluster, corpus, eventually
 from test_archives import Case
 from test_runbook import force_recovery, load, replace_disks
@@ -146,7 +147,7 @@ def test_a_backup_after_a_force_keeps_a_hold_that_only_the_archive_has(own_clust
     own_cluster.start(0)
     force_recovery(own_cluster)
     own_cluster.spawn("backup", held.name, "--archive", "archive").communicate()
-    assert "trial" in (held.folder / "manifest.json").read_text()
+    assert "trial" in newest_record(held.folder).read_text()
 
 
 def test_a_snapshot_that_a_force_has_lost_stays_refused_after_a_restore(own_cluster):

@@ -1,12 +1,12 @@
 """A write that a node has accepted is restored under the same limit on memory."""
 
-import json
 import os
 import tarfile
 from pathlib import Path
 
 import pytest
 
+from archive_reader import manifest_of
 from support import ROOT, Cluster
 from test_archives import Case
 
@@ -52,7 +52,7 @@ def test_an_archive_that_repeats_a_long_value_for_each_document_is_restored(smal
     """Release 0.7.0 made it, after a patch by filter had given 300 documents a note of 1.1 MB."""
     with tarfile.open(ROOT / "tests/fixtures/0.7-archive-with-a-long-patch.tar.gz") as pack:
         pack.extractall(filter="data")
-    seal = json.loads(Path("archive/c/manifest.json").read_text())["seal"]
+    seal = manifest_of(Path("archive/c"))["seal"]
     with small_node("target") as target:
         target.run("restore", "--archive", "archive", "--signer", seal["signer"])
         assert Case(target, "c").ok("GET", "/documents/A299")["attributes"] == {"note": "x" * 1_100_000}

@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+from archive_reader import manifest_of
 from support import ROOT, Cluster
 from test_archives import Case
 
@@ -22,7 +23,7 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 
 
 def restore(cluster, archive):
-    seal = json.loads(Path(archive, "cases/manifest.json").read_text())["seal"]
+    seal = manifest_of(Path(archive, "cases"))["seal"]
     cluster.run("restore", "--archive", archive, "--signer", seal["signer"], "--replicas=1")
     return Case(cluster, "cases")
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from archive_reader import manifest_of
 from support import Proxy, eventually
 from test_archives import Case
 
@@ -100,7 +101,7 @@ def test_the_archive_of_another_cluster_inherits_no_keys_of_a_namesake(case, own
         case.write("ours")
     case.backup()
     own_cluster.run("restore", "--archive", "ahead")
-    through = json.loads((case.folder / "manifest.json").read_text())["seal"]["through"]
+    through = manifest_of(case.folder)["seal"]["through"]
     while twin.write("later") <= through:
         pass
     twin.drop_and_restore()

@@ -1,6 +1,7 @@
 """Archives on an S3 store that is busy, slow or strict, or whose answers get lost."""
 
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -109,7 +110,7 @@ def puts_bodies(request):
 
 
 def puts_manifest(request):
-    return request.command == "PUT" and request.path.endswith("manifest.json")
+    return request.command == "PUT" and re.search(r"manifest\.json\.\d+$", request.path)
 
 
 @pytest.mark.parametrize("is_first", [True, False])
@@ -266,11 +267,11 @@ def test_puts_have_the_checksum_that_object_lock_needs_unless_it_is_turned_off(c
     assert checksums == {not variables}
 
 
-def test_a_store_without_conditional_writes_is_named(case, bucket):
+def test_a_store_without_conditional_writes_needs_no_setting(case, bucket):
     def refuse(request, forward):
         return refusal(501, "NotImplemented") if "If-None-Match" in request.headers else forward()
 
-    assert "AWS_CONDITIONAL_PUT=disabled" in bucket.backup(case, refuse).stderr
+    assert bucket.backup(case, refuse).returncode == 0
     assert bucket.backup(case, refuse, AWS_CONDITIONAL_PUT="disabled").returncode == 0
 
 

@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 import tideline
+from archive_reader import manifest_of, newest_record
 from support import TIMEOUT_S, Cluster, eventually
 from test_archives import Case
 from test_archives_by_nodes import fill
@@ -195,8 +196,7 @@ def test_a_timer_merges_small_runs_while_a_follower_reads_them(sites):
     case, ids = Case(sites.first, shards=1), [f"d{number:02}" for number in range(40)]
 
     def manifest():
-        file = case.folder / "manifest.json"
-        return json.loads(file.read_text()) if file.exists() else {"seal": {}}
+        return manifest_of(case.folder) if newest_record(case.folder).exists() else {"seal": {}}
 
     timer = sites.first.spawn("backup", *ALL, "--every", "10ms", stdout=subprocess.DEVNULL)
     try:

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 import tideline
+from archive_reader import newest_record
 from old_clusters import upgraded
 
 TEXTS = {
@@ -122,10 +123,10 @@ def test_receipts_archives_and_restores_keep_the_rule(cluster, rule, found):
     assert (cases.describe()["token_rule"], ids(cases, text="jose")) == (rule, found)
     assert cluster.run("rerun", "replies.json") == replies
 
-    [path] = Path("archive").rglob("manifest.json")
-    manifest = json.loads(path.read_text())
-    manifest["seal"]["settings"]["token_rule"] = rule % 3 + 1
-    path.write_text(json.dumps(manifest))
+    path = newest_record(Path("archive", cases.name))
+    record = json.loads(path.read_text())
+    record["manifest"]["seal"]["settings"]["token_rule"] = rule % 3 + 1
+    path.write_text(json.dumps(record))
     assert "signature" in cluster.refuse(*verify)
 
 

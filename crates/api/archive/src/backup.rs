@@ -1,10 +1,13 @@
 //! Backs a live collection up to an archive, by adding the runs that the archive lacks.
 //!
-//! New files are written first and the manifest next, and only then is anything deleted. A backup that is
+//! New files are written first and the record next, and only then is anything deleted. A backup that is
 //! interrupted therefore leaves the previous one intact. An archive of an earlier version, or for other recipients,
 //! is written anew beside its old files, since the cluster has all of its history.
+//!
+//! One rule allows every deletion: the file was there before a record that this command has added, and that record doesn't
+//! list it. No later record can, since each lists only its predecessor's files and those that were made after that was read.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -12,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
+use serde_json::value::RawValue;
 use tideline_api::{Seal, SealFiles};
 use tideline_client::{Failover, Failure};
 use tideline_model::{Digest, Error, ErrorCode, Snapshot};
@@ -24,15 +28,18 @@ use crate::draft::{DRAFT, Draft, DraftKey};
 use crate::encryption::Recipients;
 use crate::inheritance::{Inheritance, doubt};
 use crate::keys;
-use crate::manifest::{KEYS, ListedFile, Manifest, Run, SCOPE_CHAINS};
-use crate::names::{add_uploads, are_copies, kind_of, last_write_in};
+use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
+use crate::names::{add_uploads, are_copies, kind_of, last_write_in, noted_by};
 use crate::outdated;
 use crate::plan::{Progress, plan, repeat};
 use crate::purge_pause::PurgePause;
-use crate::reader::Reader;
+use crate::reader::{Misplaced, Reader};
 use crate::reading_key::ReadingKey;
+use crate::record::Record;
 use crate::sequel::{has_history_of, require_sequel};
-use crate::store::{Archive, Claim, Overtaken};
+use crate::series::{Newest, Overtaken};
+use crate::standing::Standing;
+use crate::store::Archive;
 use crate::wire::{Plan, PurgesWait};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
@@ -144,7 +151,9 @@ pub struct BackupSummary {
 
 struct Backup<'a> {
     copier: &'a Copier<'a>,
-    claim: &'a Claim,
+    /// The record that this backup's will follow, and the standing of its own.
+    newest: &'a Newest,
+    standing: Standing,
     options: BackupOptions,
     /// The manifest whose runs are kept.
     base: Option<&'a Manifest>,
@@ -165,7 +174,7 @@ pub async fn backup(
     archive: &Archive,
     options: BackupOptions,
 ) -> Result<BackupSummary> {
-    // This comes before the claim, so that a misspelt name leaves no folder in the archive. It comes before the seal,
+    // This comes first, so that a misspelt name leaves no folder in the archive. It comes before the seal,
     // and each page is compared with it, so that the seal and the pages are of one history.
     let mut planned = plan(nodes, collection, archive).await?;
     archive.require_site(collection, &planned.site).await?;
@@ -189,11 +198,14 @@ async fn try_backup(
     plan: &Plan,
     mut options: BackupOptions,
 ) -> Result<BackupSummary> {
-    let claim = &archive.claim(collection).await?;
-    let old = claim.manifest.as_ref().map(|json| Reader::decode(archive, collection, json)).transpose();
-    let old = old.context(
-        "back up to a new place, or delete this manifest to have the backup replace all its files",
-    )?;
+    let _lock = archive.prepare(collection).await?;
+    let newest = &archive.newest(collection, MANIFEST).await?;
+    let old = Reader::decode(archive, collection, newest).map_err(|error| match error.is::<Misplaced>() {
+        true => error,
+        false => error.context(
+            "back up to a new place, or delete this manifest to have the backup replace all its files",
+        ),
+    })?;
     let old = futures::future::OptionFuture::from(old.map(Reader::with_renewal)).await.transpose()?;
     let current = old.as_ref().and_then(Reader::manifest);
     let seal = options.seal(nodes, collection).await?;
@@ -203,8 +215,9 @@ async fn try_backup(
         &ReadingKey::new(recipients, options.own_keys.as_deref(), &archive.address()?, collection);
     let recipients_of_heads = &reading_key.recipients;
     // With the reading key in this digest, no backup is resumed whose heads can't be read back.
-    let settings = serde_json::to_vec(&(&plan.history, recipients_of_heads))?;
-    let draft_key = DraftKey(Digest::of_fields([&settings, claim.manifest.as_deref().unwrap_or_default()]));
+    // With the record's number, none is resumed whose files another command may be about to delete.
+    let settings = serde_json::to_vec(&(&plan.history, recipients_of_heads, newest.number))?;
+    let draft_key = DraftKey(Digest::of_fields([&settings, newest.bytes.as_deref().unwrap_or_default()]));
     let writer = RunWriter {
         archive,
         collection,
@@ -220,25 +233,38 @@ async fn try_backup(
         require_sequel(old, &seal, copier).await?;
     }
     let base = current.filter(|it| it.recipients == options.recipients);
-    let (draft, copied_since_keys, summary) = Default::default();
+    let (draft, copied_since_keys, summary, standing) = Default::default();
     let save_at = Instant::now() + SAVE_EVERY;
-    let mut backup =
-        Backup { copier, claim, options, base, reading_key, draft, copied_since_keys, save_at, summary };
+    let mut backup = Backup {
+        copier,
+        newest,
+        standing,
+        options,
+        base,
+        reading_key,
+        draft,
+        copied_since_keys,
+        save_at,
+        summary,
+    };
     let files_before = archive.files(collection).await?;
     backup.begin(old.as_ref(), &seal, &files_before).await?;
     let pause = &PurgePause::new(copier);
-    match pause.keep_up_during(backup.write_files(seal, pause)).await {
+    let finished = match pause.keep_up_during(backup.write_files(seal, pause)).await {
         Ok(manifest) => backup.finish(manifest, old.as_ref()).await,
-        Err(error) => {
-            // If this fails too, the next backup copies more, or deletes the files.
-            _ = backup.give_up(&error, &files_before).await;
-            // A backup that ends first deletes this one's files, which then fail their check.
-            if error.is::<Unsound>() && archive.has_other_manifest(collection, claim).await.unwrap_or(false) {
-                bail!(Overtaken);
-            }
-            Err(error)
-        }
-    }
+        Err(error) => Err(error),
+    };
+    let error = match finished {
+        Err(error) if !error.is::<NotErased>() => error,
+        finished => return finished,
+    };
+    // A backup that ends first deletes this one's files, which then fail their check or can't be stored.
+    let is_overtaken = (error.is::<Unsound>() || error.is::<std::io::Error>())
+        && archive.newest(collection, MANIFEST).await.is_ok_and(|now| now.number != newest.number);
+    let error = if is_overtaken { anyhow!(Overtaken) } else { error };
+    // If this fails too, the next backup copies more, or deletes the files.
+    _ = backup.give_up(&error, &files_before).await;
+    Err(error)
 }
 
 impl Backup<'_> {
@@ -413,7 +439,7 @@ impl Backup<'_> {
 
     async fn put_side_file(&self, prefix: &str, plain: Option<Vec<u8>>) -> Result<Option<ListedFile>> {
         let (writer, Some(plain)) = (&self.copier.writer, plain) else { return Ok(None) };
-        let (listed, file) = copy::finish(writer.archive, writer.recipients, vec![plain.into()]).await?;
+        let (listed, file) = copy::finish(writer.recipients, vec![plain.into()]).await?;
         writer.archive.put(writer.collection, &listed.name(prefix, ""), file).await?;
         Ok(Some(listed))
     }
@@ -446,9 +472,8 @@ impl Backup<'_> {
         Ok(newer)
     }
 
-    /// Replaces the manifest, and deletes the files that it doesn't need. They are listed first, so
-    /// that those of a backup which begins just afterwards are safe even without a lock.
-    async fn finish(mut self, manifest: Manifest, old: Option<&Reader>) -> Result<BackupSummary> {
+    /// Adds the record, and deletes the files that it doesn't need.
+    async fn finish(&mut self, manifest: Manifest, old: Option<&Reader>) -> Result<BackupSummary> {
         let Copier { writer: RunWriter { archive, collection, .. }, plan, failure_of_nodes, .. } =
             self.copier;
         let is_newly_encrypted = self.base.is_none() && !manifest.recipients.is_empty();
@@ -463,7 +488,9 @@ impl Backup<'_> {
         let outdated =
             outdated::note(archive, collection, &mut files, is_newly_encrypted && old.is_some()).await?;
         archive.require_site(collection, &plan.site).await?;
-        archive.put_manifest(collection, serde_json::to_vec_pretty(&manifest)?, self.claim).await?;
+        let json = RawValue::from_string(serde_json::to_string_pretty(&manifest)?)?;
+        let record =
+            Record::new(Some(&json), self.standing.clone()).append(archive, collection, self.newest).await?;
         self.reading_key.forget();
         // Version 1 has its keys under a name without a digest.
         let has_plain_keys = old.is_some_and(|old| !old.signs_files());
@@ -472,7 +499,7 @@ impl Backup<'_> {
             (is_erasing || last_write < plan.last_purge)
                 && !manifest.files().any(|(it, _)| are_copies(name, &it))
         };
-        let mut not_erased = None;
+        let (mut not_erased, mut had_content) = (None, false);
         for name in files.keys().filter(|&name| kind_of(name).is_some() || has_plain_keys && name == KEYS) {
             // The runs come first. The list of outdated ones must stay for as long as one of them does.
             if not_erased.is_some() && last_write_in(name).is_none() {
@@ -482,8 +509,8 @@ impl Backup<'_> {
             {
                 (Ok(()), run) => {
                     // An upload may have filled an empty file since it was listed.
-                    let had_content = run.is_some_and(|it| files[name] > 0 || must_erase(name, it));
-                    self.summary.keeps_old_versions |= had_content && self.claim.keeps_old_versions();
+                    had_content |=
+                        run.is_some_and(|it| old.is_some() && files[name] > 0 || must_erase(name, it));
                 }
                 (Err(error), Some(last_write))
                     if must_erase(name, last_write)
@@ -493,7 +520,8 @@ impl Backup<'_> {
                 {
                     not_erased.get_or_insert(error);
                 }
-                (Err(_), _) => self.summary.undeleted += 1,
+                // The note of an upload that has ended is as harmless as an older record.
+                (Err(_), _) => self.summary.undeleted += u64::from(noted_by(name).is_none()),
             }
         }
         if let Some(error) = not_erased {
@@ -503,33 +531,62 @@ impl Backup<'_> {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,
             lacks_a_purge: self.has_purge_after(&manifest.seal).await,
             undone_purge: plan.undone_purge,
+            keeps_old_versions: had_content
+                && archive.keeps_old_versions(collection, &record.file_name(MANIFEST)).await?,
             is_encrypted: !manifest.recipients.is_empty(),
             seal: manifest.seal,
             by_nodes: (plan.nodes > 0).then(|| failure_of_nodes.get().cloned().map_or(Ok(()), Err)),
-            ..self.summary
+            ..self.summary.clone()
         })
     }
 
-    /// Saves the draft of a backup that has failed, unless there is no going on from it. Then it deletes the files
-    /// that it has added. Without a lock they are left to the next backup, because one that runs now may need them.
+    /// Saves the draft of a backup that has failed, unless there is no going on from it. Then the files that have come since it
+    /// began are deleted, unless they can be left to a later backup.
     async fn give_up(&mut self, error: &anyhow::Error, files_before: &BTreeMap<String, u64>) -> Result<()> {
         let Copier { writer: RunWriter { archive, collection, .. }, draft_key, .. } = self.copier;
-        let code = error.downcast_ref().and_then(Failure::code);
-        if !error.is::<Unsound>() && !matches!(code, Some(ErrorCode::Conflict | ErrorCode::NotFound)) {
+        let (code, is_overtaken) = (error.downcast_ref().and_then(Failure::code), error.is::<Overtaken>());
+        if !is_overtaken
+            && !error.is::<Unsound>()
+            && !matches!(code, Some(ErrorCode::Conflict | ErrorCode::NotFound))
+        {
             return if self.summary.files > 0 { self.save().await } else { Ok(()) };
+        }
+        if is_overtaken && archive.reader(collection).await?.sound_ending().await?.is_none() {
+            return Ok(());
         }
         self.copier.note_strays();
         self.copier.outlast_strays().await;
         self.reading_key.forget();
-        let is_own = |name: &String| {
-            self.claim.lock.is_some() && !files_before.contains_key(name) && kind_of(name).is_some()
-        };
-        let names = BTreeSet::from_iter(archive.files(collection).await?.into_keys());
-        for name in names.iter().filter(|&name| *name == draft_key.file_name() || is_own(name)) {
-            archive.delete(collection, name).await?;
+        let mut files = archive.files(collection).await?;
+        if files.remove(&draft_key.file_name()).is_some() {
+            archive.delete(collection, &draft_key.file_name()).await?;
         }
-        Ok(())
+        files.retain(|name, _| !files_before.contains_key(name) && kind_of(name).is_some());
+        delete_unlisted(archive, collection, files).await
     }
+}
+
+/// Deletes those of the `files` that the newest record doesn't list. Some may be a rival's, so this first adds a copy of that
+/// record, which overtakes the rival.
+async fn delete_unlisted(
+    archive: &Archive,
+    collection: &str,
+    mut files: BTreeMap<String, u64>,
+) -> Result<()> {
+    let newest = archive.newest(collection, MANIFEST).await?;
+    let reader = Reader::decode(archive, collection, &newest)?;
+    let listed = Vec::from_iter(reader.iter().flat_map(Reader::files).map(|it| it.0));
+    listed.iter().for_each(|name| _ = files.remove(name));
+    let noted = add_uploads(&mut files, listed.into_iter());
+    match reader {
+        _ if files.is_empty() => {}
+        Some(reader) => _ = reader.succeed(reader.standing().await?).await?,
+        None => _ = Record::decode(&newest)?.append(archive, collection, &newest).await?,
+    }
+    for name in files.keys() {
+        archive.delete_leftover(collection, name, noted.contains(name)).await?;
+    }
+    Ok(())
 }
 
 /// The error of a backup that has stored its manifest, with this seal, and could not delete a file that must go.

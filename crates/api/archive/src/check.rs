@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 use std::io;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
-use crate::manifest::{KEYS, ListedFile};
+use crate::folder;
+use crate::manifest::{KEYS, ListedFile, MANIFEST};
 use crate::plan::Progress;
 use crate::reader::{Reader, Unchecked};
+use crate::series::Overtaken;
 use crate::store::Archive;
 
 /// The error for files that are not those which the seal signs. It says what is wrong with each.
@@ -37,6 +39,8 @@ impl Archive {
     /// that it has found sound, which may be one that has ended meanwhile.
     pub async fn check(&self, collection: &str, progress: &Progress) -> Result<Reader> {
         let check = async {
+            self.evict(collection, vec![self.newest(collection, MANIFEST).await?.file_name(MANIFEST)])
+                .await?;
             let (mut reader, mut sound) = (self.reader(collection).await?, Sound::default());
             while let Err(error) = reader.check(&mut sound, progress).await {
                 reader = reader.successor(error).await?;
@@ -48,23 +52,44 @@ impl Archive {
             .map_err(|error| if self.is_unreachable(&error) { error.context(Unchecked) } else { error })
     }
 
+    /// Has these files be read from the disk, since the page cache would hide its damage.
+    async fn evict(&self, collection: &str, names: Vec<String>) -> Result<()> {
+        let Some(folder) = self.folder_of(collection) else { return Ok(()) };
+        Ok(spawn_blocking(move || names.iter().for_each(|name| folder::evict(&folder.join(name)))).await?)
+    }
+
     /// Whether the error lies on the way to a file. Any other failure of a disk is damage.
     fn is_unreachable(&self, error: &anyhow::Error) -> bool {
         let is_forbidden = |cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied;
         match error.downcast_ref() {
-            None | Some(object_store::Error::NotFound { .. }) => false,
-            Some(_) => {
-                self.is_object_store() || error.chain().filter_map(|it| it.downcast_ref()).any(is_forbidden)
-            }
+            Some(object_store::Error::NotFound { .. }) => false,
+            Some(_) if self.is_object_store() => true,
+            _ => error.chain().filter_map(|it| it.downcast_ref()).any(is_forbidden),
         }
     }
 }
 
 impl Reader {
-    /// Reads every file and every document of this very backup, and fails unless all are sound.
+    /// Puts this very backup on the disk, reads every file and every document from there, and fails unless all are sound.
     pub(crate) async fn read_back(&self, progress: &Progress) -> Result<()> {
         self.require_identity().await?;
+        if let Some(folder) = self.archive.folder_of(&self.seal().collection) {
+            let names = Vec::from_iter(
+                self.files().into_iter().map(|it| it.0).chain([self.record.file_name(MANIFEST)]),
+            );
+            spawn_blocking(move || folder::sync_all(&folder, &names)).await??;
+        }
         self.check(&mut Sound::default(), progress).await
+    }
+
+    /// Fails unless the disk has this reader's record, and that is still the newest.
+    pub(crate) async fn read_record_back(&self) -> Result<()> {
+        let collection = &self.seal().collection;
+        self.archive.evict(collection, vec![self.record.file_name(MANIFEST)]).await?;
+        let found = self.archive.newest(collection, MANIFEST).await?;
+        ensure!(found.number == self.record.number, Overtaken);
+        ensure!(found.bytes == self.record.bytes, "{} doesn't read as it was written", self.record_path());
+        Ok(())
     }
 
     /// Reads the files that have writes after this one, and fails unless they are the ones that the seal signs.
@@ -116,6 +141,7 @@ impl Reader {
     }
 
     async fn check_file(&self, name: &str, listed: ListedFile) -> Result<()> {
+        self.archive.evict(&self.seal().collection, vec![name.to_owned()]).await?;
         let file = self.require(name).await?;
         spawn_blocking(move || listed.check(&file)).await?.with_context(|| self.path(name))
     }

@@ -15,10 +15,12 @@ use crate::backup::{BackupOptions, backup};
 use crate::check::Damaged;
 use crate::ending::{archive_holds, sign_ending};
 use crate::folder::Locked;
+use crate::manifest::MANIFEST;
 use crate::plan::{Progress, describe, site_of, take_step};
 use crate::reader::Reader;
 use crate::restore::fill;
-use crate::store::{Archive, Overtaken};
+use crate::series::Overtaken;
+use crate::store::Archive;
 use crate::wire::Step;
 
 /// A node that is up has deleted its replicas long before.
@@ -82,26 +84,27 @@ async fn try_to_close(
     wait_for_deletion(nodes, closed.with_context(unfinished)?).await
 }
 
-/// Reads the backup back, and has the cluster delete the replicas. Its claim keeps other backups out meanwhile.
+/// Reads the backup back, and has the cluster delete the replicas. Its record overtakes every backup that is under way.
 async fn leave_to_archive(
     nodes: &Failover,
     name: &str,
     archive: &Archive,
     progress: &Progress,
 ) -> Result<Closed> {
-    let claim = archive.claim(name).await?;
+    let _lock = archive.prepare(name).await?;
     let lack = || format!("{} has no backup of {name}", archive.location);
-    let reader = Reader::decode(archive, name, claim.manifest.as_ref().with_context(lack)?)?;
+    let reader = Reader::decode(archive, name, &archive.newest(name, MANIFEST).await?)?.with_context(lack)?;
     let ending = sign_ending(nodes, &reader).await?;
     let is_all_here = |it: &Ending| it.closure.as_ref().is_some_and(|closure| closure.elsewhere.is_none());
     let ending = ending.filter(is_all_here).with_context(|| {
         format!("{name} has been opened meanwhile, or {} doesn't have exactly its writes", archive.location)
     })?;
     reader.read_back(progress).await?;
-    if !reader.is_kept_from(&site_of(nodes).await?).await? {
-        reader.put_ending(&ending).await?;
-    }
-    ensure!(!archive.has_other_manifest(name, &claim).await?, Overtaken);
+    let reader = match reader.is_kept_from(&site_of(nodes).await?).await? {
+        true => reader.settled().await?,
+        false => reader.put_ending(&ending).await?,
+    };
+    reader.read_record_back().await?;
     let close = Step::Close { seal: reader.seal().clone().into(), archive: archive.address()?, ending: None };
     let collection = take_step(nodes, name, &close).await?;
     archive_holds(nodes, &collection, |_| Ok(archive.afresh())).await?;

@@ -72,10 +72,8 @@ impl RunWriter<'_> {
         }
         let Some((first_write, last_write)) = writes else { return Ok(CopiedRun { run: None, end }) };
         let has_bodies = bodies.iter().any(|piece| !piece.is_empty());
-        let (heads, bodies) = tokio::try_join!(
-            finish(self.archive, self.recipients_of_heads, heads),
-            finish(self.archive, self.recipients, bodies)
-        )?;
+        let (heads, bodies) =
+            tokio::try_join!(finish(self.recipients_of_heads, heads), finish(self.recipients, bodies))?;
         let run = Run {
             partition: request.stretch.partition,
             first_write,
@@ -107,12 +105,8 @@ impl RunWriter<'_> {
 }
 
 /// Encrypts a file, if that is wanted, and hashes it.
-pub(crate) async fn finish(
-    archive: &Archive,
-    recipients: &Recipients,
-    plain: Vec<Bytes>,
-) -> Result<(ListedFile, PutPayload)> {
-    let (recipients, nonce) = (recipients.clone(), archive.is_object_store().then(rand::random));
+pub(crate) async fn finish(recipients: &Recipients, plain: Vec<Bytes>) -> Result<(ListedFile, PutPayload)> {
+    let (recipients, nonce) = (recipients.clone(), Some(rand::random()));
     let finish = move || {
         let pieces =
             if recipients.is_empty() { plain } else { vec![recipients.encrypt_pieces(&plain)?.into()] };

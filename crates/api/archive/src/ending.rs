@@ -1,8 +1,7 @@
 //! Records in an archive that a collection has been dropped or closed, so that no restore brings it back unasked.
 //!
-//! The record is a signed file beside the manifest, and is named after that manifest's seal. The backup itself stays as it
-//! is, whatever its version, and still restores and verifies. A later backup of the collection outdates the record in the
-//! same step in which it replaces the manifest, and then deletes it like any leftover.
+//! The ending is signed, and goes into a new record with the same manifest. The backup itself stays as it is, whatever its
+//! version, and still restores and verifies. A later backup's record has no ending.
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{Ending, Seal};
@@ -16,6 +15,7 @@ use crate::reader::Reader;
 use crate::store::{Archive, is_of_store};
 use crate::wire::{EndingRequest, Step};
 
+/// Releases up to 0.9.0 kept an ending in a file of this name.
 fn file_name(seal: &Seal) -> String {
     format!("{ENDING}-{:.16}", Digest::of(seal.signature.as_bytes()).to_string())
 }
@@ -24,14 +24,22 @@ impl Reader {
     /// The record that this backup's collection has ended. Its signature has been checked, but not whose that is.
     pub async fn ending(&self) -> Result<Option<Ending>> {
         let (seal, name) = (self.stored_seal(), file_name(self.stored_seal()));
-        let decode = |json: Vec<u8>| {
-            let ending: Ending = serde_json::from_slice(&json)?;
+        let read = async {
+            let ending = match self.record.number {
+                0 => self
+                    .archive
+                    .get(&seal.collection, &name)
+                    .await?
+                    .map(|it| serde_json::from_slice(&it))
+                    .transpose()?,
+                _ => self.standing.ending.clone(),
+            };
+            let Some(ending) = ending else { return Ok(None) };
             ending.check()?;
-            ensure!(ending.seal == seal.signature, "it is of another backup");
-            Ok(ending)
+            ensure!(ending.seal == seal.signature, "its ending is of another backup");
+            Ok(Some(ending))
         };
-        let file = self.archive.get(&seal.collection, &name).await;
-        file.and_then(|file| file.map(decode).transpose()).with_context(|| self.path(&name))
+        read.await.with_context(|| self.ending_path())
     }
 
     /// The same, unless it is damaged.
@@ -40,13 +48,13 @@ impl Reader {
     }
 
     pub(crate) fn ending_path(&self) -> String {
-        self.path(&file_name(self.stored_seal()))
+        if self.record.number == 0 { self.path(&file_name(self.stored_seal())) } else { self.record_path() }
     }
 
-    pub(crate) async fn put_ending(&self, ending: &Ending) -> Result<()> {
-        self.archive
-            .put(&ending.collection, &file_name(self.stored_seal()), serde_json::to_vec_pretty(ending)?)
-            .await
+    pub(crate) async fn put_ending(&self, ending: &Ending) -> Result<Self> {
+        let mut standing = self.standing().await?;
+        standing.ending = Some(ending.clone());
+        self.succeed(standing).await
     }
 }
 
@@ -79,7 +87,7 @@ pub async fn record_closure(
     trust: &crate::Trust,
 ) -> Result<Option<Ending>> {
     let Some(reader) = sound_backup(archive, &closed.name).await? else {
-        let is_only_copy = closed.archive == Some(archive.address()?);
+        let is_only_copy = closed.archive.as_ref().is_some_and(|it| archive.is_at(it));
         ensure!(!is_only_copy, "it was closed into this archive, but its manifest is missing or damaged");
         return Ok(None);
     };
@@ -88,6 +96,11 @@ pub async fn record_closure(
         holds.eq(closure.holds.iter().map(|(label, scope)| (label, scope.as_ref())))
     };
     let is_behind = reader.seal().last_write < closed.snapshot;
+    ensure!(
+        !is_behind || !closed.archive.as_ref().is_some_and(|it| archive.is_at(it)),
+        "it was closed into this archive, which has only its writes up to {}",
+        reader.seal().last_write
+    );
     let current = reader.sound_ending().await?.filter(|ending| {
         ending
             .closure
@@ -100,7 +113,7 @@ pub async fn record_closure(
         None => false,
     };
     let stored = match can_stay {
-        true => None,
+        true => reader.settled().await.map(|_| None)?,
         false => store(nodes, &reader, sign_ending(nodes, &reader).await?).await?,
     };
     let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
@@ -138,8 +151,8 @@ pub async fn archive_holds(
 
 /// No restore can bring back a collection whose manifest is unsound.
 async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Reader>> {
-    let manifest = archive.get(collection, MANIFEST).await?;
-    let Some(Ok(reader)) = manifest.map(|it| Reader::decode(archive, collection, &it)) else {
+    let Ok(Some(reader)) = Reader::decode(archive, collection, &archive.newest(collection, MANIFEST).await?)
+    else {
         return Ok(None);
     };
     reader.with_renewal().await.map(Some)
@@ -160,5 +173,5 @@ async fn store(nodes: &Failover, reader: &Reader, ending: Option<Ending>) -> Res
     if reader.is_kept_from(&site).await? {
         return Ok(None);
     }
-    reader.put_ending(&ending).await.map(|()| Some(ending))
+    reader.put_ending(&ending).await.map(|_| Some(ending))
 }

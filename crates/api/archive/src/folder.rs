@@ -2,14 +2,15 @@
 //! its files are not private, its deletions are not synced, and its listing hides the drafts that
 //! an interrupted backup has left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
+use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use tempfile::TempPath;
 
 /// A file is written under its name, this mark and a number, and is then renamed.
@@ -51,7 +52,7 @@ impl std::fmt::Display for Locked {
     }
 }
 
-/// Keeps other backups out of the folder until the result is dropped or the process ends. It is
+/// Keeps this machine's other backups out of the folder until the result is dropped or the process ends. It is
 /// `None` if the file system can't lock a folder.
 pub fn lock(folder: &Path) -> Result<Option<File>> {
     let folder = File::open(folder)?;
@@ -66,7 +67,7 @@ pub fn lock(folder: &Path) -> Result<Option<File>> {
 pub fn draft(path: &Path, pieces: &[impl AsRef<[u8]>]) -> io::Result<TempPath> {
     // Two machines may write the same file at once, from processes with the same id.
     let draft = format!("{}{DRAFT_MARK}{}", path.display(), RandomState::new().hash_one(path));
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let mut file = create_private(draft.as_ref())?;
     let draft = TempPath::try_from_path(draft)?;
     pieces.iter().try_for_each(|piece| file.write_all(piece.as_ref()))?;
     file.sync_all().map(|()| draft)
@@ -78,28 +79,103 @@ pub fn publish(draft: TempPath, path: &Path) -> io::Result<()> {
     sync_parent(path)
 }
 
+/// Like [`publish`], but leaves an existing file as it is, on a file system that can.
+pub fn publish_new(draft: TempPath, path: &Path) -> io::Result<()> {
+    match draft.persist_noclobber(path) {
+        Ok(()) => sync_parent(path),
+        Err(failed) if matches!(failed.error.kind(), Unsupported | PermissionDenied) => {
+            publish(failed.path, path)
+        }
+        Err(failed) => Err(failed.error),
+    }
+}
+
+/// Makes an empty file, and doesn't sync it.
+pub fn mark(path: &Path) -> io::Result<()> {
+    create_private(path).map(drop)
+}
+
+fn create_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+/// A file that another command has deleted counts as deleted.
+pub fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|error| if error.kind() == NotFound { Ok(()) } else { Err(error) })
+}
+
 pub fn delete(path: &Path) -> io::Result<()> {
-    fs::remove_file(path)?;
+    remove(path)?;
     sync_parent(path)
 }
 
-/// The name and length of each file in the folder, drafts included.
-pub fn files(folder: &Path) -> io::Result<BTreeMap<String, u64>> {
+/// The rest of each file's name that begins with `start`, and its length. Drafts are included. A file whose `stat` fails is
+/// there, with a length that no manifest has.
+pub fn files(folder: &Path, start: &str) -> io::Result<BTreeMap<String, u64>> {
     let mut files = BTreeMap::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if let Some(file) = fs::metadata(entry.path()).ok().filter(fs::Metadata::is_file) {
-            files.insert(entry.file_name().to_string_lossy().into_owned(), file.len());
+        let Some(rest) = entry.file_name().to_string_lossy().strip_prefix(start).map(str::to_owned) else {
+            continue;
+        };
+        match fs::metadata(entry.path()) {
+            Ok(found) if !found.is_file() => {}
+            Ok(file) => _ = files.insert(rest, file.len()),
+            // It has just been deleted, maybe for a successor that the listing has missed.
+            Err(_) => _ = files.insert(rest, u64::MAX),
         }
     }
     Ok(files)
 }
 
-/// The names of the folders in this one. None of them is opened, since some may be forbidden.
+/// Whether there is nothing under this name. A link to nowhere is something, since its volume may not be mounted.
+pub fn is_absent(path: &Path) -> bool {
+    let lacks = |path: &Path| path.symlink_metadata().is_err_and(|error| error.kind() == NotFound);
+    lacks(path) && path.parent().is_some_and(Path::is_dir)
+}
+
+/// The names in this folder that are folders', or may be. None of them is opened, since some may be forbidden.
 pub fn folders(folder: &Path) -> io::Result<Vec<String>> {
     let entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
-    let folders = entries.iter().filter(|entry| entry.path().is_dir());
+    let may_be_one = |path: &Path| fs::metadata(path).map_or_else(|_| !is_absent(path), |it| it.is_dir());
+    let folders = entries.iter().filter(|entry| may_be_one(&entry.path()));
     Ok(folders.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect())
+}
+
+/// Whether two paths lead to the same folder.
+pub fn are_one(one: &Path, other: &Path) -> bool {
+    let id = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    other.is_absolute() && id(one).is_some_and(|it| id(other) == Some(it))
+}
+
+/// Puts these files of a folder on the disk, with the whole path to them, whoever has written them. Reading reports one that
+/// is missing.
+pub fn sync_all(folder: &Path, names: &[String]) -> Result<()> {
+    let real = folder.canonicalize()?;
+    let files = names.iter().map(|name| folder.join(name));
+    let folders = BTreeSet::from_iter(
+        [&real, &std::path::absolute(folder)?].into_iter().flat_map(|it| it.ancestors()).map(Path::to_owned),
+    );
+    for path in files.chain(folders) {
+        match File::open(&path).and_then(|file| file.sync_all()) {
+            // The last two come from file systems that take no writes.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    NotFound | PermissionDenied | InvalidInput | ReadOnlyFilesystem
+                ) => {}
+            synced => synced.with_context(|| format!("can't sync {}", path.display()))?,
+        }
+    }
+    Ok(())
+}
+
+/// Has the next reading of the file come from the disk. That reports any trouble.
+pub fn evict(path: &Path) {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = File::open(path) {
+        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+    }
 }
 
 /// If `name` is that of a draft, the name of the file that it was to become.

@@ -12,7 +12,6 @@ use tideline_client::{CollectionBody, Failover};
 use tideline_model::Snapshot;
 
 use crate::backup::{BackupOptions, backup};
-use crate::manifest::MANIFEST;
 use crate::plan::{ask_cluster, describe, plan, repeat, take_step};
 use crate::reader::Reader;
 use crate::restore::{RestoreOptions, beginning, fill, key_check};
@@ -85,7 +84,7 @@ impl<'a> SecondSite<'a> {
         }
         let follow = |name: String| async move {
             let is_expected = !named.is_empty() || self.known.followers.contains_key(&name);
-            let outcome = match is_expected || self.has_backup(&name).await.unwrap_or(true) {
+            let outcome = match is_expected || self.archive.has_backup(&name).await.unwrap_or(true) {
                 true => self.follow_one(&name).await,
                 false => Ok((Followed::Unchanged, None)),
             };
@@ -97,10 +96,6 @@ impl<'a> SecondSite<'a> {
             report(&name, look.map(|(followed, seal)| (renewed.extend(seal), followed).1));
         }
         self.follow_renewals(renewed).await
-    }
-
-    async fn has_backup(&self, name: &str) -> Result<bool> {
-        Ok(self.archive.has(name, MANIFEST).await? && self.archive.has_own_manifest(name).await?)
     }
 
     async fn follow_renewals(&self, seals: Vec<Seal>) -> Result<()> {

@@ -1,7 +1,7 @@
-//! An archive's table of contents. Replacing it is what ends a backup.
+//! A backup's table of contents. Adding a record with it is what ends a backup.
 //!
 //! ```text
-//! <collection>/manifest.json
+//! <collection>/manifest.json.<number>                               a record; see `record.rs`
 //! <collection>/<modulus>-<residue>-<last write>-<digest>.heads      a run's heads; see `block.rs`
 //! <collection>/<modulus>-<residue>-<last write>-<digest>.bodies     its bodies, if it has any
 //! <collection>/idempotency-keys-<digest>                            optional; see `keys.rs`
@@ -44,8 +44,8 @@ pub struct Manifest {
 pub struct ListedFile {
     pub bytes: u64,
     pub digest: String,
-    /// A random number in the name of a file in an object store. That has no lock, so a backup may still be deleting
-    /// leftovers while the next one writes the same content again.
+    /// A random number in the file's name, since a backup may still be deleting leftovers while the next one writes the same
+    /// content again. Releases up to 0.9.0 had none in a folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nonce: Option<u32>,
 }

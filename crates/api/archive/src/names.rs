@@ -98,7 +98,7 @@ fn is_write(text: &str) -> bool {
     text.len() == 16 && is_number(text)
 }
 
-/// In an object store, eight digits of a nonce follow.
+/// Eight digits of a nonce may follow.
 fn is_digest(text: &str) -> bool {
     matches!(text.len(), 16 | 24) && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use serde::Deserialize;
 use tideline_api::{Renewal, Seal};
 use tideline_client::Failure;
 use tideline_model::{Schema, Snapshot, Write};
@@ -18,6 +17,9 @@ use crate::earlier::{ArchiveManifest, head_of};
 use crate::encryption::Recipients;
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, SCOPE_CHAINS};
 use crate::partition::Partition;
+use crate::record::{Record, version_of};
+use crate::series::Newest;
+use crate::standing::Standing;
 use crate::store::Archive;
 
 /// How many backups may end while one command reads, and delete files that it has yet to read.
@@ -29,6 +31,9 @@ const MOST_REPLACEMENTS: usize = 64;
 pub struct Reader {
     pub(crate) archive: Archive,
     contents: Arc<Contents>,
+    /// The record that has the manifest, and what else that says.
+    pub(crate) record: Newest,
+    pub(crate) standing: Arc<Standing>,
     /// The seal, if that has been renewed since the manifest was written.
     renewed: Option<Arc<Seal>>,
     schema: Arc<Schema>,
@@ -75,21 +80,33 @@ impl std::fmt::Display for Unchecked {
 }
 
 impl Archive {
-    /// Reads only the manifest, which needs no secret key.
+    /// Reads only the newest record, which needs no secret key.
     pub async fn reader(&self, collection: &str) -> Result<Reader> {
-        let json = self.get(collection, MANIFEST).await?;
-        let json = json.with_context(|| format!("{} has no backup of {collection}", self.location))?;
-        Reader::decode(self, collection, &json)?.with_renewal().await
+        let reader = Reader::decode(self, collection, &self.newest(collection, MANIFEST).await?)?;
+        reader
+            .with_context(|| format!("{} has no backup of {collection}", self.location))?
+            .with_renewal()
+            .await
+    }
+}
+
+/// The error for a sound backup in another collection's folder.
+#[derive(Debug)]
+pub(crate) struct Misplaced(String);
+
+impl std::fmt::Display for Misplaced {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "it is of another collection, {}, and may be its only copy. If the store ignores the case of names, use another archive",
+            self.0
+        )
     }
 }
 
 impl Contents {
     fn decode(json: &[u8]) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            version: u32,
-        }
-        Ok(match serde_json::from_slice::<Versioned>(json)?.version {
+        Ok(match version_of(json)? {
             Manifest::UNSALTED | Manifest::VERSION => Self::Current(Manifest::decode(json)?.into()),
             _ => Self::Earlier(ArchiveManifest::decode(json)?.into()),
         })
@@ -126,10 +143,21 @@ impl Contents {
 }
 
 impl Reader {
-    pub(crate) fn decode(archive: &Archive, collection: &str, json: &[u8]) -> Result<Self> {
-        let contents = Contents::decode(json).with_context(|| format!("{collection}/{MANIFEST}"))?;
-        ensure!(contents.seal().collection == collection, "{collection}/{MANIFEST} is of another collection");
-        Ok(Self::new(archive, contents))
+    /// There is none unless the record has a backup.
+    pub(crate) fn decode(archive: &Archive, collection: &str, newest: &Newest) -> Result<Option<Self>> {
+        let decode = || {
+            let Record { manifest: Some(json), standing, .. } = Record::decode(newest)? else {
+                return Ok(None);
+            };
+            let contents = Contents::decode(json.get().as_bytes())?;
+            ensure!(contents.seal().collection == collection, Misplaced(contents.seal().collection.clone()));
+            Ok(Some(Self::new(archive, contents).with_record(newest.clone(), standing)))
+        };
+        decode().with_context(|| format!("{collection}/{}", newest.file_name(MANIFEST)))
+    }
+
+    pub(crate) fn with_record(self, record: Newest, standing: Standing) -> Self {
+        Self { record, standing: Arc::new(standing), ..self }
     }
 
     pub(crate) async fn with_renewal(self) -> Result<Self> {
@@ -154,6 +182,8 @@ impl Reader {
         Self {
             archive: archive.clone(),
             contents: Arc::new(contents),
+            record: Newest::default(),
+            standing: Arc::default(),
             renewed: None,
             schema,
             runs,

@@ -1,7 +1,7 @@
 //! Opens a bucket on S3, with settings that suit a backup: it may be large, its link slow and its
 //! store busy, and nobody is waiting for any one request.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,11 +18,12 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutMode,
-    PutPayload, PutResult, RetryConfig, RetryError, UpdateVersion,
+    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMode, PutPayload, PutResult, RetryConfig, RetryError, UpdateVersion,
 };
 use tokio::sync::RwLock;
 use tokio::time::Instant;
@@ -37,7 +38,7 @@ const SILENCE: Duration = Duration::from_secs(60);
 const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 10;
 /// An address that has never answered is probably wrong, and is given up after these few seconds' tries.
 const TRIES_BEFORE_AN_ANSWER: u32 = 5;
-pub const NOT_IMPLEMENTED: u16 = 501;
+const NOT_IMPLEMENTED: u16 = 501;
 
 pub type Bucket = PrefixStore<AmazonS3>;
 
@@ -47,6 +48,33 @@ pub struct Place {
     pub files: Arc<dyn ObjectStore>,
     /// The same, unless they are in a local folder.
     pub bucket: Option<Arc<Bucket>>,
+    pub lister: Option<Arc<Lister>>,
+}
+
+/// Lists objects by the start of their names, which takes one request however many others there are.
+pub struct Lister {
+    bucket: AmazonS3,
+    prefix: Path,
+}
+
+impl Lister {
+    /// The rest of each name that begins like `start`, with the object's length.
+    pub async fn after(&self, start: &Path) -> object_store::Result<BTreeMap<String, u64>> {
+        let start = Path::from_iter(self.prefix.parts().chain(start.parts())).to_string();
+        let (mut found, mut page_token) = (BTreeMap::new(), None);
+        loop {
+            let options =
+                PaginatedListOptions { page_token, delimiter: Some("/".into()), ..Default::default() };
+            let page = self.bucket.list_paginated(Some(&start), options).await?;
+            let rest =
+                |it: ObjectMeta| Some((it.location.as_ref().strip_prefix(&start)?.to_owned(), it.size));
+            found.extend(page.result.objects.into_iter().filter_map(rest));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(found);
+            }
+        }
+    }
 }
 
 /// The objects under one prefix of a bucket.
@@ -65,9 +93,10 @@ pub fn open(location: &str) -> Result<Prefix> {
     _ = provider.install_default();
     let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
     let bucket = builder().with_bucket_name(name).build()?;
-    let under = |prefix| {
+    let under = |prefix: Path| {
+        let lister = Some(Arc::new(Lister { bucket: bucket.clone(), prefix: prefix.clone() }));
         let bucket = Arc::new(PrefixStore::new(bucket.clone(), prefix));
-        Place { files: bucket.clone(), bucket: Some(bucket) }
+        Place { files: bucket.clone(), bucket: Some(bucket), lister }
     };
     let parts: Vec<&str> = prefix.split('/').filter(|part| !part.is_empty()).collect();
     let literal = Path::parse(parts.join("/")).with_context(|| format!("{prefix:?} can't be a prefix"))?;
@@ -321,7 +350,7 @@ impl Link {
         let tries = self.failures.fetch_add(1, Relaxed) + 1;
         let is_hopeless = !self.has_answered.load(Relaxed) && tries >= TRIES_BEFORE_AN_ANSWER;
         // The library repeats any request after an error of the kind `Request`, and none after `Unknown`. Each
-        // of ours may be repeated, since a manifest is read back if its put seems to have failed.
+        // of ours may be repeated, since a record is read back if its put seems to have failed.
         let kind = if is_hopeless { HttpErrorKind::Unknown } else { HttpErrorKind::Request };
         Err(HttpError::new(kind, std::io::Error::other(anyhow::Error::new(error).root_cause().to_string())))
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload};
 use tideline_api::Renewal;
 use tokio::sync::OnceCell;
 
@@ -21,7 +21,9 @@ use crate::folder;
 use crate::manifest::MANIFEST;
 use crate::multipart;
 use crate::names::{FileKind, RENEWALS, add_uploads, kind_of, may_be_a_manifest, note_of};
-use crate::s3::{self, NOT_IMPLEMENTED, Place, Prefix, Uploads};
+use crate::record::Record;
+use crate::s3::{self, Place, Prefix, Uploads};
+use crate::series::{Newest, Overtaken};
 
 /// How many collections a command copies at once, and of how many it reads the manifest.
 pub const COLLECTIONS_AT_ONCE: usize = 16;
@@ -31,16 +33,6 @@ pub(crate) const ROOT: &str = "";
 const FILES_AT_ONCE: usize = 16;
 const FORBIDDEN: u16 = 403;
 
-/// The error of a backup that had no lock, and has lost to another. It deletes none of its files, which others may need.
-#[derive(Debug)]
-pub(crate) struct Overtaken;
-
-impl std::fmt::Display for Overtaken {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("another backup is writing to this archive. The next one deletes what this one has left")
-    }
-}
-
 /// The backup of one collection, in a local folder or in an object store.
 #[derive(Clone)]
 pub struct Archive {
@@ -49,7 +41,7 @@ pub struct Archive {
     store: Arc<OnceCell<Place>>,
     /// The archive's folder, unless it is in an object store.
     folder: Option<PathBuf>,
-    uploads: Arc<Uploads>,
+    pub(crate) uploads: Arc<Uploads>,
     needs_multipart: Arc<OnceCell<bool>>,
     /// They are read once, until [`Self::afresh`].
     renewals: Arc<OnceCell<BTreeMap<String, Renewal>>>,
@@ -57,24 +49,6 @@ pub struct Archive {
     pub(crate) files_at_once: usize,
     pub(crate) location: String,
     pub(crate) identities: Identities,
-}
-
-/// A backup's claim on one collection of an archive.
-pub(crate) struct Claim {
-    /// The manifest that the backup will replace.
-    pub manifest: Option<Vec<u8>>,
-    /// What keeps other backups out. An object store has no locks.
-    pub lock: Option<File>,
-    /// Makes an object store refuse the new manifest if another backup has replaced the old one.
-    condition: PutMode,
-}
-
-impl Claim {
-    /// Whether the archive is in a bucket that keeps old versions of what is replaced or deleted.
-    pub fn keeps_old_versions(&self) -> bool {
-        let PutMode::Update(UpdateVersion { version, .. }) = &self.condition else { return false };
-        version.as_ref().is_some_and(|version| version != "null")
-    }
 }
 
 impl Archive {
@@ -87,7 +61,10 @@ impl Archive {
                 let files = LocalFileSystem::new_with_prefix(location);
                 let files = files.with_context(|| format!("there is no archive at {location}"))?;
                 (
-                    Prefix { store: Place { files: Arc::new(files), bucket: None }, escaped: None },
+                    Prefix {
+                        store: Place { files: Arc::new(files), bucket: None, lister: None },
+                        escaped: None,
+                    },
                     Some(location.into()),
                 )
             }
@@ -134,13 +111,13 @@ impl Archive {
         }
     }
 
-    async fn store(&self) -> Result<&dyn ObjectStore> {
+    pub(crate) async fn store(&self) -> Result<&dyn ObjectStore> {
         Ok(&*self.place().await?.files)
     }
 
     /// An archive that an earlier program began under the escaped prefix stays there. Otherwise it
     /// would seem lost, and no purge would reach it.
-    async fn place(&self) -> Result<&Place> {
+    pub(crate) async fn place(&self) -> Result<&Place> {
         let choose = async || {
             let Prefix { store, escaped } = &self.prefix;
             let Some(escaped) = escaped else { return Ok(store.clone()) };
@@ -183,37 +160,52 @@ impl Archive {
         folders_in(self.store().await?, self.folder.as_deref()).await
     }
 
-    /// Those of the `folders` that have a complete backup, and those that have runs and no manifest. Each of the latter
-    /// comes with the name of one such file, if possible not an empty one. Either its manifest is lost, or its first backup
-    /// has not ended.
+    /// Those of the `folders` that have a complete backup, and those that have none, but runs or the sign of a lost record. Each
+    /// of the latter comes with the name of one such file, if possible not an empty one. Either its record is lost, or its first
+    /// backup has not ended.
     pub async fn contents_of(&self, folders: Vec<String>) -> Result<(Vec<String>, BTreeMap<String, String>)> {
         let look = |name: String| async move {
-            // Whoever goes on to read a folder that can't be read reports that.
-            if self.has(&name, MANIFEST).await? && self.has_own_manifest(&name).await.unwrap_or(true) {
-                return anyhow::Ok((Some(name), None));
-            }
+            let is_lost = match self.newest(&name, MANIFEST).await {
+                Ok(newest) if !self.is_a_backup(&name, &newest).await.unwrap_or(true) => newest.is_lost,
+                // Whoever goes on to read a folder that can't be read reports that.
+                _ => return anyhow::Ok((Some(name), None)),
+            };
             let mut files = self.files(&name).await?;
             add_uploads(&mut files, std::iter::empty());
             let runs = files.into_iter().filter(|(name, _)| kind_of(name) == Some(FileKind::Run));
-            Ok((None, runs.min_by_key(|it| it.1 == 0).map(|(run, _)| (name, run))))
+            let file = runs.min_by_key(|it| it.1 == 0).map(|it| it.0).or(is_lost.then(|| MANIFEST.into()));
+            Ok((None, file.map(|file| (name, file))))
         };
         let (complete, incomplete): (Vec<_>, Vec<_>) =
             stream::iter(folders).map(look).buffered(READS_AT_ONCE).try_collect().await?;
         Ok((complete.into_iter().flatten().collect(), incomplete.into_iter().flatten().collect()))
     }
 
-    /// Whether the folder's `manifest.json` is a backup's, however damaged, and not a user's own file of that name.
-    pub(crate) async fn has_own_manifest(&self, folder: &str) -> Result<bool> {
-        if self.files(folder).await?.keys().any(|name| kind_of(name).is_some()) {
-            return Ok(true);
+    /// Whether the folder has a backup, however damaged.
+    pub(crate) async fn has_backup(&self, folder: &str) -> Result<bool> {
+        self.is_a_backup(folder, &self.newest(folder, MANIFEST).await?).await
+    }
+
+    /// A `manifest.json` may be a user's own file.
+    async fn is_a_backup(&self, folder: &str, newest: &Newest) -> Result<bool> {
+        match &newest.bytes {
+            Some(file) if newest.number == 0 => Ok(may_be_a_manifest(file)
+                || self.files(folder).await?.keys().any(|name| kind_of(name).is_some())),
+            _ => Ok(!Record::decode(newest).is_ok_and(|record| record.manifest.is_none())),
         }
-        Ok(self.get(folder, MANIFEST).await?.is_some_and(|file| may_be_a_manifest(&file)))
     }
 
     /// The location as another process would name it.
     pub fn address(&self) -> Result<String> {
         let folder = self.folder.as_ref().map(std::path::absolute).transpose()?;
-        Ok(folder.map_or_else(|| self.location.clone(), |it| it.display().to_string()))
+        Ok(normalized(&folder.map_or_else(|| self.location.clone(), |it| it.display().to_string())))
+    }
+
+    /// Whether a location that a cluster has recorded is this archive's, however it is spelt.
+    pub fn is_at(&self, location: &str) -> bool {
+        let is_same_folder = |own: &PathBuf| folder::are_one(own, location.as_ref());
+        self.address().is_ok_and(|it| it == normalized(location))
+            || self.folder.as_ref().is_some_and(is_same_folder)
     }
 
     pub(crate) async fn has(&self, collection: &str, name: &str) -> Result<bool> {
@@ -223,62 +215,32 @@ impl Archive {
         }
     }
 
-    /// Begins a backup of the collection. It fails if another is known to be under way.
-    pub(crate) async fn claim(&self, collection: &str) -> Result<Claim> {
+    /// Makes the collection's folder, and fails if another backup is known to be under way. That only saves work, and nothing
+    /// may rest on it: an object store has no locks, and a network folder keeps them on one machine.
+    pub(crate) async fn prepare(&self, collection: &str) -> Result<Option<File>> {
         ensure!(may_name_a_collection(collection), "{collection:?} is not the name of a collection");
-        let mut lock = None;
-        if let Some(folder) = self.folder_of(collection) {
-            folder::create(&folder).with_context(|| format!("can't make {}", folder.display()))?;
-            lock = folder::lock(&folder)?;
-        }
-        let condition = match self.store().await?.head(&path(collection, MANIFEST)).await {
-            Err(object_store::Error::NotFound { .. }) => PutMode::Create,
-            found => {
-                found.map(|it| PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version }))?
-            }
-        };
-        Ok(Claim { manifest: self.get(collection, MANIFEST).await?, lock, condition })
+        let Some(folder) = self.folder_of(collection) else { return Ok(None) };
+        folder::create(&folder).with_context(|| format!("can't make {}", folder.display()))?;
+        folder::lock(&folder)
     }
 
     pub(crate) fn is_object_store(&self) -> bool {
         self.folder.is_none()
     }
 
-    /// Whether another backup has replaced the manifest since the claim.
-    pub(crate) async fn has_other_manifest(&self, collection: &str, claim: &Claim) -> Result<bool> {
-        Ok(self.get(collection, MANIFEST).await? != claim.manifest)
-    }
-
-    pub(crate) async fn put_manifest(&self, collection: &str, json: Vec<u8>, claim: &Claim) -> Result<()> {
-        use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
-        ensure!(!self.has_other_manifest(collection, claim).await?, Overtaken);
-        if self.folder.is_some() {
-            return self.put(collection, MANIFEST, json).await;
-        }
-        let (file, options) = (path(collection, MANIFEST), claim.condition.clone().into());
-        let error = match self.store().await?.put_opts(&file, json.clone().into(), options).await {
-            Ok(_) => return Ok(()),
-            // The user has turned conditions off, for a store that doesn't know them.
-            Err(NotImplemented { .. }) => return self.put(collection, MANIFEST, json).await,
-            Err(error) => error,
-        };
-        // The store may have taken a try whose answer was lost. The next try then fails its own condition.
-        let stored =
-            self.get(collection, MANIFEST).await.context("the manifest may have been replaced, or not")?;
-        match error {
-            _ if stored == Some(json) => Ok(()),
-            AlreadyExists { .. } | Precondition { .. } => bail!(Overtaken),
-            _ if s3::status(&error) == Some(NOT_IMPLEMENTED) => Err(error).context(
-                "the store has no conditional writes: set AWS_CONDITIONAL_PUT=disabled, and run one backup at a time",
-            ),
-            _ => Err(error.into()),
+    /// Whether the file is in a bucket that keeps old versions of what is deleted.
+    pub(crate) async fn keeps_old_versions(&self, collection: &str, name: &str) -> Result<bool> {
+        match self.store().await?.head(&path(collection, name)).await {
+            // A later record has succeeded this one.
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => Ok(found?.version.is_some_and(|version| version != "null")),
         }
     }
 
     /// The name and length of each of a collection's files.
     pub(crate) async fn files(&self, collection: &str) -> Result<BTreeMap<String, u64>> {
         if let Some(folder) = self.folder_of(collection) {
-            return Ok(folder::files(&folder)?);
+            return folder::files(&folder, "").with_context(|| format!("can't list {}", folder.display()));
         }
         let files = self.store().await?.list_with_delimiter(Some(&Path::from(collection))).await?.objects;
         Ok(files.iter().map(|it| (it.location.filename().unwrap_or_default().to_owned(), it.size)).collect())
@@ -312,7 +274,7 @@ impl Archive {
     pub(crate) async fn put(&self, collection: &str, name: &str, bytes: impl Into<PutPayload>) -> Result<()> {
         let bytes: PutPayload = bytes.into();
         let put = match self.folder_of(collection).map(|folder| folder.join(name)) {
-            Some(file) => put_in_folder(file, bytes).await,
+            Some(file) => put_in_folder(file, bytes, folder::publish).await,
             None => self
                 .uploads
                 .put(self.store().await?, &path(collection, name), bytes)
@@ -354,7 +316,7 @@ impl Archive {
         })
     }
 
-    fn folder_of(&self, collection: &str) -> Option<PathBuf> {
+    pub(crate) fn folder_of(&self, collection: &str) -> Option<PathBuf> {
         Some(self.folder.as_ref()?.join(collection))
     }
 
@@ -394,16 +356,30 @@ impl Archive {
     }
 }
 
+/// A location without the slashes and dots that make no difference.
+pub fn normalized(location: &str) -> String {
+    match location.strip_prefix("s3://") {
+        Some(rest) => {
+            format!("s3://{}", Vec::from_iter(rest.split('/').filter(|it| !it.is_empty())).join("/"))
+        }
+        None => PathBuf::from_iter(std::path::Path::new(location).components()).display().to_string(),
+    }
+}
+
 /// Whether an operation has failed because the archive's store did.
 pub fn is_of_store(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| cause.is::<object_store::Error>())
 }
 
 /// This takes two steps, so that a put which is given up during a slow write leaves no file.
-async fn put_in_folder(file: PathBuf, bytes: PutPayload) -> Result<()> {
+pub(crate) async fn put_in_folder(
+    file: PathBuf,
+    bytes: PutPayload,
+    publish: fn(tempfile::TempPath, &std::path::Path) -> std::io::Result<()>,
+) -> Result<()> {
     let write = move || folder::draft(&file, bytes.as_ref()).map(|draft| (draft, file));
     let (draft, file) = tokio::task::spawn_blocking(write).await??;
-    Ok(tokio::task::spawn_blocking(move || folder::publish(draft, &file)).await??)
+    Ok(tokio::task::spawn_blocking(move || publish(draft, &file)).await??)
 }
 
 /// The folders that may be a collection's.
@@ -427,7 +403,7 @@ async fn has_manifests(store: &dyn ObjectStore) -> Result<bool> {
     Ok(false)
 }
 
-fn path(collection: &str, name: &str) -> Path {
+pub(crate) fn path(collection: &str, name: &str) -> Path {
     Path::from_iter([collection, name])
 }
 

@@ -10,7 +10,7 @@ use tokio::net::TcpSocket;
 use tokio::process::Command;
 
 use super::{
-    copy_folder, files_under, outcome_of, require_reruns, save, small_cluster, tideline, verify, work,
+    files_under, outcome_of, record_in, require_reruns, save, small_cluster, tideline, verify, work,
 };
 use crate::support::{PROGRAM, Record, Serve, Workload, eventually, with_retries};
 
@@ -40,9 +40,9 @@ async fn a_backup_under_load_is_restored_on_other_shards_and_its_receipts_hold()
         .during(while_a_node_dies)
         .await;
 
-    // Each backup replaces the files of idempotency keys and of the scopes' chains, whose names have no ending.
+    // Each backup replaces the record, and the files of idempotency keys and of the scopes' chains, whose names have no ending.
     let mut first_files = files_under(&archive);
-    first_files.retain(|file| file.extension().is_some());
+    first_files.retain(|file| file.extension().is_some() && *file != record_in(&archive.join("cases")).0);
     replies.extend(work(&mut record, &mut adversary, &clients[..2], 5).await);
     record.write(&clients[0], &Write::default()).await;
     assert!(operate("backup", &url).await.contains("replacing 0"));
@@ -140,13 +140,10 @@ async fn a_backup_that_is_cut_short_leaves_the_last_one_and_the_next_mends_the_a
     let first_run = bodies_in(&archive).remove(0);
     let late = super::ask(&serve.client, &adversary.search()).await;
 
-    // A trial backup to a copy reveals the name of the next file. A folder with that name then
-    // makes the real backup fail.
-    let rehearsal = folder.path().join("rehearsal");
-    copy_folder(&archive, &rehearsal);
-    tideline(&format!("backup --archive {} --url {}", rehearsal.display(), serve.url)).await.unwrap();
-    let in_archive = |file: PathBuf| archive.join(file.strip_prefix(&rehearsal).unwrap());
-    let obstacle = bodies_in(&rehearsal).into_iter().map(in_archive).find(|file| !file.exists()).unwrap();
+    // A folder with the name of the next record makes the backup fail.
+    let (newest, _) = record_in(&archive.join("cases"));
+    let number: u64 = newest.extension().unwrap().to_str().unwrap().parse().unwrap();
+    let obstacle = newest.with_extension(format!("{:016}", number + 1));
     std::fs::create_dir(&obstacle).unwrap();
     tideline(&backup).await.unwrap_err();
     verify(folder.path(), &early, &archive).await.unwrap();

@@ -101,8 +101,7 @@ fn save(folder: &Path, name: &str, body: &impl serde::Serialize) -> String {
 
 /// Verifies a reply with a list of whatever keys the archive names, so that only its content is judged.
 async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result<String, String> {
-    let manifest = std::fs::read(archive.join(&reply.receipt.collection).join("manifest.json")).unwrap();
-    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let manifest = manifest_in(&archive.join(&reply.receipt.collection));
     let keys = manifest["seal"]["signers"].as_array().unwrap().iter().chain([&manifest["seal"]["signer"]]);
     let signers: Vec<_> = keys.map(|key| json!({"key": key, "node": "any", "retired": false})).collect();
     let signers = save(folder, "all-keys.json", &json!({"signers": signers}));
@@ -112,8 +111,7 @@ async fn verify(folder: &Path, reply: &SearchResponse, archive: &Path) -> Result
 
 /// Restores an archive of `cases`, whichever key has signed it.
 async fn restore_trusting(archive: &Path, arguments: &str) -> Result<String, String> {
-    let manifest = std::fs::read(archive.join("cases/manifest.json")).unwrap();
-    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let manifest = manifest_in(&archive.join("cases"));
     let signer = manifest["seal"]["signer"].as_str().unwrap();
     tideline(&format!("restore {arguments} --archive {} --signer {signer}", archive.display())).await
 }
@@ -122,11 +120,35 @@ fn forged_seal(seal: Seal, key: &SecretKey) -> serde_json::Value {
     json!(seal.signed(key))
 }
 
+/// The newest record of a collection's folder, with its content. That of an earlier release is a bare manifest.
+fn record_in(folder: &Path) -> (std::path::PathBuf, serde_json::Value) {
+    let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let is_claim = |file: &Path| file.extension().is_some_and(|it| it.len() > 16);
+    let path = files
+        .filter(|it| !is_claim(it))
+        .filter(|it| it.to_string_lossy().contains("/manifest.json"))
+        .max()
+        .unwrap();
+    let record = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    (path, record)
+}
+
+fn manifest_in(folder: &Path) -> serde_json::Value {
+    let (_, record) = record_in(folder);
+    record.get("manifest").unwrap_or(&record).clone()
+}
+
+/// A manifest of an earlier version is stored as the releases of that version did.
 fn edit_manifest(archive: &Path, edit: impl FnOnce(&mut serde_json::Value)) {
-    let path = archive.join("cases/manifest.json");
-    let mut manifest = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let folder = archive.join("cases");
+    let ((path, mut record), mut manifest) = (record_in(&folder), manifest_in(&folder));
     edit(&mut manifest);
-    std::fs::write(path, manifest.to_string()).unwrap();
+    if manifest["version"] == 4 && record["version"] == 5 {
+        record["manifest"] = manifest;
+        return std::fs::write(path, record.to_string()).unwrap();
+    }
+    std::fs::remove_file(path).unwrap();
+    std::fs::write(folder.join("manifest.json"), manifest.to_string()).unwrap();
 }
 
 /// Whether one of the byte strings is in the file, or in any zstd frame within it.

@@ -100,6 +100,14 @@ pub fn rewrite_as(archive: &Path, writes: &[Value], version: u32, key: &SecretKe
         .into_iter()
         .for_each(|(name, file)| std::fs::write(archive.join("cases").join(name), file).unwrap());
     edit_manifest(archive, |manifest| {
+        // Earlier releases had no nonces in a folder.
+        for (field, prefix) in [("scope_chains", "scope-chains"), ("idempotency_keys", "idempotency-keys")] {
+            if let Some(nonce) = manifest.get_mut(field).and_then(|it| it.as_object_mut()?.remove("nonce")) {
+                let name = format!("cases/{prefix}-{:.16}", manifest[field]["digest"].as_str().unwrap());
+                let with_nonce = format!("{name}{:08x}", nonce.as_u64().unwrap());
+                std::fs::rename(archive.join(with_nonce), archive.join(name)).unwrap();
+            }
+        }
         if let Some(digest) = manifest["scope_chains"]["digest"].as_str().filter(|_| version < 3) {
             std::fs::remove_file(archive.join(format!("cases/scope-chains-{digest:.16}"))).unwrap();
             manifest["seal"]["scopes"].take();

@@ -9,7 +9,7 @@ use tideline_model::scope_chain::ChainMask;
 use tideline_model::{Change, DocId, Document, Schema, Snapshot, Write};
 use tideline_signature::SecretKey;
 
-use super::{forged_seal, save, small_cluster, tideline};
+use super::{edit_manifest, forged_seal, manifest_in, save, small_cluster, tideline};
 use crate::support::{Record, Serve, eventually, with_retries};
 
 /// Makes the collection, with one document that has this text, and returns the answer to a search for it.
@@ -74,9 +74,7 @@ async fn a_retired_key_vouches_only_for_what_it_could_have_signed() {
     let receipt: Receipt =
         serde_json::from_value(fill(&thief, "cases", "bribe").await["receipt"].take()).unwrap();
     back_up(&thief, &invented).await;
-    let manifest_path = invented.join("cases/manifest.json");
-    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
-    let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+    let seal: Seal = serde_json::from_value(manifest_in(&invented.join("cases"))["seal"].take()).unwrap();
     let rotated_at = list["rotated_at"].as_u64().unwrap();
     for (snapshot, through, reason) in [
         (rotated_at + 1, rotated_at, "receipt's key"),
@@ -85,8 +83,7 @@ async fn a_retired_key_vouches_only_for_what_it_could_have_signed() {
     ] {
         let seal =
             Seal { through: Snapshot(through), signers: vec![stolen.public().to_string()], ..seal.clone() };
-        manifest["seal"] = forged_seal(seal, &stolen);
-        std::fs::write(&manifest_path, manifest.to_string()).unwrap();
+        edit_manifest(&invented, |manifest| manifest["seal"] = forged_seal(seal, &stolen));
         let receipt = Receipt { snapshot: Snapshot(snapshot), ..receipt.clone() }.signed(&stolen);
         let refusal = verify(&json!(receipt), &invented, &list).await.unwrap_err();
         assert!(refusal.contains("not a trusted one") && refusal.contains(reason), "{refusal}");
@@ -102,16 +99,14 @@ async fn a_retired_key_vouches_for_no_invented_backup_that_claims_to_be_old() {
     let answer = fill(&thief, "cases", "bribe").await;
     let invented = folder.path().join("invented");
     back_up(&thief, &invented).await;
-    let manifest_path = invented.join("cases/manifest.json");
-    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
-    let seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+    let seal: Seal = serde_json::from_value(manifest_in(&invented.join("cases"))["seal"].take()).unwrap();
     while fill(&firm, "cases", "lunch").await["snapshot"].as_u64() <= Some(seal.through.0) {}
     let stolen = std::fs::read(folder.path().join("signing-key")).unwrap();
     let stolen = SecretKey::from_seed(&stolen.try_into().unwrap());
     firm.client.rotate_signers().await.unwrap();
 
-    manifest["seal"] = forged_seal(Seal { signers: vec![stolen.public().to_string()], ..seal }, &stolen);
-    std::fs::write(&manifest_path, manifest.to_string()).unwrap();
+    let seal = Seal { signers: vec![stolen.public().to_string()], ..seal };
+    edit_manifest(&invented, |manifest| manifest["seal"] = forged_seal(seal, &stolen));
     let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
     let verdict = verify(&json!(receipt.signed(&stolen)), &invented, &signers(&firm).await).await;
     assert!(verdict.is_err(), "an invented backup was verified");
@@ -123,13 +118,12 @@ pub(super) fn signing_key(folder: &Path) -> SecretKey {
 
 /// Changes the seal of an archive of `cases`, and signs it with `key`.
 pub(super) fn reseal(archive: &Path, key: &SecretKey, change: impl FnOnce(&mut Seal)) {
-    let path = archive.join("cases/manifest.json");
-    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    let mut seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
-    seal.signers.push(key.public().to_string());
-    change(&mut seal);
-    manifest["seal"] = forged_seal(seal, key);
-    std::fs::write(path, manifest.to_string()).unwrap();
+    edit_manifest(archive, |manifest| {
+        let mut seal: Seal = serde_json::from_value(manifest["seal"].take()).unwrap();
+        seal.signers.push(key.public().to_string());
+        change(&mut seal);
+        manifest["seal"] = forged_seal(seal, key);
+    });
 }
 
 pub(super) fn receipt_of(answer: &Value) -> Receipt {

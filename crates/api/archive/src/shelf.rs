@@ -1,0 +1,121 @@
+//! Keeps a [series](crate::series) of records in an archive's folder or bucket.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use object_store::PutMode;
+use tokio::task::spawn_blocking;
+
+use crate::series::{self, Newest, Overtaken, STUB, Shelf};
+use crate::store::{Archive, path, put_in_folder};
+use crate::{folder, s3};
+
+struct Series<'a> {
+    archive: &'a Archive,
+    folder: &'a str,
+    name: &'a str,
+}
+
+impl Archive {
+    /// The newest record of the series with this name, in a collection's folder or in the root.
+    pub(crate) async fn newest(&self, folder: &str, name: &str) -> Result<Newest> {
+        let found = series::newest(&Series { archive: self, folder, name }).await;
+        found.with_context(|| format!("can't read {}", path(folder, name)))
+    }
+
+    /// See [`series::append`].
+    pub(crate) async fn append(
+        &self,
+        folder: &str,
+        name: &str,
+        base: &Newest,
+        bytes: Vec<u8>,
+    ) -> Result<Newest> {
+        series::append(&Series { archive: self, folder, name }, base, bytes.into()).await
+    }
+}
+
+impl Series<'_> {
+    fn file(&self, suffix: &str) -> String {
+        format!("{}{suffix}", self.name)
+    }
+
+    /// Changes a file in a local folder, and says whether the archive is in one.
+    async fn change(&self, suffix: &str, change: fn(&std::path::Path) -> io::Result<()>) -> Result<bool> {
+        let Some(folder) = self.archive.folder_of(self.folder) else { return Ok(false) };
+        let file = folder.join(self.file(suffix));
+        spawn_blocking(move || change(&file).with_context(|| format!("can't write {}", file.display())))
+            .await??;
+        Ok(true)
+    }
+
+    /// Returns `false` if there is such a file already.
+    async fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        if let Some(folder) = self.archive.folder_of(self.folder) {
+            return match put_in_folder(folder.join(name), bytes.into(), folder::publish_new).await {
+                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::AlreadyExists) => {
+                    Ok(false)
+                }
+                put => put.map(|()| true),
+            };
+        }
+        let (store, file) = (self.archive.store().await?, path(self.folder, name));
+        match self.archive.uploads.put_in_mode(store, &file, bytes.clone().into(), PutMode::Create).await {
+            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
+            Err(error) if s3::is_not_implemented(&error) => {
+                self.archive.put(self.folder, name, bytes).await.map(|()| true)
+            }
+            put => Ok(put.map(|_| true)?),
+        }
+    }
+}
+
+impl Shelf for Series<'_> {
+    async fn list(&self) -> Result<BTreeMap<String, u64>> {
+        let Some(folder) = self.archive.folder_of(self.folder) else {
+            let lister = self.archive.place().await?.lister.as_ref().expect("a bucket has one");
+            return Ok(lister.after(&path(self.folder, self.name)).await?);
+        };
+        let name = self.name.to_owned();
+        let list = move || {
+            // The folder may be made at any moment, so its absence is looked for first.
+            if folder::is_absent(&folder) { Ok(BTreeMap::new()) } else { folder::files(&folder, &name) }
+        };
+        Ok(spawn_blocking(list).await??)
+    }
+
+    async fn get(&self, suffix: &str) -> Result<Option<Vec<u8>>> {
+        self.archive.get(self.folder, &self.file(suffix)).await
+    }
+
+    async fn mark(&self, suffix: &str) -> Result<()> {
+        match self.change(suffix, folder::mark).await? {
+            true => Ok(()),
+            false => self.archive.put(self.folder, &self.file(suffix), Bytes::new()).await,
+        }
+    }
+
+    async fn create(&self, suffix: &str, bytes: Bytes) -> Result<()> {
+        let name = &self.file(suffix);
+        let is_new = self.put_new(name, bytes.clone()).await;
+        // The store may have taken a try whose answer was lost. The next try then fails its own condition.
+        if !is_new.with_context(|| format!("can't write {}", path(self.folder, name)))? {
+            ensure!(self.get(suffix).await?.is_some_and(|found| found == bytes), Overtaken);
+        }
+        Ok(())
+    }
+
+    async fn put_stub(&self) -> Result<()> {
+        self.archive.put(self.folder, self.name, Bytes::from_static(STUB)).await
+    }
+
+    async fn delete(&self, suffix: &str) -> Result<()> {
+        match self.change(suffix, folder::remove).await? {
+            true => Ok(()),
+            false => self.archive.delete(self.folder, &self.file(suffix)).await,
+        }
+    }
+}
