@@ -107,13 +107,17 @@ def test_a_failure_by_chance_cuts_no_text(notes, model):
     assert has_vector_of(notes, "a", model, text)
 
 
-@pytest.fixture(params=["refusal", "zero vector"])
+@pytest.fixture(params=["refusal", "zero vector", None, "NaN", float("nan"), 1e39, "no vector"], ids=str)
 def reason(request, model):
     """The model has no vector for D01."""
     if request.param == "refusal":
         model.refusal = lambda texts: "memo 1" in texts and (400, {}, "against the policy")
         return "against the policy"
     embed = model.embed
+    if request.param != "zero vector":
+        odd = np.array([request.param] * 256 * (request.param != "no vector"), object)
+        model.embed = lambda text: odd if text == "memo 1" else embed(text)
+        return "its endpoint"
     model.embed = lambda text: embed(text) * (text != "memo 1")
     return "zero vector"
 

@@ -23,6 +23,8 @@ MAIL = {
     "injury": "The worker broke his leg and was taken to the hospital.",
 }
 QUESTIONS = {"toxic river contamination": "pollution", "a meal to eat": "lunch", "medical accident": "injury"}
+#: It is in the sentence by which a node knows a model again.
+PROBE = "the signed contract to the bank on Friday"
 
 
 class Endpoint(ThreadingHTTPServer):
@@ -34,10 +36,10 @@ class Endpoint(ThreadingHTTPServer):
         [self.weights] = load_file(package / "weights/l2_supercat_256.safetensors").values()
         self.tokenizer = Tokenizer.from_file(str(package / "tokenizers/l2_supercat_tokenizer_config.json"))
         self.url = f"http://127.0.0.1:{self.server_port}/v1/embeddings"
-        self.requests = []
+        self.requests, self.probes = [], []
         self.spoil = lambda data: data
         #: It may return a status, headers and a message to answer with.
-        self.refusal = lambda texts: None
+        self.refusal = self.refusal_of_probes = lambda texts: None
 
     def embed(self, text):
         return self.weights[self.tokenizer.encode(text, add_special_tokens=False).ids].astype("f4").mean(0)
@@ -46,8 +48,10 @@ class Endpoint(ThreadingHTTPServer):
 class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.requests.append(request | {"authorization": self.headers["Authorization"]})
-        if refusal := self.server.refusal(request["input"]):
+        is_probe = PROBE in request["input"][0]
+        seen = self.server.probes if is_probe else self.server.requests
+        seen.append(request | {"authorization": self.headers["Authorization"]})
+        if refusal := (self.server.refusal_of_probes if is_probe else self.server.refusal)(request["input"]):
             status, headers, message = refusal
             self.send_response(status)
             for name, value in headers.items():

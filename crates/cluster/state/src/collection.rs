@@ -38,6 +38,9 @@ pub struct Collection {
     /// The position that added each of them, from version 8 on. See [`Self::attribute_added_at`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) added_at: Arc<BTreeMap<String, Snapshot>>,
+    /// That of its model, from the first use under version 8 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_sketch: Option<crate::ModelSketch>,
     /// How many replicas each shard should have. Shards have fewer for a while after it has been raised.
     pub replicas: u32,
     /// What `replicas` was at first, if it has been raised since.

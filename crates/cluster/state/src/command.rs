@@ -76,6 +76,12 @@ pub enum Command {
         collection: CollectionId,
         attributes: BTreeMap<String, AttributeKind>,
     },
+    /// Says which model the collection's vectors come from. This needs version 8.
+    NoteModel {
+        collection: CollectionId,
+        sketch: crate::ModelSketch,
+        replaces: Option<crate::ModelSketch>,
+    },
     /// Sets how many replicas each shard should have, which can't be lowered. The leader then adds the
     /// missing ones with `AddReplica`.
     RaiseReplicas {

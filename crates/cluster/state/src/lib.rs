@@ -30,6 +30,7 @@ mod intake;
 mod key_ends;
 mod leader_epochs;
 mod life_records;
+mod model_sketch;
 mod moment;
 mod node;
 mod origin;
@@ -73,6 +74,7 @@ pub use credentials::{
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Stage};
+pub use model_sketch::ModelSketch;
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
 pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange};

@@ -50,6 +50,9 @@ impl ClusterState {
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
             Command::TakeBack(collection, what) => self.take_back(at, *collection, what),
+            Command::NoteModel { collection, sketch, replaces } => {
+                self.note_model(at, *collection, sketch, replaces.as_ref())
+            }
             Command::Split(step) => self.split(at, step),
             Command::Expire(through) => Ok(self.expire(at, *through)),
             Command::AddAttributes { collection, attributes } => {
@@ -291,6 +294,7 @@ impl ClusterState {
             sealed: Arc::default(),
             upgraded_after: None,
             kept_at: None,
+            model_sketch: None,
             take_backs: Default::default(),
             restored_purge: None,
             life: Default::default(),

@@ -15,7 +15,7 @@ impl Command {
     /// older command does counts too.
     pub fn since(&self) -> Option<Version> {
         let is_new = match self {
-            Command::TakeBack(..) | Command::FollowFurtherAfter(..) => true,
+            Command::TakeBack(..) | Command::NoteModel { .. } | Command::FollowFurtherAfter(..) => true,
             Command::AddNodes(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. }

@@ -127,6 +127,10 @@ impl Unfinished {
         self.0.lock().remove(key).map(|(_, coverage)| coverage)
     }
 
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     /// Keeps the coverage, unless another request has got as far with the same text.
     pub fn keep(&self, key: Digest, coverage: Coverage) {
         let mut kept = self.0.lock();

@@ -9,6 +9,7 @@ use reqwest::{StatusCode, Url, header};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tideline_api::TextRole;
+use tideline_model::Document;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -25,6 +26,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
 const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// A shorter value in a URL's query, such as a version, is no secret, and would be found in any message.
 const SHORTEST_SECRET: usize = 6;
+const NO_EMBEDDINGS: &str = "its endpoint did not answer with one embedding for each text";
 
 /// Where one embedding model is served, and how to call it.
 pub struct ModelEndpoint {
@@ -42,12 +44,13 @@ pub struct ModelEndpoint {
 }
 
 /// Why a call gave no vectors.
+#[derive(Clone)]
 pub enum Fault {
     /// The endpoint is down or slow, or its answer is of no use.
     Unavailable(String),
     /// The endpoint takes no such call from this node, for instance because the key or the model's name is wrong.
     Misconfigured(String),
-    /// The texts may be too many or too long. Some endpoints say that with status 500, which may also be chance.
+    /// The texts may be too many, too long or unreadable to it. Status 500 or a useless answer may also be chance.
     Refused {
         reason: String,
         may_be_chance: bool,
@@ -113,10 +116,14 @@ impl Endpoint {
             return Err(self.fault(&response, &bytes));
         }
         self.pause.lock().take_if(|pause| pause.until <= Instant::now());
-        let reply = serde_json::from_slice::<Reply>(&bytes).ok();
-        reply.and_then(|reply| reply.in_order(texts.len())).ok_or_else(|| {
-            Fault::Unavailable("its endpoint did not answer with one embedding for each text".into())
-        })
+        // A model in half precision gives NaN for a few texts, which servers write as `null`, `NaN` or a string.
+        let unusable = |reason: &str| Fault::Refused { reason: reason.into(), may_be_chance: true };
+        let reply = serde_json::from_slice::<Reply>(&bytes).map_err(|_| unusable(NO_EMBEDDINGS))?;
+        let vectors = reply.in_order(texts.len()).ok_or_else(|| Fault::Unavailable(NO_EMBEDDINGS.into()))?;
+        match vectors.iter().all(|it| !it.is_empty() && Document::can_score(it)) {
+            true => Ok(vectors),
+            false => Err(unusable("its endpoint gave numbers that are out of range")),
+        }
     }
 
     fn request(&self, texts: &[String], role: TextRole) -> reqwest::RequestBuilder {

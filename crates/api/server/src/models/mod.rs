@@ -6,24 +6,28 @@
 mod coverage;
 mod endpoint;
 mod run;
+mod sameness;
 mod splitter;
 mod supply;
 
 use std::collections::BTreeMap;
 
 use tideline_api::{EmbedRequest, TextRole};
-use tideline_model::{Document, Error, ErrorCode, Gist, Result, Schema};
+use tideline_model::{Error, ErrorCode, Gist, Result, Schema};
+use tideline_node::Node;
+use tideline_state::Collection;
 use tokio::time::Instant;
 
 use self::coverage::Unfinished;
 pub use self::endpoint::ModelEndpoint;
 use self::endpoint::{Endpoint, Fault};
 use self::run::{Embedded, Reading, Run};
+use self::sameness::{Probes, Purpose, require_same};
 pub use self::supply::VectorSupply;
 
 /// The embedding models that this node is configured for, by name.
 pub struct EmbeddingModels {
-    endpoints: BTreeMap<String, Endpoint>,
+    endpoints: BTreeMap<String, (Endpoint, Probes)>,
     unfinished: Unfinished,
 }
 
@@ -39,17 +43,35 @@ impl EmbeddingModels {
             let endpoint = Endpoint::new(settings, http.clone()).ok_or_else(|| {
                 Error::invalid(format!("the URL of model {model:?} must begin with http:// or https://"))
             })?;
-            if by_model.insert(model.clone(), endpoint).is_some() {
+            if by_model.insert(model.clone(), (endpoint, Probes::default())).is_some() {
                 return Err(Error::invalid(format!("model {model:?} is configured twice")));
             }
         }
         Ok(Self { endpoints: by_model, unfinished: Unfinished::default() })
     }
 
-    /// Returns one vector for each text, from the collection's model. It fails unless they have the
-    /// collection's dimensions.
+    /// Like [`Self::embed`], for collections that share a model. It fails if their vectors came from another.
+    pub async fn embed_for(
+        &self,
+        node: &Node,
+        collections: &[&Collection],
+        texts: &[String],
+        role: TextRole,
+    ) -> Result<Vec<Vec<f32>>> {
+        let schema = &collections[0].schema;
+        let (endpoint, probes) = self.endpoint(schema)?;
+        let (vectors, sketch) =
+            tokio::try_join!(self.embed(schema, texts, role), async { Ok(probes.sketch(endpoint).await) })?;
+        let sketch = sketch.map_err(|fault| error_in(schema, fault))?;
+        for collection in collections {
+            require_same(node, collection, &sketch, Purpose::Ask).await?;
+        }
+        Ok(vectors)
+    }
+
+    /// Returns one vector for each text, from the schema's model. It fails unless they have the schema's dimensions.
     pub async fn embed(&self, schema: &Schema, texts: &[String], role: TextRole) -> Result<Vec<Vec<f32>>> {
-        let endpoint = self.endpoint(schema)?;
+        let (endpoint, _) = self.endpoint(schema)?;
         if !(1..=EmbedRequest::MAX_TEXTS).contains(&texts.len()) {
             return Err(Error::invalid(format!("texts: there must be 1 to {}", EmbedRequest::MAX_TEXTS)));
         }
@@ -75,7 +97,7 @@ impl EmbeddingModels {
         Ok(vectors)
     }
 
-    fn endpoint(&self, schema: &Schema) -> Result<&Endpoint> {
+    fn endpoint(&self, schema: &Schema) -> Result<&(Endpoint, Probes)> {
         let no_model = || Error::invalid("the collection was made without a `model`, so give a vector");
         let model = schema.model.as_deref().ok_or_else(no_model)?;
         self.endpoints.get(model).ok_or_else(|| {
@@ -91,8 +113,7 @@ impl EmbeddingModels {
 /// Turns a fault into an error, and fails too if a vector doesn't fit the collection.
 fn checked(outcome: Result<Vec<Embedded>, Fault>, schema: &Schema) -> Result<Vec<Embedded>> {
     let model = schema.model.as_deref().unwrap_or_default();
-    let error = |fault| error_for(fault).within(format_args!("model {model:?}"));
-    let embedded = outcome.map_err(error)?;
+    let embedded = outcome.map_err(|fault| error_in(schema, fault))?;
     for Reading { vector, .. } in embedded.iter().flatten() {
         if let Some(dimensions) = schema.dimensions.filter(|&it| it as usize != vector.len()) {
             let message = format!(
@@ -101,11 +122,12 @@ fn checked(outcome: Result<Vec<Embedded>, Fault>, schema: &Schema) -> Result<Vec
             );
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        if !Document::can_score(vector) {
-            return Err(error(Fault::Unavailable("its endpoint gave numbers that are out of range".into())));
-        }
     }
     Ok(embedded)
+}
+
+fn error_in(schema: &Schema, fault: Fault) -> Error {
+    error_for(fault).within(format_args!("model {:?}", schema.model.as_deref().unwrap_or_default()))
 }
 
 fn error_for(fault: Fault) -> Error {

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use tideline_api::{EmbedRequest, TextRole};
 use tideline_model::{Digest, Result, Schema};
-use tideline_node::{LoadOutcome, LoadPlan, lacks_vector};
+use tideline_node::{LoadOutcome, LoadPlan, Loader, Node, lacks_vector};
 use tideline_runtime::{Charge, Env, Purpose};
+use tideline_state::ModelSketch;
 use tokio::time::{Instant, sleep_until};
 
 use super::coverage::Coverage;
 use super::endpoint::{Fault, ModelEndpoint, Pause};
 use super::run::{Embedded, Run};
+use super::sameness::{self, require_same};
 use super::splitter::Window;
 use super::{EmbeddingModels, checked};
 
@@ -30,7 +32,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10 * 60);
 /// The vectors of one request, which may need several plans.
 pub struct VectorSupply<'a> {
     models: &'a EmbeddingModels,
+    node: &'a Node,
     env: &'a Env,
+    /// That of the model, from before the first vector was asked for.
+    sketch: Option<ModelSketch>,
     /// It is set at the first call, so that a slow plan can't use up the time.
     deadline: Option<Instant>,
     /// By [`key_of`] the text, so that equal texts are embedded once.
@@ -41,13 +46,22 @@ pub struct VectorSupply<'a> {
 }
 
 impl<'a> VectorSupply<'a> {
-    pub fn new(models: &'a EmbeddingModels, env: &'a Env) -> Self {
-        Self { models, env, deadline: None, embedded: BTreeMap::new(), vector_bytes: 0, given: None }
+    pub fn new(models: &'a EmbeddingModels, node: &'a Node) -> Self {
+        Self {
+            models,
+            node,
+            env: &node.env,
+            sketch: None,
+            deadline: None,
+            embedded: BTreeMap::new(),
+            vector_bytes: 0,
+            given: None,
+        }
     }
 
     /// Afterwards every document of the plan that has a text is embedded. The others have been taken out.
-    pub async fn complete(&mut self, plan: &mut LoadPlan, schema: &Schema) -> Result<()> {
-        let mut wanted = BTreeMap::new();
+    pub async fn complete(&mut self, plan: &mut LoadPlan, loader: &Loader<'_>) -> Result<()> {
+        let (schema, mut wanted) = (loader.schema(), BTreeMap::new());
         let (mut missing, mut seen) = (Vec::new(), BTreeSet::new());
         for document in plan.documents().filter(|document| lacks_vector(document)) {
             tokio::task::coop::consume_budget().await;
@@ -59,6 +73,7 @@ impl<'a> VectorSupply<'a> {
         }
         if !missing.is_empty() {
             self.embed(&missing, schema).await?;
+            self.require_same_model(loader).await?;
         }
         // Each copy of a text gets a copy of its vectors, so these are bounded too.
         let mut given_bytes = 0;
@@ -71,6 +86,17 @@ impl<'a> VectorSupply<'a> {
         });
         self.given = Some(self.env.memory.reserve(given_bytes as u64, Purpose::Growth)?);
         Ok(())
+    }
+
+    /// The model is asked after its work, so that a change during that shows too.
+    async fn require_same_model(&self, loader: &Loader<'_>) -> Result<()> {
+        let Some(earlier) = &self.sketch else { return Ok(()) };
+        let (endpoint, probes) = self.models.endpoint(loader.schema())?;
+        let sketch = probes.sketch(endpoint).await.unwrap_or_else(|_| earlier.clone());
+        let purpose = if loader.reembeds() { sameness::Purpose::Renew } else { sameness::Purpose::Write };
+        require_same(self.node, loader.collection(), &sketch, purpose)
+            .await
+            .inspect_err(|_| self.models.unfinished.clear())
     }
 
     /// Embeds texts in order until a limit is reached. A failure is left for the next request to meet, if this one
@@ -92,7 +118,7 @@ impl<'a> VectorSupply<'a> {
         schema: &Schema,
     ) -> Result<()> {
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + TIME_FOR_A_REQUEST);
-        let endpoint = self.models.endpoint(schema)?;
+        let (endpoint, probes) = self.models.endpoint(schema)?;
         let mut run = Run::new(endpoint, TextRole::Document, 1);
         while Instant::now() < deadline && self.vector_bytes < MAX_VECTOR_BYTES {
             let pieces = next_pieces(begun);
@@ -108,7 +134,13 @@ impl<'a> VectorSupply<'a> {
             if pieces.is_empty() {
                 break;
             }
-            match run.embed_next(&pieces).await {
+            let outcome = match self.sketch {
+                Some(_) => run.embed_next(&pieces).await,
+                None => {
+                    probes.recent_sketch(endpoint).await.map(|it| self.sketch = Some(it)).map(|()| Vec::new())
+                }
+            };
+            match outcome {
                 Err(Fault::Paused(Pause { since, until, .. })) if until - since <= LONGEST_WAIT => {
                     sleep_until(until.min(deadline)).await
                 }

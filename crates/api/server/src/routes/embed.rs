@@ -30,7 +30,7 @@ pub async fn embed(
 ) -> HandlerResult {
     let (EmbedRequest { texts, role }, _share) = app.other_bodies.read(body, parse).await?;
     let cluster_state = app.node.log.read_index().await?;
-    let (model, vectors) = embed_for(&app, &caller, &cluster_state, &name, &texts, role).await?;
+    let (model, vectors) = embed_for(&app, &caller, &cluster_state, &[&name], &texts, role).await?;
     Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))
 }
 
@@ -46,6 +46,17 @@ pub async fn embed_sentences(
     app: &App,
     caller: &Caller,
     collection: &str,
+    sentences: Vec<Sentence<'_>>,
+    deadline: Deadline,
+) -> Result<Deadline> {
+    embed_sentences_for_all(app, caller, &[collection], sentences, deadline).await
+}
+
+/// The same, for collections that share a model.
+pub async fn embed_sentences_for_all(
+    app: &App,
+    caller: &Caller,
+    collections: &[&str],
     mut sentences: Vec<Sentence<'_>>,
     deadline: Deadline,
 ) -> Result<Deadline> {
@@ -55,24 +66,25 @@ pub async fn embed_sentences(
         let next = Vec::from_iter(sentences.drain(..sentences.len().min(EmbedRequest::MAX_TEXTS)));
         let texts = Vec::from_iter(next.iter().map(|sentence| sentence.text().to_owned()));
         let (_, vectors) =
-            embed_for(app, caller, &cluster_state, collection, &texts, TextRole::Query).await?;
+            embed_for(app, caller, &cluster_state, collections, &texts, TextRole::Query).await?;
         next.into_iter().zip(vectors).for_each(|(sentence, vector)| sentence.replace_by(vector));
     }
     Ok(deadline.postponed_by(began.elapsed()))
 }
 
-/// Embeds texts for a collection. Returns the name of its model, and one vector for each text.
+/// Embeds texts for collections. Returns the name of their model, and one vector for each text.
 /// `cluster_state` must come from a read of the log.
 async fn embed_for(
     app: &App,
     caller: &Caller,
     cluster_state: &ClusterState,
-    collection: &str,
+    collections: &[&str],
     texts: &[String],
     role: TextRole,
 ) -> Result<(String, Vec<Vec<f32>>)> {
     caller.is_valid_in(app, cluster_state)?;
-    let schema = &cluster_state.collection(collection)?.schema;
-    let vectors = timed(Phase::Embed, app.models.embed(schema, texts, role)).await?;
-    Ok((schema.model.clone().unwrap_or_default(), vectors))
+    let collections = collections.iter().map(|name| Ok(&**cluster_state.collection(name)?));
+    let collections = collections.collect::<Result<Vec<_>>>()?;
+    let vectors = timed(Phase::Embed, app.models.embed_for(&app.node, &collections, texts, role)).await?;
+    Ok((collections[0].schema.model.clone().unwrap_or_default(), vectors))
 }

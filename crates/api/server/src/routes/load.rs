@@ -99,14 +99,14 @@ async fn carry_out(
     if is_dry_run {
         return loader.plan().await?.into_answer();
     }
-    let mut vectors = VectorSupply::new(&app.models, &app.node.env);
+    let mut vectors = VectorSupply::new(&app.models, &app.node);
     loop {
         let prepared = async {
             let mut plan = loader.plan().await?;
             if loader.embeds() {
                 // Other writes must not wait for the model.
                 drop(permit.take());
-                timed(Phase::Embed, vectors.complete(&mut plan, loader.schema())).await?;
+                timed(Phase::Embed, vectors.complete(&mut plan, &loader)).await?;
             }
             Ok(plan)
         };

@@ -368,6 +368,14 @@ impl<'a> Loader<'a> {
         &self.collection.schema
     }
 
+    pub fn collection(&self) -> &Collection {
+        &self.collection
+    }
+
+    pub fn reembeds(&self) -> bool {
+        self.load.reembeds
+    }
+
     /// Whether the documents of a plan need vectors from the model before it is committed.
     pub fn embeds(&self) -> bool {
         self.load.embeds && self.schema().model.is_some()
