@@ -211,11 +211,7 @@ impl View {
     pub(crate) fn erased_if_purged(&self, change: Change, number: Snapshot) -> Result<Change> {
         let is_purged = purge::is_purged_after(self.all_segments(), change.id().as_str(), number)?;
         let cluster_by = self.schema().cluster_by.as_deref();
-        Ok(if is_purged {
-            change.erased_in(number, cluster_by, self.scope_keys().as_deref())
-        } else {
-            change
-        })
+        Ok(if is_purged { self.tracing().erase(change, number, cluster_by) } else { change })
     }
 
     fn changes_after(&self, after: Snapshot) -> Sweep<'_> {

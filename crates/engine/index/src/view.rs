@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use tideline_kernels::Isa;
-use tideline_model::scope_chain::ScopeKeys;
 use tideline_model::{
-    Change, DocId, Filter, Pacer, Presence, Qualifier, Result, Schema, Scope, Snapshot, Statistics, TextQuery,
+    Change, DocId, Filter, Pacer, Presence, Qualifier, Result, Schema, Scope, Snapshot, Statistics,
+    TextQuery, Tracing,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up_some_for_lists, run_steps};
 use tideline_runtime::{read_many_here, with_neighbours};
@@ -40,8 +40,8 @@ struct ViewState {
     erased_through: Snapshot,
 }
 
-/// Gives the collection's newest keys, if its scopes have hash chains.
-pub type KeySource = Arc<dyn Fn() -> Option<Arc<ScopeKeys>> + Send + Sync>;
+/// Gives the collection's newest keys, and what else its erasures leave.
+pub type KeySource = Arc<dyn Fn() -> Tracing + Send + Sync>;
 
 /// Where the terms of the first query whose statistics were taken are. A search takes a shard's statistics
 /// and then scans it with the same view, and a second look-up would cost it as many cache misses as the first.
@@ -244,8 +244,8 @@ impl View {
         })
     }
 
-    pub(crate) fn scope_keys(&self) -> Option<Arc<ScopeKeys>> {
-        self.0.key_source.as_ref()?()
+    pub(crate) fn tracing(&self) -> Tracing {
+        self.0.key_source.as_ref().map(|source| source()).unwrap_or_default()
     }
 
     pub(crate) fn settings(&self) -> &Settings {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tideline_index::ShardStore as Index;
-use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot};
+use tideline_model::{Error, ErrorCode, NodeId, Result, ShardId, Snapshot, Tracing, Version};
 use tideline_state::{ChainLink, ClusterState, ShardRef};
 use tokio::time::{Instant, sleep};
 
@@ -317,7 +317,12 @@ impl ReplicaDriver {
                 (self.recheck_at, self.has_opened) = (None, true);
                 let (log, id) = (self.node.log.clone(), self.replica.shard_ref.collection);
                 index.take_scope_keys_from(Arc::new(move || {
-                    Some(log.cluster_state().collection_by_id(id).ok()?.scope_chains.as_ref()?.keys.clone())
+                    let state = log.cluster_state();
+                    let chains = state.collection_by_id(id).ok().and_then(|it| it.scope_chains.as_ref());
+                    Tracing {
+                        keys: chains.map(|it| it.keys.clone()),
+                        keeps_kin: state.version() >= Version::V8,
+                    }
                 }));
                 self.replica
                     .state

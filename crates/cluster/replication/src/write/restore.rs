@@ -170,6 +170,9 @@ impl Writer {
         if documents.any(|document| document.salt.is_some()) {
             self.log.require_version(Version::V7, "an archive with salted documents").await?;
         }
+        if writes.iter().flat_map(|(_, write)| &write.changes).any(Change::has_kin) {
+            self.log.require_version(Version::V8, "an archive with the hashes of purged families").await?;
+        }
         let memory =
             self.reserve_to_split(writes.iter().map(|(_, write)| memory_to_split(collection, write)).sum())?;
         let is_last = collection.awaited_end().is_some_and(|end| end.chain == chain);

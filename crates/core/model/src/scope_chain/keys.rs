@@ -93,13 +93,17 @@ const TRACE_BYTES: usize = 34;
 
 impl Traces {
     pub fn iter(&self) -> impl Iterator<Item = (ChainId, Digest)> {
+        self.entries().filter(|entry| entry.0 != ChainId::KIN)
+    }
+
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (ChainId, Digest)> {
         let read = |&[low, high, ref digest @ ..]: &[u8; TRACE_BYTES]| {
             (ChainId(u16::from_le_bytes([low, high])), Digest(*digest))
         };
         self.as_bytes().as_chunks().0.iter().map(read)
     }
 
-    fn of(traces: impl ExactSizeIterator<Item = (ChainId, Digest)>) -> Self {
+    pub(crate) fn of(traces: impl ExactSizeIterator<Item = (ChainId, Digest)>) -> Self {
         let mut bytes = Vec::with_capacity(traces.len() * TRACE_BYTES);
         for (chain, digest) in traces {
             bytes.extend(chain.0.to_le_bytes());

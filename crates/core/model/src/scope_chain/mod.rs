@@ -59,6 +59,8 @@ pub struct ChainId(pub u16);
 
 impl ChainId {
     pub const DOCUMENTS: Self = Self(0);
+    /// No chain has this number. It marks the traces that hold [`Kin`](crate::Kin).
+    pub(crate) const KIN: Self = Self(u16::MAX);
 
     pub fn of_attribute(place: usize) -> Self {
         Self(place as u16 + 1)

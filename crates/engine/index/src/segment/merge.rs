@@ -12,8 +12,7 @@ use std::thread::{Scope, ScopedJoinHandle};
 
 use itertools::Itertools;
 use tideline_container::Format;
-use tideline_model::scope_chain::ScopeKeys;
-use tideline_model::{Error, ErrorCode, Result, Schema, Snapshot};
+use tideline_model::{Error, ErrorCode, Result, Schema, Snapshot, Tracing};
 use tideline_postings::{DROPPED, Layout};
 use tideline_runtime::give_way;
 
@@ -77,12 +76,12 @@ impl<'a> Merge<'a> {
     }
 
     /// Makes the merge replace these upserts and patches by tombstones.
-    pub fn erasing(mut self, purged: &[Source], keys: Option<&ScopeKeys>) -> Result<Self> {
+    pub fn erasing(mut self, purged: &[Source], tracing: &Tracing) -> Result<Self> {
         let mut readers = Vec::from_iter(self.inputs.iter().map(|input| input.row_reader()));
         for &source in purged {
             let change = self.inputs[source.input].change(&mut readers[source.input], source.ordinal)?;
             let number = readers[source.input].number(source.ordinal)?;
-            let erased = change.erased_in(number, self.schema.cluster_by.as_deref(), keys);
+            let erased = tracing.erase(change, number, self.schema.cluster_by.as_deref());
             self.erased.insert(source, Tombstone::of(&erased).expect("only changes with content are erased"));
         }
         self.documents -= self.upserts().iter().filter(|source| self.erased.contains_key(source)).count();

@@ -59,7 +59,7 @@ pub(crate) use members::MembershipBits;
 pub(crate) use memory::BYTES_PER_ROW;
 pub(crate) use merge::{Merge, check_open, moved_removals};
 pub(crate) use resident::Readers;
-pub(crate) use rows::{AuthorReader, CHAINS, HashedId, Kind, PARTS, Rows, Tombstone, Upserts};
+pub(crate) use rows::{AuthorReader, CHAINS, HashedId, KinReader, Kind, PARTS, Rows, Tombstone, Upserts};
 pub(crate) use saved_file::SavedFile;
 pub(crate) use sink::{FileSink, MemorySink};
 pub(crate) use vector_files::{VectorFile, VectorPlan};

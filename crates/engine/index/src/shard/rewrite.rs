@@ -347,9 +347,8 @@ impl RewriteGuard<'_> {
                 shard.allow_format(Format::Two);
             }
         }
-        let keys = shard.key_source.get().and_then(|source| source());
-        let merge =
-            Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged, keys.as_deref())?;
+        let tracing = shard.key_source.get().map(|source| source()).unwrap_or_default();
+        let merge = Merge::new(&shard.schema, inputs, sources, &shard.closed)?.erasing(purged, &tracing)?;
         let basis = choose_basis(shard, &merge.vectors()?)?;
         let format = shard.format();
         let merge = merge.rotating(basis).recording_removals(saved).adopting(format)?;

@@ -1,12 +1,13 @@
 //! Checks that a purged shard looks the same before and after its files are rewritten, and that the
 //! content really leaves the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tideline_index::{Settings, ShardStore, prepare};
 use tideline_model::{
-    Change, DocId, Document, ErrorCode, Ranking, Schema, Search, Snapshot, TextQuery, Write,
+    AttributeKind, Change, DocId, Document, Edit, ErrorCode, Kin, Operation, Pacer, Patch, Ranking, Schema,
+    Search, Snapshot, TextQuery, Tracing, Value, Write, run_steps,
 };
 use tideline_reference::History;
 use tideline_runtime::{Disk, DiskFault, MemoryDisk};
@@ -257,5 +258,43 @@ fn documents_are_erased_without_a_purge_and_the_hash_chain_stays() {
             (expected, chain),
             "seed {seed}"
         );
+    }
+}
+
+#[test]
+fn an_erased_document_is_found_by_the_families_that_it_was_in() {
+    let keyword = |word: &str| Value::Keyword(word.into());
+    let upsert = |id: &str, family| {
+        let attributes = [("family".into(), keyword(family)), ("matter".into(), keyword(id))].into();
+        Change::Upsert(Document { id: id.into(), attributes, ..Document::default() })
+    };
+    let edit = Edit::new([("family".into(), Operation::Set(keyword("h")))].into());
+    let writes = [
+        vec![upsert("a", "f"), upsert("b", "g"), upsert("c", "f")],
+        vec![Change::Patch(Patch::new("a".into(), edit))],
+        vec![Change::Purge("a".into()), Change::Purge("b".into())],
+    ];
+    let attributes = ["family", "matter"].map(|name| (name.into(), AttributeKind::Keyword)).into();
+    for (keeps_kin, is_scoped) in [(false, true), (true, true), (true, false)] {
+        let cluster_by = is_scoped.then(|| "matter".into());
+        let schema = Schema { attributes: BTreeMap::clone(&attributes), cluster_by, ..Schema::default() };
+        let disk = MemoryDisk::default();
+        let open =
+            || ShardStore::open(Arc::new(disk.clone()), FOLDER, schema.clone(), Settings::small()).unwrap();
+        let shard = open();
+        shard.take_scope_keys_from(Arc::new(move || Tracing { keys: None, keeps_kin }));
+        for (number, changes) in (1..).zip(&writes) {
+            shard.apply(Snapshot(number), prepare(&schema, changes)).unwrap();
+        }
+        shard.checkpoint().unwrap();
+        while shard.erased_through() < Snapshot(3) {
+            shard.erase_once().unwrap();
+        }
+        drop(shard);
+        let (view, sought) = (open().view(Snapshot(3)), ["f", "h", "x"].map(|it| Kin::of("family", it)));
+        let found = run_steps(view.erased_with_kin(&sought, &mut Pacer::default()), &|| false).unwrap();
+        let found = BTreeSet::from_iter(found.into_iter().map(|it| (it.kin, it.id, it.scope.into_value())));
+        let expected = sought[..2].iter().map(|&kin| (kin, "a".into(), is_scoped.then(|| keyword("a"))));
+        assert_eq!(found, expected.filter(|_| keeps_kin).collect());
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{Stored, convert_by_name};
 use tideline_codec::{DecodeError, v1};
 use tideline_container::Format;
-use tideline_model::{Author, Change, Digest, DocId, ErasedScope, Snapshot, Traces, Value};
+use tideline_model::{Author, Change, Digest, DocId, ErasedScope, Kin, Snapshot, Traces, Value};
 
 use super::Kind;
 use super::patch_rows::PatchRows;
@@ -109,13 +109,15 @@ pub(crate) enum Tombstone {
     /// Like the last two, in a collection whose scopes have hash chains. They need cluster version 5.
     Traced(Digest, Option<Value>, Traces),
     TracedPatch(Digest, Traces),
+    /// An erased upsert with [`Kin`], in a collection without scopes. It needs cluster version 8.
+    Unscoped(Digest, Traces),
 }
 
 impl Tombstone {
     pub fn kind(&self) -> Kind {
         match self {
             Self::Purge => Kind::Purge,
-            Self::Erased(_) | Self::ErasedFrom(..) | Self::Traced(..) => Kind::Erased,
+            Self::Erased(_) | Self::ErasedFrom(..) | Self::Traced(..) | Self::Unscoped(..) => Kind::Erased,
             Self::ErasedPatch(_) | Self::TracedPatch(..) => Kind::ErasedPatch,
         }
     }
@@ -128,6 +130,15 @@ impl Tombstone {
         }
     }
 
+    pub fn kin(&self) -> Option<Vec<Kin>> {
+        match self {
+            Self::Traced(.., traces) | Self::TracedPatch(_, traces) | Self::Unscoped(_, traces) => {
+                traces.kin()
+            }
+            _ => None,
+        }
+    }
+
     pub fn into_change(self, id: DocId) -> Change {
         let traces = Traces::default();
         match self {
@@ -137,6 +148,9 @@ impl Tombstone {
             }
             Self::Traced(content, value, traces) => {
                 Change::Erased { id, content, scope: ErasedScope::Known(value), traces }
+            }
+            Self::Unscoped(content, traces) => {
+                Change::Erased { id, content, scope: ErasedScope::Unknown, traces }
             }
             Self::ErasedPatch(content) => Change::ErasedPatch { id, content, traces },
             Self::TracedPatch(content, traces) => Change::ErasedPatch { id, content, traces },
@@ -154,6 +168,9 @@ impl Tombstone {
             }
             Change::ErasedPatch { content, traces, .. } if !traces.is_empty() => {
                 Some(Tombstone::TracedPatch(*content, traces.clone()))
+            }
+            Change::Erased { content, scope: ErasedScope::Unknown, traces, .. } if change.has_kin() => {
+                Some(Tombstone::Unscoped(*content, traces.clone()))
             }
             Change::Erased { content, scope: ErasedScope::Unknown, .. } => Some(Tombstone::Erased(*content)),
             Change::Erased { content, scope: ErasedScope::Known(value), .. } => {

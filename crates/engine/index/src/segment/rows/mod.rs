@@ -19,6 +19,7 @@
 
 mod authors;
 mod id_filter;
+mod kin;
 mod list;
 mod patch_rows;
 mod reader;
@@ -34,6 +35,7 @@ use tideline_model::{Author, Digest, Error, Result, Salt, Snapshot};
 pub(crate) use super::integers::IntegerCursor;
 pub(crate) use authors::AuthorReader;
 pub(crate) use id_filter::HashedId;
+pub(crate) use kin::KinReader;
 pub(crate) use list::{ByWrite, RowList, Tombstone};
 pub(crate) use patch_rows::PatchRows;
 pub(crate) use reader::RowReader;
@@ -137,6 +139,9 @@ pub(crate) struct Rows {
     pub tokens: u64,
     /// The numbers of the first and the last purge.
     pub purges: Option<(Snapshot, Snapshot)>,
+    /// How many of the erased upserts have a record of their [`Kin`](tideline_model::Kin).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_kin: Option<u32>,
     /// The last entry of [`CHAINS`].
     pub last_chain: Option<(Snapshot, Digest)>,
     /// The number of distinct edits.

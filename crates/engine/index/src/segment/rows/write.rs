@@ -5,7 +5,7 @@ use tideline_vectors::RowMap;
 
 use super::{
     CHAINS, COLUMN, EDITS, FITTED_ON, Kind, LENGTHS, PARTS, PATCH_EDITS, PATCH_SALTS, RECORDS, REMOVALS,
-    ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, VECTOR_PLACES, authors, id_filter,
+    ROW_MAP, RowList, Rows, SUMMARY, TOMBSTONES, VECTOR_PLACES, authors, id_filter, kin,
 };
 use crate::segment::integers::{pack, pack_ends};
 use crate::segment::sink::{SMALL_PAGE_BYTES, Sink};
@@ -36,7 +36,10 @@ impl RowList {
         }
         let [_, _, purges, erased, erased_patches, patches] = &by_kind;
         let tombstones = erased.iter().chain(erased_patches).map(|place| &self.tombstones[place]);
-        put_encoded(sink, TOMBSTONES, tombstones)?;
+        put_encoded(sink, TOMBSTONES, tombstones.clone())?;
+        let first_erased = by_kind[..Kind::Erased as usize].iter().map(|it| it.len() as u32).sum();
+        put(sink, kin::KIN, [kin::section_of(tombstones.clone(), first_erased)])?;
+        let with_kin = tombstones.take(erased.len()).filter(|it| it.kin().is_some()).count() as u32;
         self.write_patches(sink, patches)?;
         self.write_about_upserts(sink)?;
         put(sink, CHAINS, [by_write(&self.chains)])?;
@@ -52,6 +55,7 @@ impl RowList {
             last_number: self.last_number,
             tokens: self.lengths.iter().copied().map(u64::from).sum(),
             purges: purges.clone().min().zip(purges.max()),
+            with_kin: (with_kin > 0).then_some(with_kin),
             last_chain: self.chains.last().copied(),
             edits: self.patches.edits.len() as u32,
             patch_bytes: self.patches.rough_bytes() as u64,

@@ -1,0 +1,145 @@
+//! What a purge keeps of a document's ties to others, so that its family stays withheld and its copies stay out.
+//!
+//! The hashes travel in a change's [`Traces`], as entries of a chain that doesn't exist. Each entry's digest has up to four
+//! of them, in little-endian bytes, and is filled with zeros. An upsert gets an entry even if it has no hash, which tells it
+//! from one that was erased before version 8.
+
+use std::sync::{Arc, LazyLock};
+
+use regex_lite::Regex;
+use serde::{Deserialize, Serialize};
+
+use crate::scope_chain::{ChainId, ScopeKeys};
+use crate::{Change, Digest, Operation, Snapshot, Traces, Value};
+
+/// A hash of one keyword and its attribute's name. It has no salt, so it confirms a guess at that keyword.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Kin(pub u64);
+
+/// What erasures leave in one collection.
+#[derive(Clone, Default)]
+pub struct Tracing {
+    /// If its scopes have hash chains.
+    pub keys: Option<Arc<ScopeKeys>>,
+    /// It needs version 8.
+    pub keeps_kin: bool,
+}
+
+/// The names of attributes that hold an identifier which relatives or copies share. Stored erasures depend on this, so it
+/// must never change: a missing hash says that the document had no such value.
+static KEPT: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = "(?i)^(?:message_id|(?:(?:prod|production|beg|begin|doc|document)_)*(?:family|parent|beg(?:in)?_attach(?:ment)?|\
+        attach(?:ment)?_(?:beg|begin|range|group|parent)|group_(?:id|identifier))\
+        (?:_(?:bates|beg|begin|control|doc|group|id|identifier|no|num|number|range))*)$";
+    Regex::new(&pattern.replace('_', "[ _.-]*")).expect("the pattern is well formed")
+});
+
+/// No longer name is tested.
+const LONGEST_NAME: usize = 64;
+const PER_ENTRY: usize = 4;
+
+impl Kin {
+    pub fn of(attribute: &str, value: &str) -> Self {
+        let digest = Digest::of_fields([&b"kin"[..], attribute.as_bytes(), value.as_bytes()]);
+        Self(u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")).max(1))
+    }
+
+    /// Whether a purge keeps a hash of this attribute's value, if that is a keyword.
+    pub fn is_kept(attribute: &str) -> bool {
+        attribute.len() <= LONGEST_NAME && KEPT.is_match(attribute)
+    }
+
+    fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {
+        Vec::from_iter(values.filter_map(|(name, value)| match value {
+            Value::Keyword(word) if Self::is_kept(name) => Some(Self::of(name, word)),
+            _ => None,
+        }))
+    }
+}
+
+impl Tracing {
+    /// The change in the write `number` as it is after a purge.
+    pub fn erase(&self, change: Change, number: Snapshot, cluster_by: Option<&str>) -> Change {
+        let kin = self.keeps_kin.then(|| kin_of(&change)).flatten();
+        let mut erased = change.erased_in(number, cluster_by, self.keys.as_deref());
+        if let (Some(kin), Change::Erased { traces, .. } | Change::ErasedPatch { traces, .. }) =
+            (kin, &mut erased)
+        {
+            *traces = traces.with_kin(&kin);
+        }
+        erased
+    }
+}
+
+fn kin_of(change: &Change) -> Option<Vec<Kin>> {
+    if let Some(document) = change.document() {
+        return Some(Kin::of_each(document.attributes.iter().map(|(name, value)| (name.as_str(), value))));
+    }
+    let set = change.patch()?.edit.operations().filter_map(|(name, operation)| match &**operation {
+        Operation::Set(value) => Some((name, value)),
+        _ => None,
+    });
+    Some(Kin::of_each(set)).filter(|kin| !kin.is_empty())
+}
+
+impl Traces {
+    fn with_kin(&self, kin: &[Kin]) -> Self {
+        let entries = kin.chunks(PER_ENTRY).chain(kin.is_empty().then_some(kin)).map(|some| {
+            let hashes: [_; PER_ENTRY] =
+                std::array::from_fn(|at| some.get(at).map_or(0, |it| it.0).to_le_bytes());
+            (ChainId::KIN, Digest(hashes.as_flattened().try_into().expect("they fill a digest")))
+        });
+        Self::of(Vec::from_iter(self.iter().chain(entries)).into_iter())
+    }
+
+    /// It is `None` for an upsert that was erased before version 8, and for a patch that set no such value.
+    pub fn kin(&self) -> Option<Vec<Kin>> {
+        let mut entries = self.entries().filter(|entry| entry.0 == ChainId::KIN).peekable();
+        entries.peek()?;
+        let hashes = |(_, digest): (_, Digest)| {
+            std::array::from_fn::<_, PER_ENTRY, _>(|at| Kin(u64::from_le_bytes(digest.0.as_chunks().0[at])))
+        };
+        Some(entries.flat_map(hashes).filter(|kin| kin.0 != 0).collect())
+    }
+}
+
+impl Change {
+    pub fn has_kin(&self) -> bool {
+        matches!(self, Self::Erased { traces, .. } | Self::ErasedPatch { traces, .. } if traces.kin().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Document;
+
+    #[test]
+    fn identifiers_are_kept_and_words_are_not() {
+        let families = ["family", "Family ID", "begattach", "begin_attach", "group_identifier"];
+        let others = ["message_id", "ProdBegAttach", "parent_bates", "attach_range", "family_group"];
+        assert!(families.into_iter().chain(others).all(Kin::is_kept));
+        let words =
+            ["subject", "thread", "group", "attachment", "attachment_name", "parent_subject", "from", ""];
+        assert!(!words.into_iter().any(Kin::is_kept));
+    }
+
+    #[test]
+    fn an_erased_upsert_keeps_any_number_of_hashes_beside_its_digest() {
+        let names = ["begattach", "family", "family_id", "message_id", "parent"];
+        for count in 0..=names.len() {
+            let attributes = names[..count].iter().chain(&["subject"]);
+            let attributes = attributes.map(|name| (name.to_string(), Value::Keyword("x".into()))).collect();
+            let upsert = Change::Upsert(Document { attributes, ..Document::default() });
+            for keeps_kin in [false, true] {
+                let erased = Tracing { keys: None, keeps_kin }.erase(upsert.clone(), Snapshot(1), None);
+                let Change::Erased { traces, .. } = &erased else { panic!("{erased:?}") };
+                let expected = keeps_kin.then(|| names[..count].iter().map(|it| Kin::of(it, "x")).collect());
+                assert_eq!(
+                    (traces.kin(), traces.iter().count(), erased.digest()),
+                    (expected, 0, upsert.digest())
+                );
+            }
+        }
+    }
+}
