@@ -33,6 +33,8 @@ function noteAnswer(sent, given) {
   if (isLater) position = given;
 }
 
+export const positionNow = () => position;
+
 const RESENDS_IF_LATE = 3;
 // A node ends a search after this long, unless it names another deadline. One that is silent for longer still has hung.
 const NODES_DEADLINE_MS = 30_000;
@@ -42,8 +44,8 @@ const GRACE_MS = 30_000;
 export const within = (ms, signal) => AbortSignal.any([AbortSignal.timeout(ms), signal].filter(Boolean));
 
 // Throws an error with the API's `code` unless the node answers with a result.
-async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE) {
-  const headers = { "content-type": "application/json", "tideline-position": position, ...(await credentials()) };
+async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE, asOf = position) {
+  const headers = { "content-type": "application/json", "tideline-position": asOf, ...(await credentials()) };
   const limit = within((body?.timeout_ms ?? NODES_DEADLINE_MS) + GRACE_MS, signal);
   const unanswered = () => {
     const inTime = limit.reason?.name === "TimeoutError" ? " in time" : "";
@@ -57,13 +59,26 @@ async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE) {
   if (response.ok) return { text, fingerprint: response.headers.get("tideline-fingerprint") };
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   if (response.status === 401 && !headers.authorization) throw new Error("This cluster needs an API key, or a sign-in.");
-  const { message, code, position: newer } = fromJson(text).error;
+  const { message, code, position: newer } = errorIn(text) ?? { message: `A proxy or gateway answered in the node's place, with the status ${response.status}.` };
   if (newer && resends > 0) {
     if (!given) noteAnswer(headers["tideline-position"], String(newer));
     return exchange(method, path, body, signal, resends - 1);
   }
   throw Object.assign(new Error(message), { code });
 }
+
+function errorIn(text) {
+  try {
+    const { error } = fromJson(text);
+    return error.message && error;
+  } catch {
+    return undefined;
+  }
+}
+
+// Sends a change again as of the position at which it failed, if it has.
+export const postAsOf = (asOf, collection, route, body, signal) =>
+  exchange("POST", `${collectionPath(collection)}/${route}`, body, signal, asOf ? 0 : RESENDS_IF_LATE, asOf);
 
 export const send = async (...request) => (await exchange(...request)).text;
 

@@ -7,7 +7,7 @@ import { scopeOf } from "./filters.js";
 import { display } from "./layout.js";
 import { valuesOf, watchForm } from "./outdated.js";
 import { looksLikeExpression } from "./reading.js";
-import { layout, loadCollections } from "./search.js";
+import { layout, loadForm } from "./search.js";
 
 const HITS_IN_TABLE = 3;
 
@@ -16,7 +16,7 @@ const noteAnswered = watchForm("answers-outdated", () => valuesOf("batch-list"))
 // The batch that is on the page.
 let shown = null;
 
-export const openBatch = () => layout || attempt(loadCollections);
+export const openBatch = () => layout || attempt((signal) => loadForm("batch-list", signal));
 
 function offerReadings() {
   byId("batch-read").parentElement.hidden = !layout.model;

@@ -18,14 +18,14 @@ const FORMATS = { dat: loadFile, csv: spreadsheet, jsonl: hitLines };
 // `run` runs the export as the page's current action. `onWithhold` adds a field to the query.
 export function askToExport(result, { run, onWithhold, keepsChoices }) {
   const dialog = byId("export-dialog");
-  dialog.querySelector("h2").textContent = result.total === undefined ? "Export" : `Export ${plural(result.total, "document")}`;
+  dialog.querySelector("h2").textContent = result.count === 0 ? "There is nothing to export" : result.total === undefined ? "Export" : `Export ${plural(result.total, "document")}`;
   if (!keepsChoices) {
     offerFields(result.layout);
     byId("export-changes").checked = false;
   }
   const warned = warnOfPrivilege(result, onWithhold);
   for (const format of Object.keys(FORMATS)) {
-    byId(`export-${format}`).disabled = Boolean(result.isFirstSyntax);
+    byId(`export-${format}`).disabled = Boolean(result.isFirstSyntax) || result.count === 0;
     byId(`export-${format}`).onclick = () => {
       dialog.close();
       const names = [...byId("export-fields").querySelectorAll(":checked")].map(({ value }) => value);

@@ -36,7 +36,7 @@ function pickCondition(pick, { kinds }) {
   const [name, value, isExcluded] = fromJson(pick);
   const isDate = kinds[name] === "date";
   const filter = isDate ? { range: { [name]: daysOf(value) } } : equals(name, value);
-  const label = `${caption(name)}: ${isExcluded ? "not " : ""}${isDate ? value : display(value, kinds[name])}`;
+  const label = `${name === "_id" ? "Document" : caption(name)}: ${isExcluded ? "not " : ""}${isDate ? value : display(value, kinds[name])}`;
   return { filter: isExcluded ? { not: filter } : filter, label, fields: [["pick", pick]] };
 }
 

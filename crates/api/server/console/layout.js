@@ -1,13 +1,11 @@
 // Works out what a collection's attributes are for. A schema gives only their kinds, so the rest is guessed from the names that
 // mail and load files use. A guess only chooses what is shown first: every attribute can be shown and filtered on.
 
-import { hasTrait, privilegeFieldsOf } from "./privilege.js";
+import { hasTrait, isMetadata, privilegeFieldsOf } from "./privilege.js";
 
 const MAX_OPEN_FACETS = 4;
 const MAX_PLAIN_COLUMNS = 3;
 const RECIPIENTS = /^(e?mail_?)?(to|cc|bcc|recipients?|participants?)$/i;
-// The import sets these booleans, so they are not offered for coding.
-const IMPORTED_FLAGS = /^(is_attachment|text_missing)$/;
 
 export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) {
   const ofKind = (...wanted) => Object.keys(kinds).filter((it) => wanted.includes(kinds[it]));
@@ -19,7 +17,8 @@ export function layoutOf({ name, attributes: kinds, cluster_by: scope, model }) 
   const families = ofKind("keyword").filter((it) => hasTrait(it, "family"));
   const [family] = families;
   const recipients = ofKind("keywords", "keyword").filter((it) => RECIPIENTS.test(it)).sort().reverse();
-  const codable = (kind) => ofKind(kind).filter((it) => it !== scope && it !== custodian && !RECIPIENTS.test(it) && !IMPORTED_FLAGS.test(it));
+  // Metadata is exported unasked and never read for marks, so no coding may go there.
+  const codable = (kind) => ofKind(kind).filter((it) => !isMetadata(it, scope) && it !== scope && it !== custodian);
   const tags = codable("keywords");
   const flags = codable("boolean");
   const known = [date, sender ?? custodian, title].filter(Boolean);

@@ -6,7 +6,7 @@ import { openBatch } from "./batch.js";
 import { watchCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { attempt, clearResult, openSearch, showRerun } from "./search.js";
-import { showRerunOfSeveral } from "./several.js";
+import { openSeveral, showRerunOfSeveral } from "./several.js";
 import { openTerms, rerunReport } from "./terms.js";
 
 let leaving = new AbortController();
@@ -31,6 +31,7 @@ function followAddress() {
   if (page === "cluster") watchCluster(leaving.signal);
   else if (page === "terms") openTerms();
   else if (page === "batch") openBatch();
+  else if (page === "several") openSeveral();
   else if (page === "search") openSearch(new URLSearchParams(fields));
 }
 

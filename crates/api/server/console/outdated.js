@@ -1,4 +1,4 @@
-// Says when a form no longer describes the answer beside it.
+// Says when a form no longer describes the answer beside it, and keeps what it says through a reload.
 
 import { toJson } from "./api.js";
 import { byId } from "./dom.js";
@@ -14,5 +14,25 @@ export function watchForm(noticeId, read) {
   };
 }
 
-// What a form says, with the collection and the scope in the header.
-export const valuesOf = (formId) => [byId("collection"), byId("scope"), ...byId(formId).elements].map(({ value }) => value.trim());
+// A form's controls, with the collection and the scope in the header.
+const controlsOf = (formId) => [byId("collection"), byId("scope"), ...byId(formId).elements];
+
+export const valuesOf = (formId) => controlsOf(formId).map(({ value }) => value.trim());
+
+// The page's entry in the browser's history keeps what its form says through a reload. The address would show it to others.
+function keepForm() {
+  const form = document.querySelector("main:not([hidden], #search) > form");
+  if (form) history.replaceState({ [form.id]: controlsOf(form.id).map(({ value }) => value) }, "");
+}
+
+// Returns whether anything was kept.
+export function restoreForm(formId) {
+  const values = history.state?.[formId];
+  // The first is the collection, which decides what the others offer.
+  values?.forEach((value, at) => at > 0 && (controlsOf(formId)[at].value = value));
+  return Boolean(values);
+}
+
+export const keptCollection = (formId) => history.state?.[formId]?.[0];
+
+for (const type of ["input", "change", "submit"]) addEventListener(type, keepForm);

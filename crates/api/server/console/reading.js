@@ -7,11 +7,17 @@ import { byId, element, hint, number, plural } from "./dom.js";
 
 const OPERATOR = /^(AND|OR|NOT|([Ww]|[Pp][Rr][Ee])\/\d+)$/;
 const MARKED = /["“”*?=~!()[\]{}|\\]|^[-+#/][\p{L}\p{M}\p{N}]|[%:][\p{L}\p{M}]/u;
+// After this many words without an operator, a final ? ends a question.
+const QUESTION_WORDS = 3;
 const TOKENS_INLINE = 4;
 // `explain` lists no more than these for one pattern.
 const TOKENS_LISTED = 1000;
 
-export const looksLikeExpression = (text) => text.split(/\s+/).some((word) => OPERATOR.test(word) || MARKED.test(word));
+export function looksLikeExpression(text) {
+  const words = text.trim().split(/\s+/);
+  if (words.length >= QUESTION_WORDS) words.push(words.pop().replace(/\?$/, ""));
+  return words.some((word) => OPERATOR.test(word) || MARKED.test(word));
+}
 
 // Rewords an error that is about the search box, which is always the first condition of the filter.
 export function explainSearchBoxError(error) {

@@ -6,7 +6,8 @@ import { button, byId, element, plural } from "./dom.js";
 // Changes go one after another, so that they take effect in the order that they were made.
 let last = Promise.resolve();
 let underWay = 0;
-const failures = new Set();
+// By the keys of their changes.
+const failures = new Map();
 // Each is a change that has been begun and not yet given to `save`, with `isBegun` and `finish`.
 const drafts = new Set();
 
@@ -24,16 +25,15 @@ export function inTurn(change) {
 
 // Like `inTurn`, but the reviewer may have moved on, so a failure stays on the page until it is dismissed. `change` must be
 // safe to repeat.
-export function save(describe, change, onSaved) {
+export function save(key, describe, change, onSaved) {
   const fail = ({ message, code = "" }) => {
     const failure = element("p", { className: "error" }, `${describe()} was not confirmed: ${message}`, element("code", {}, code));
     const dismiss = () => {
-      failures.delete(entry);
+      failures.delete(key);
       failure.remove();
       count(0);
     };
-    const entry = { dismiss, repeat: () => save(describe, change, onSaved) };
-    failures.add(entry);
+    failures.set(key, { dismiss, repeat: () => save(key, describe, change, onSaved) });
     failure.append(button("Dismiss", dismiss, { className: "quiet" }));
     byId("failed-saves").append(failure);
     count(0);
@@ -41,6 +41,8 @@ export function save(describe, change, onSaved) {
   // The failure is on the page before the change stops counting as under way.
   return inTurn(() => change().then(() => true, fail)).then((isSaved) => isSaved && onSaved());
 }
+
+export const dismissFailure = (key) => failures.get(key)?.dismiss();
 
 // The draft is finished when `signal` says that the user has moved on, or when an action needs all changes.
 export function keepDraft(draft, signal) {
@@ -70,7 +72,7 @@ function count(change) {
 }
 
 byId("save-again").onclick = () => {
-  for (const { dismiss, repeat } of [...failures]) {
+  for (const { dismiss, repeat } of [...failures.values()]) {
     repeat();
     dismiss();
   }

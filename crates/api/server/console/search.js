@@ -7,7 +7,7 @@ import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
 import { conditionsOf, withheldBy, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
-import { watchForm } from "./outdated.js";
+import { keptCollection, restoreForm, watchForm } from "./outdated.js";
 import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
 import { explainSearchBoxError, looksLikeExpression, showExpansions, showReading } from "./reading.js";
 import { hasFieldsToCode, loadRights, mayCode } from "./rights.js";
@@ -47,7 +47,7 @@ let isPointerDown = false;
 const typedFields = () => [...new FormData(byId("query"))].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
 const noteAnswered = watchForm("search-outdated", typedFields);
 
-export async function loadCollections(signal) {
+async function loadCollections(signal) {
   const [{ collections }] = await Promise.all([call("v1/collections", undefined, signal), loadRights(signal)]);
   if (collections.length === 0) {
     if (!signal?.aborted && byId("cluster").hidden) showFirstSteps();
@@ -61,6 +61,16 @@ export async function loadCollections(signal) {
   byId("collection").replaceChildren(...ordered.map(option));
   chooseCollection((layouts.find(({ name }) => name === layout?.name) ?? layouts[0]).name);
 }
+
+// For a page that is opened first, perhaps by a reload.
+export async function loadForm(formId, signal) {
+  await loadCollections(signal);
+  if (!hasCollection(keptCollection(formId))) return;
+  chooseCollection(keptCollection(formId));
+  restoreForm(formId);
+}
+
+const hasCollection = (name) => layouts.some((it) => it.name === name);
 
 function showFirstSteps() {
   for (const id of ["search", "terms", "batch", "where"]) byId(id).hidden = true;
@@ -99,7 +109,8 @@ function follow(fields, snapshot) {
   byId("search-link").hash = `search?${query}`;
   return attempt(async (signal) => {
     clearResult();
-    if (layouts.length === 0) await loadCollections(signal);
+    // A link may name a collection that is newer than the page.
+    if (!hasCollection(query.get("collection") ?? layout?.name)) await loadCollections(signal);
     chooseCollection(query.get("collection") ?? layouts[0].name);
     fillForm();
     showChips();
@@ -222,8 +233,8 @@ function sampleIn(receipts, pages) {
 
 // `answer` is that of the first receipt, and `pages` has the ids of each.
 export async function showRerun(receipts, answer, pages, signal) {
-  if (layouts.length === 0) await loadCollections(signal);
   const [receipt] = receipts;
+  if (!hasCollection(receipt.collection)) await loadCollections(signal);
   const request = fromJson(receipt.request);
   const sample = request.sort?.sample === undefined ? undefined : sampleIn(receipts, pages);
   // Any other export begins with the first match, whichever page the receipt is for.
@@ -246,7 +257,7 @@ export async function showRerun(receipts, answer, pages, signal) {
 function describeRerun(collection, { text, vector, filter, scope }) {
   const words = text === undefined ? filter?.match : !filter && text;
   const q = !vector && words && looksLikeExpression(words) === (text === undefined) && words;
-  if (layouts.some(({ name }) => name === collection)) chooseCollection(collection);
+  if (hasCollection(collection)) chooseCollection(collection);
   query = new URLSearchParams({ collection, ...(scope !== undefined && { scope }), ...(q && { q }) });
   fillForm();
 }
@@ -282,9 +293,10 @@ const among = (sample, hits) => (sample ? hits.filter(({ id }) => sample.has(id)
 // The window of rank fusion, if a ranking may have filled it.
 const filledWindow = (request, count) => (count >= windowOf(request) ? windowOf(request) : undefined);
 
-function adviceForNoHits({ text, filter }) {
+function adviceForNoHits({ text, filter, scope }) {
+  if (text === undefined && !filter && scope !== undefined) return `No document is in the scope “${scope}”. Check its spelling, in which case matters.`;
   if (text === undefined && !filter) return "There are no documents here yet. “tideline import” loads mail and load files.";
-  return "Check how the search was read, in the line under the box. If there are conditions above, click one to remove it.";
+  return `Check ${scope === undefined ? "" : "the scope's spelling, and "}how the search was read, in the line under the box. If there are conditions above, click one to remove it.`;
 }
 
 function headline({ request, count, total, window, sample, hits, relatedBy }) {

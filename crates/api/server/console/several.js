@@ -1,9 +1,10 @@
 // The page that searches several collections as one. A hit is read and tagged on its own collection's review page.
 
-import { call, toJson } from "./api.js";
+import { call, fromJson, toJson } from "./api.js";
 import { byId, download, element, fillTable, number, oneAtATime, plural } from "./dom.js";
+import { pickOf } from "./filters.js";
 import { display } from "./layout.js";
-import { valuesOf, watchForm } from "./outdated.js";
+import { restoreForm, valuesOf, watchForm } from "./outdated.js";
 import { looksLikeExpression } from "./reading.js";
 import { excerptOf } from "./text.js";
 
@@ -13,6 +14,8 @@ const attempt = oneAtATime(byId("several"), byId("several-error"));
 const noteAnswered = watchForm("found-outdated", () => valuesOf("several-query"));
 // The answer that is on the page, with the hits of its later pages. A rerun has no `request`.
 let shown = null;
+
+export const openSeveral = () => !shown && restoreForm("several-query") && byId("several-words").value.trim() && attempt(run);
 
 async function run(signal) {
   byId("found").hidden = true;
@@ -35,14 +38,19 @@ async function showMore(signal) {
 
 export function showRerunOfSeveral(receipts, answer) {
   const others = receipts.length > 1 ? `. All ${number(receipts.length)} receipts hold, and this is the first` : "";
-  show({ ...answer, receipts, basis: `Rerun of the search made at ${answer.receipt.asked_at}: the same documents, order and scores${others}` });
+  const { text, vector, filter } = fromJson(answer.receipt.request);
+  const asked = [text && `the words “${text}”`, vector && "a vector", filter && `the filter ${toJson(filter)}`].filter(Boolean).join(", ");
+  show({ ...answer, receipts, basis: `Rerun of the search for ${asked || "every document"} made at ${answer.receipt.asked_at}: the same documents, order and scores${others}` });
+  // The form can't hold every request, so it is emptied.
+  byId("several-query").reset();
+  noteAnswered(valuesOf("several-query"));
 }
 
 function show(answer) {
   shown = answer;
   const { hits, count, collections, left_out = [], snapshot, typed, request, basis } = answer;
   const row = (hit) => {
-    const query = new URLSearchParams({ collection: hit.collection, ...(typed && { q: typed, snapshot }) });
+    const query = new URLSearchParams({ collection: hit.collection, ...(typed && { q: typed }), snapshot, pick: pickOf("_id", hit.id) });
     const link = element("a", { href: `#search?${query}` }, hit.collection);
     return [link, display(hit.id), hit.score.toPrecision(4), element("span", {}, ...(hit.excerpt ? excerptOf(hit) : []))];
   };

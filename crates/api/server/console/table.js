@@ -81,7 +81,8 @@ function cell(hit, name, layout) {
 
 function privilegeBadges(hit, { privilegeFields }) {
   const marked = privilegeFields.filter((field) => marksOn(hit, field).length > 0);
-  return marked.map(({ name, kind }) => element("span", { className: "tag privileged" }, kind === "boolean" ? caption(name) : "Privileged"));
+  const labels = marked.map(({ name, kind }) => (kind === "boolean" ? caption(name) : "Privileged"));
+  return marked.length === 0 ? [] : [element("span", { className: "tag privileged", title: marked.map(({ name }) => name).join(", ") }, labels.includes("Privileged") ? "Privileged" : labels[0])];
 }
 
 // Only the selected row is a stop for the Tab key.

@@ -1,19 +1,22 @@
 // Coding one document, or a whole result. Both are patches, so a colleague's tags on the same document survive.
 
-import { collectionPath, fetchDocument, post, send, toJson, within } from "./api.js";
+import { collectionPath, fetchDocument, positionNow, post, postAsOf, send, toJson, within } from "./api.js";
 import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
 import { forgetKeys, giveKeys, numberedTags, placeOf } from "./number-keys.js";
 import { PAGE_OF_IDS, unranked } from "./query.js";
 import { fetchAll, hasFamilies, isFiltered } from "./reread.js";
+import { isMetadata } from "./privilege.js";
 import { codingOf, mayCode, patchesLessThanShown } from "./rights.js";
-import { earlierChanges, inTurn, keepDraft, save } from "./saving.js";
+import { dismissFailure, earlierChanges, inTurn, keepDraft, save } from "./saving.js";
 
 const OFFERED_TAGS = 12;
 const SAVE_WITHIN_MS = 10_000;
 
 // The tags on offer, by collection, scope and attribute.
 const offers = new Map();
+// The key of the last change to each value of a document, for as long as that has not been confirmed.
+const lastChanges = new Map();
 // What a number key does to the document in the viewer.
 let toggleNumbered = null;
 // The boxes for new tags of the document in the viewer. They outlast the panel's redrawing, so that no typing is lost.
@@ -56,7 +59,7 @@ export function showCoding(result, hit, onCoded, signal) {
   const draw = async (now) => {
     const lists = await offerAll(result, now);
     const tagRows = () => tagBoxes.map((box, at) => tagRow(box, lists[at], numberedTags(result), now, patch));
-    redraw = () => signal.aborted || fillPanel(() => [...tagRows(), flagRow(coding, now, patch, renumber)]);
+    redraw = () => signal.aborted || fillPanel(() => [...tagRows(), flagRow(coding, now, patch, renumber, signal)]);
     redraw();
   };
   const showFailure = (error) => signal.aborted || fillPanel(() => [hint(`This document can't be coded now: ${error.message}`), ...tagBoxes.filter(isFocused).map(bareRow)]);
@@ -97,16 +100,31 @@ function latestOnly() {
   };
 }
 
-// `decide` gives the change, if there is one. Every try has the same key, so it takes effect only once.
+// `decide` gives the change, if there is one. Every try has the same key, so it takes effect only once. A later try must undo
+// no later choice: it is dropped if the user has changed the same value again, and keeps its date, so that the node refuses
+// to lift a newer mark.
 function savePatch(collection, id, decide, onSaved) {
   const key = newKey();
-  let change;
+  let change, subject, failedAt;
   const write = async () => {
-    change ||= await decide();
-    if (change) await post(collection, "write", { patch: [{ id, ...change }], idempotency_key: key }, within(SAVE_WITHIN_MS));
+    if (!change) {
+      change = await decide();
+      if (!change) return;
+      subject = toJson([collection, id, subjectOf(change)]);
+      dismissFailure(lastChanges.get(subject));
+      lastChanges.set(subject, key);
+    }
+    if (lastChanges.get(subject) !== key) return;
+    await postAsOf(failedAt, collection, "write", { patch: [{ id, ...change }], idempotency_key: key }, within(SAVE_WITHIN_MS)).catch((error) => {
+      failedAt ??= positionNow();
+      throw error;
+    });
+    lastChanges.delete(subject);
   };
-  return save(() => `The change to ${id}${change ? ` (${described(change)})` : ""}`, write, () => change && onSaved());
+  return save(key, () => `The change to ${id}${change ? ` (${described(change)})` : ""}`, write, () => change && onSaved());
 }
+
+const subjectOf = ({ set, unset, add, remove }) => add ?? remove ?? unset ?? Object.keys(set);
 
 function described({ unset, ...change }) {
   if (unset) return `clear ${unset}`;
@@ -184,19 +202,40 @@ function tagBox(name, patch, signal) {
   return box;
 }
 
-function flagRow({ tags, flags, mayAddField }, now, patch, renumber) {
-  const flag = (name) => {
-    const onchange = ({ target: { value } }) => {
-      patch(value ? { set: { [name]: value === "true" } } : { unset: [name] });
-      // With the focus left here, the key for the next hit would choose "no".
-      select.blur();
-      // It shows the saved value until the new one is confirmed.
-      select.value = String(valueOf(now, name) ?? "");
-    };
-    const select = element("select", { name, onchange }, new Option("not set", ""), new Option("yes", "true"), new Option("no", "false"));
-    select.value = String(valueOf(now, name) ?? "");
-    return element("label", { className: "inline" }, element("b", {}, caption(name)), select);
+// An arrow or a letter changes a closed list at once, also on the way to another choice. So what those choose is saved like
+// a typed tag: at Enter, and when the user leaves the list.
+function flagList(name, now, patch, signal) {
+  const saved = String(valueOf(now, name) ?? "");
+  let isKeyDown = false;
+  const isBegun = () => select.isConnected && select.value !== saved;
+  const finish = () => {
+    if (isBegun()) patch(select.value ? { set: { [name]: select.value === "true" } } : { unset: [name] });
+    // It shows the saved value until the new one is confirmed.
+    reset();
   };
+  const reset = () => Object.assign(select, { value: saved, className: "" });
+  const leave = () => {
+    finish();
+    // With the focus left here, the key for the next hit would choose "no".
+    select.blur();
+  };
+  const onkeydown = (event) => {
+    isKeyDown = true;
+    setTimeout(() => (isKeyDown = false));
+    if (event.key === "Escape") reset();
+    if (event.key !== "Enter" || !isBegun()) return;
+    event.preventDefault();
+    leave();
+  };
+  const onchange = () => (isKeyDown ? select.classList.toggle("begun", isBegun()) : leave());
+  const properties = { name, title: "Enter saves what the keys choose", onchange, onkeydown, onkeypress: onkeydown, onblur: () => queueMicrotask(finish) };
+  const select = element("select", properties, new Option("not set", ""), new Option("yes", "true"), new Option("no", "false"));
+  keepDraft({ isBegun, finish }, signal);
+  return reset();
+}
+
+function flagRow({ tags, flags, mayAddField }, now, patch, renumber, signal) {
+  const flag = (name) => element("label", { className: "inline" }, element("b", {}, caption(name)), flagList(name, now, patch, signal));
   const renumbering = button("Renumber", renumber, { className: "quiet", title: "Give the number keys to the tags that are in use now", hidden: tags.length === 0 });
   const addField = button("Add a field to code with…", () => dispatchEvent(new Event("addfield")), { id: "add-field", className: "quiet", hidden: !mayAddField });
   return element("div", { className: "row" }, ...flags.map(flag), renumbering, addField);
@@ -205,8 +244,10 @@ function flagRow({ tags, flags, mayAddField }, now, patch, renumber) {
 export function askForField(layout, onAdded) {
   byId("field-name").value = Object.hasOwn(layout.kinds, "tags") ? "" : "tags";
   openDialog(byId("field-dialog"), async (commit) => {
+    const name = byId("field-name").value.trim();
+    if (isMetadata(name)) throw new Error(`“${name}” sounds like a part of the document itself, so exports would have it. Choose another name.`);
     commit();
-    const attributes = { [byId("field-name").value.trim()]: byId("field-kind").value };
+    const attributes = { [name]: byId("field-kind").value };
     await inTurn(() => send("PATCH", collectionPath(layout.name), { attributes }));
     await onAdded();
   });

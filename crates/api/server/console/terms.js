@@ -6,7 +6,7 @@ import { csv, saveReceipt } from "./export.js";
 import { scopeOf } from "./filters.js";
 import { valuesOf, watchForm } from "./outdated.js";
 import { newSince } from "./query.js";
-import { layout, loadCollections } from "./search.js";
+import { layout, loadForm } from "./search.js";
 
 const FIGURES = { hits: "Hits", hits_with_families: "With families", unique_hits: "Unique hits" };
 // Word ends a line within a paragraph with a vertical tab. The node takes a list's numbers and bullets off.
@@ -19,7 +19,7 @@ const noteAnswered = watchForm("report-outdated", () => valuesOf("term-list"));
 // The report that is on the page.
 let shown = null;
 
-export const openTerms = () => layout || attempt(loadCollections);
+export const openTerms = () => layout || attempt((signal) => loadForm("term-list", signal));
 
 function offerAttributes() {
   const options = (none, ...kinds) => [new Option(none, ""), ...layout.ofKind(...kinds).map((name) => new Option(name))];

@@ -176,10 +176,14 @@ fn the_first_syntax_keeps_its_meaning() {
 
 #[test]
 fn text_with_quotes_operators_or_wildcards_looks_like_an_expression() {
-    for text in ["\"a b\"", "a AND b", "a w/5 b", "rig*", "a -b", "infr%inge", "subject:a", "(a)", "apply~"] {
+    for text in
+        ["\"a b\"", "a AND b", "a w/5 b", "rig*", "a -b", "infr%inge", "subject:a", "(a)", "apply~", "rig?"]
+    {
         assert!(looks_like_expression(text), "{text}");
     }
-    for text in ["", "price and fixing", "e-mail at 10:30, re: 50% - O'Neil's $5.", "東京"] {
+    for text in
+        ["", "price and fixing", "e-mail at 10:30, re: 50% - O'Neil's $5.", "東京", "What is the price?"]
+    {
         assert!(!looks_like_expression(text), "{text}");
     }
 }

@@ -148,6 +148,10 @@ pub(super) fn attribute_prefix(text: &str) -> Option<&str> {
 /// The console applies the same rule, in `reading.js`.
 pub fn looks_like_expression(text: &str) -> bool {
     const MARKS: [char; 13] = ['*', '?', '=', '~', '!', '(', ')', '[', ']', '{', '}', '|', '\\'];
+    // After this many words without an operator, a final `?` ends a question.
+    const QUESTION_WORDS: usize = 3;
+    let is_sentence = text.split(is_space).filter(|word| !word.is_empty()).count() >= QUESTION_WORDS;
+    let text = text.trim_end_matches(is_space).strip_suffix('?').filter(|_| is_sentence).unwrap_or(text);
     let has_letter_after =
         |word: &str, mark| word.split(mark).skip(1).any(|rest| rest.starts_with(is_letter));
     text.split(is_space).any(|word| {
