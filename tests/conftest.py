@@ -66,16 +66,26 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+def built_from_history(variable, *commit):
+    if path := os.environ.get(variable):
+        return path
+    build = subprocess.run([ROOT / "scripts/build-previous", *commit], stdout=subprocess.PIPE, text=True)
+    if build.returncode == NO_HISTORY:
+        pytest.skip("the history lacks that release")
+    build.check_returncode()
+    return build.stdout.strip()
+
+
 @pytest.fixture(scope="session")
 def previous():
     """The path of the last release's program, from which a cluster is upgraded one node at a time."""
-    if path := os.environ.get("TIDELINE_PREVIOUS_PROGRAM"):
-        return path
-    build = subprocess.run([ROOT / "scripts/build-previous"], stdout=subprocess.PIPE, text=True)
-    if build.returncode == NO_HISTORY:
-        pytest.skip("the history lacks the last release")
-    build.check_returncode()
-    return build.stdout.strip()
+    return built_from_history("TIDELINE_PREVIOUS_PROGRAM")
+
+
+@pytest.fixture(scope="session")
+def release_0_8():
+    """The program of 0.8.0, whose clusters are upgraded with all nodes stopped."""
+    return built_from_history("TIDELINE_0_8_PROGRAM", "626af292")
 
 
 @pytest.fixture

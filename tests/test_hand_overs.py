@@ -71,11 +71,11 @@ def test_only_a_pair_that_can_hand_a_document_over_is_refused(own_firm):  # noqa
         assert [(is_refused(a, b), is_refused(b, a)) for a, b in pairs] == [(expected, expected)] * len(pairs)
 
 
-def test_a_pair_from_before_the_upgrade_waits_for_the_admin(previous, tmp_path, monkeypatch):
+def test_a_pair_from_before_the_upgrade_waits_for_the_admin(release_0_8, tmp_path, monkeypatch):
     with StandIn() as provider:
         monkeypatch.setenv("TIDELINE_OIDC_ISSUER", provider.url)
         monkeypatch.setenv("TIDELINE_OIDC_AUDIENCES", "tideline")
-        with Cluster(tmp_path / "cluster", nodes=1, program=previous) as cluster:
+        with Cluster(tmp_path / "cluster", nodes=1, program=release_0_8) as cluster:
             mail, admin = make_mail(cluster), cluster.client()
             admin.set_grant("first", **FIRST_LEVEL)
             admin.set_grant("second", role="read", filter=HOT)
@@ -84,7 +84,7 @@ def test_a_pair_from_before_the_upgrade_waits_for_the_admin(previous, tmp_path, 
             cluster.install(0, PROGRAM)
             cluster.wait_until_ready()
             status = f"{cluster.urls[0]}/v1/cluster"
-            eventually("version 7", lambda: cluster.http.get(status).json()["version"] == 7)
+            eventually("the new version", lambda: cluster.http.get(status).json()["version"] > 6)
             second = ada.as_group("second").collection("mail")
             with pytest.raises(tideline.Forbidden, match="receives_from"):
                 second.search()

@@ -36,8 +36,8 @@ def test_a_matter_keeps_its_root_however_many_attributes_are_patched_and_through
         assert_verdict(firm.disclose(receipts + firm.receipts(REQUESTS[:1])), 0, "VERIFIED")
 
 
-def test_a_matter_that_the_previous_release_gave_up_gets_its_root_again(tmp_path, previous):
-    with Cluster(tmp_path / "lone", nodes=1, program=previous) as cluster:
+def test_a_matter_that_release_0_8_gave_up_gets_its_root_again(tmp_path, release_0_8):
+    with Cluster(tmp_path / "lone", nodes=1, program=release_0_8) as cluster:
         firm = crowded(cluster)
         firm.call("POST", "/purge", {"ids": ["A005"]})
         firm.write(upsert=[document("A006", "acme", word="corrected")], delete=["A007"])

@@ -180,14 +180,16 @@ def test_a_load_leaves_the_records_pending_for_which_its_answer_has_no_room(clus
     assert load(documents=documents[-1:], idempotency_key="2")["inserted"] == ["08000"]
 
 
-def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_why(tmp_path, previous):
-    with Cluster(tmp_path / "lone", nodes=1, program=previous) as cluster:
+def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_why(tmp_path, release_0_8):
+    with Cluster(tmp_path / "lone", nodes=1, program=release_0_8) as cluster:
         mail = cluster.client().create_collection("mail", attributes={"privileged": "boolean"})
         mail.write([OLD])
         first = loader(cluster, "mail", **LOAD)()
         cluster.install(0, PROGRAM)
         cluster.wait_until_ready()
-        eventually("version 7", lambda: send(cluster, cluster.key, "GET /v1/cluster").json()["version"] == 7)
+        eventually(
+            "the new version", lambda: send(cluster, cluster.key, "GET /v1/cluster").json()["version"] > 6
+        )
         assert loader(cluster, "mail", **LOAD)() == first
         mail.write([OLD | {"text": "redacted"}])
         reply = send(cluster, cluster.key, "POST /v1/collections/mail/load", LOAD)

@@ -32,14 +32,14 @@ def test_the_same_document_gets_another_salt_each_time_and_no_fetch_shows_it(clu
     assert "salt" not in json.dumps(case.ok("GET", "/documents/a"))
 
 
-def test_a_resend_is_recognised_across_the_upgrade(tmp_path, previous):
-    with Cluster(tmp_path / "lone", nodes=1, program=previous) as cluster:
+def test_a_resend_is_recognised_across_the_upgrade(tmp_path, release_0_8):
+    with Cluster(tmp_path / "lone", nodes=1, program=release_0_8) as cluster:
         case = Case(cluster)
         number = case.write("a", "settle", idempotency_key="k")
         cluster.install(0, PROGRAM)
         cluster.wait_until_ready()
         eventually(
-            "version 7", lambda: cluster.http.get(f"{cluster.urls[0]}/v1/cluster").json()["version"] == 7
+            "the new version", lambda: cluster.http.get(f"{cluster.urls[0]}/v1/cluster").json()["version"] > 6
         )
         assert case.write("a", "settle", idempotency_key="k") == number
         other = {"upsert": [{"id": "a", "text": "fight"}], "idempotency_key": "k"}

@@ -20,7 +20,7 @@ from test_late_requests import connect
 from zones import ZonedCluster
 
 #: The cluster's version under the previous release, and under this one.
-OLD_VERSION, NEW_VERSION = 6, 7
+OLD_VERSION, NEW_VERSION = 7, 8
 UNREADABLE = "a later version of Tideline wrote it"
 
 
@@ -226,7 +226,7 @@ def test_the_old_program_is_refused_by_name_after_the_version_has_risen(
         cluster.start(2)
         log = Path(node["log"])
         # That program calls no peer if its journal has a new command. A compacted one may have none.
-        by_peers = "the caller supports versions 4-6, and the node it called 7-7"
+        by_peers = "the caller supports versions 6-7, and the node it called 8-8"
         refusals = {"kept": [UNREADABLE], "compacted": [UNREADABLE, by_peers], "empty": [by_peers]}[disk]
         eventually("the refusal", lambda: any(it in log.read_text() for it in refusals))
         cases.write([{"id": "meanwhile"}])
@@ -378,15 +378,3 @@ def test_a_write_that_waited_in_a_paused_node_undoes_no_purge_during_an_upgrade(
                 os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
             late.recv(12)
         assert cases.document("a").text == "redacted"
-
-
-def test_a_client_that_knows_an_upgraded_node_places_a_hold_of_any_label(previous, tmp_path):
-    with Cluster(tmp_path / "cluster", nodes=2, program=previous) as cluster:
-        cluster.client().create_collection("cases")
-        install(cluster, 1, PROGRAM)
-        with pytest.raises(tideline.Conflict, match="upgraded node"):
-            cluster.client(cluster.urls[:1]).collection("cases").place_hold("Case 1")
-        # Each client begins at a random node.
-        for _ in range(10):
-            cluster.client().collection("cases").place_hold("Case 1")
-            cluster.run("hold", "cases", "Case 2")

@@ -1,13 +1,10 @@
-"""What 0.8.0 accepted keeps its meaning in receipts and keys, and token rule 3 waits for every node."""
+"""What 0.8.0 accepted keeps its meaning in receipts and keys."""
 
-import pytest
-
-import tideline
-from support import PROGRAM, Cluster, eventually
+from support import PROGRAM, Cluster
 
 
-def test_the_third_rule_waits_for_every_node_and_receipts_keep_their_meaning(previous, tmp_path):
-    with Cluster(tmp_path / "cluster", program=previous) as cluster:
+def test_receipts_and_keys_keep_their_meaning_beside_the_third_rule(release_0_8, tmp_path):
+    with Cluster(tmp_path / "cluster", program=release_0_8) as cluster:
         client = cluster.client()
         old = client.create_collection("old", attributes={"sent": "date"})
         old.write([{"id": "a", "text": "rebate wi 5 paid O\u02bcBrien", "sent": "2001-01-01"}, {"id": "b"}])
@@ -17,21 +14,14 @@ def test_the_third_rule_waits_for_every_node_and_receipts_keep_their_meaning(pre
         report = old.terms(["rebate wi/5 paid"], syntax="dtsearch", filter=unbounded)
         key = cluster.new_key("dated", role="read", filter=unbounded)
 
-        cluster.install(0, PROGRAM)
+        for index, node in enumerate(cluster.nodes):
+            cluster.stop(index)
+            node["command"][0] = PROGRAM
+        for index in range(3):
+            cluster.start(index)
         cluster.wait_until_ready()
-        upgraded = cluster.client(cluster.urls[:1])
-        with pytest.raises(tideline.Conflict, match="version 7"):
-            upgraded.create_collection("early", token_rule=3)
-        assert upgraded.create_collection("early").describe()["token_rule"] == 2
-
-        for index in (1, 2):
-            cluster.install(index, PROGRAM)
-            cluster.wait_until_ready()
-        names = (f"new-{number}" for number in range(10_000))
-        eventually(
-            "the third rule", lambda: client.create_collection(next(names)).describe()["token_rule"] == 3
-        )
-        assert client.create_collection("early").describe()["token_rule"] == 2
+        assert client.create_collection("new").describe()["token_rule"] == 3
+        assert client.create_collection("old", attributes={"sent": "date"}).describe()["token_rule"] == 2
         for answer in answers:
             assert client.rerun(answer.receipt).hits == answer.hits != []
         assert client.rerun_report(report.receipt).terms == report.terms

@@ -44,9 +44,6 @@ pub struct Context {
     /// Held while commands are being pulled, so that requests which need the same commands take turns instead
     /// of all asking at once.
     pub pulling: tokio::sync::Mutex<()>,
-    /// The same for pulls through a relay. It is a separate lock because two nodes may relay for each other,
-    /// which would deadlock with only one.
-    pub pulling_through: tokio::sync::Mutex<()>,
     pub router: Arc<Router>,
     pub callers: Callers,
     pub replicas: OnceLock<Weak<dyn LocalReplicas>>,
@@ -86,7 +83,6 @@ impl Context {
             exports: Default::default(),
             liveness: Liveness::new(router.clone()),
             pulling: Default::default(),
-            pulling_through: Default::default(),
             router,
             contacts,
             replicas: OnceLock::new(),

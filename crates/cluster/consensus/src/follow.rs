@@ -74,27 +74,6 @@ pub async fn pull(context: &Context, source: NodeId) -> bool {
     true
 }
 
-pub async fn pull_through(context: &Context, relay: NodeId, source: NodeId, wanted: Snapshot) {
-    let pull = async {
-        let _guard = context.pulling_through.lock().await;
-        let request = LogRequest::PullThrough { position: context.tail.position(), wanted, source };
-        if let Ok(update) = context.ask(relay, request, PULL_TIMEOUT).await {
-            catch_up::accept(context, relay, update, PULL_TIMEOUT).await;
-        }
-    };
-    unless_reached(context, wanted, pull).await;
-}
-
-/// Runs `pull` until it ends, or until the cluster state has reached `wanted` by any means.
-pub async fn unless_reached(context: &Context, wanted: Snapshot, pull: impl Future<Output = ()>) {
-    let mut changes = context.tail.changes();
-    tokio::select! {
-        biased;
-        _ = changes.wait_for(|state| state.position() >= wanted) => {}
-        () = pull => {}
-    }
-}
-
 /// The task that polls this node's parent. It chooses its source anew whenever the leader changes.
 pub async fn keep_following(context: Arc<Context>) {
     let mut leaders = context.liveness.leader.subscribe();

@@ -194,12 +194,6 @@ impl Log {
         follow::pull(&self.context, source).await;
     }
 
-    /// Like [`Self::pull_from`], but asks `relay` to fetch the commands up to `wanted`, so that no connection
-    /// to `source` is needed.
-    pub async fn pull_through(&self, relay: NodeId, source: NodeId, wanted: Snapshot) {
-        follow::pull_through(&self.context, relay, source, wanted).await;
-    }
-
     pub fn status(&self) -> LogStatus {
         let liveness = &self.context.liveness;
         let announcement = liveness.announcement();
@@ -287,10 +281,6 @@ impl Log {
                     Some(encode(&follow::answer(&self.context, from, follow).await))
                 }
                 LogRequest::Pull(position) => Some(encode(&self.context.tail.update_from(position))),
-                LogRequest::PullThrough { position, wanted, source } => {
-                    follow::unless_reached(&self.context, wanted, self.pull_from(source)).await;
-                    Some(encode(&self.context.tail.update_from(position)))
-                }
                 LogRequest::Lead { request, position } => {
                     Some(encode(&(self.serve(request, None, position).await, self.context.liveness.leader())))
                 }

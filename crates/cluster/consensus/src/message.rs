@@ -25,8 +25,6 @@ pub enum LogRequest {
     Follow(Follow),
     /// Asks for the commands after this position. The reply is a [`LogUpdate`], and comes at once.
     Pull(Snapshot),
-    /// Like `Pull`, but a receiver that has not reached `wanted` first pulls from `source`.
-    PullThrough { position: Snapshot, wanted: Snapshot, source: NodeId },
     /// A request for the leader, from a node at `position`. The reply is a [`LeaderReply`], and the latest
     /// leader that the receiver knows of.
     Lead {

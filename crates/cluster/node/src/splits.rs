@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Dated, Result, Snapshot, Version};
+use tideline_model::{CollectionId, Dated, Result, Snapshot};
 use tideline_state::{Collection, Command, Refusal, SplitStep};
 
 use crate::Node;
@@ -36,9 +36,6 @@ impl Node {
         // A split scatters the new shards by itself.
         let scatters = scatters && shards == collection.shard_count();
         let is_arranged = scatters || is_automatic != collection.is_automatic;
-        if is_automatic || layout.scatters {
-            self.log.require_version(Version::V7, "automatic or scattered shards").await?;
-        }
         if is_new || is_arranged || collection.splitting_into().is_some() {
             sent.require_current(Some(collection.splits.changed_at), false, SPLIT_CHANGE)?;
         }

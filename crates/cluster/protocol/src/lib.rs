@@ -54,7 +54,6 @@ pub use frame::message::{
     AttemptId, Ending, Guess, NodeRequest, Order, Pruning, Reply, Requester, RoundId, ScanProgress, Scoring,
     ScoringBasis, ShardRequest, Spent, Task,
 };
-pub use frame::multicast::Multicast;
 pub use frame::{Frame, Rota};
 pub use fusion::fuse;
 pub use gather::Gather;

@@ -47,7 +47,6 @@ impl Searcher {
             shared.check_snapshot(grant.as_ref().filter(|_| searches.iter().any(is_unchecked))).await?;
             shared.require_known_snapshot().await?;
             shared.is_confined = grant.is_some();
-            shared.access_filter = grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
             while shared.known_chain.is_none() {
                 match shared.chain().await {
                     Ok(chain) => shared.known_chain = Some(chain),

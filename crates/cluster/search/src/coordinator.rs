@@ -54,7 +54,7 @@ pub(crate) struct Coordinator<'a> {
     random: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
-    /// The filter that the asker's key forces, which at version 6 limits the statistics that the answer states.
+    /// The filter that the asker's key forces, in a search of several collections.
     pub access_filter: Option<&'a AccessFilter>,
     pub left_out: LeftOut,
     pub is_rerun: bool,
@@ -109,15 +109,13 @@ impl<'a> Coordinator<'a> {
         asker: &'a Asker,
         salvage: Option<&'a Salvage>,
     ) -> Result<Self> {
-        let access_filter = asker.grant.as_ref().and_then(|grant| grant.access_filter.as_ref());
         let mut coordinator = if salvage.is_none() {
-            Box::pin(Self::begin_search(searcher, trace, name, search, access_filter)).await?
+            Box::pin(Self::begin_search(searcher, trace, name, search)).await?
         } else {
             Box::pin(Self::begin(searcher, trace, name, search.snapshot)).await?
         };
         coordinator.confine(asker.grant.as_ref(), asker.left_out.clone()).await?;
         coordinator.salvage = salvage;
-        coordinator.access_filter = access_filter;
         coordinator.is_rerun = asker.is_rerun;
         coordinator.is_confined = asker.grant.is_some();
         coordinator.require_known_snapshot().await?;
@@ -345,16 +343,15 @@ impl<'a> Coordinator<'a> {
         }
         for tries in 0..STATISTICS_TRIES {
             match self.rank(&query, tries == 0).await? {
-                (Ranked::Proven { hits, count, sums }, visible) => {
-                    let stated = visible.as_deref().into_iter().fold(sums.into(), StatedStatistics::within);
+                Ranked::Proven { hits, count, sums } => {
                     return Ok(Winners {
                         fused: None,
                         keys: hits,
                         count,
-                        statistics: query.ranking.text().map(|_| stated),
+                        statistics: query.ranking.text().map(|_| sums.into()),
                     });
                 }
-                (Ranked::WrongStatistics, _) => self.trace.profile().repairs += self.shard_count(),
+                Ranked::WrongStatistics => self.trace.profile().repairs += self.shard_count(),
             }
         }
         tracing::error!(collection = %self.collection.name, "replicas disagree on their statistics");
@@ -364,11 +361,10 @@ impl<'a> Coordinator<'a> {
         ))
     }
 
-    /// Only a first try may do without a round of statistics. If the asker [may not learn of all words](Self::hides_words),
-    /// this also says which it may.
-    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<(Ranked, Option<Vec<bool>>)> {
+    /// Only a first try may do without a round of statistics.
+    async fn rank(&self, query: &ShardQuery, is_first_try: bool) -> Result<Ranked> {
         if let Some(early) = self.early_ranking.lock().take_if(|early| early.query == *query) {
-            return Ok((early.ranked?, None));
+            return early.ranked;
         }
         let work = self.work_of(query);
         let mut targets = self.targets(self.every_group(), work);
@@ -376,7 +372,7 @@ impl<'a> Coordinator<'a> {
             match self.guessing_ranker(query, targets) {
                 Ok(ranker) => {
                     let _encoded = self.room.hold(query.filter.as_ref().map_or(0, Filter::value_bytes))?;
-                    return Ok((self.scan(ranker, work, pending()).await?, None));
+                    return self.scan(ranker, work, pending()).await;
                 }
                 Err(unused) => targets = unused,
             }
@@ -384,16 +380,14 @@ impl<'a> Coordinator<'a> {
         let related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         // With `related`, the coordinator must supply the sums, so that the proof checks its values.
         let may_leave_sums = is_first_try && related == 0;
-        let (sums, visible_terms) = match query.ranking.text() {
-            None => (Some(Statistics::default()), None),
-            Some(text) if may_leave_sums && !self.hides_words(text) && is_for_one_node(&targets) => {
-                (None, None)
-            }
+        let sums = match query.ranking.text() {
+            None => Some(Statistics::default()),
+            Some(_) if may_leave_sums && is_for_one_node(&targets) => None,
             Some(text) => {
-                let (sums, visible_terms) = Box::pin(self.statistics(text)).await?;
+                let sums = Box::pin(self.statistics(text)).await?;
                 // The round may have shown some replicas to be down.
                 targets = self.targets(self.every_group(), work);
-                (Some(sums), visible_terms)
+                Some(sums)
             }
         };
         let sums = sums.map(|sums| Statistics { related, ..sums });
@@ -404,7 +398,7 @@ impl<'a> Coordinator<'a> {
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes())?;
         let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
-        Ok((self.scan(ranker, work, pending()).await?, visible_terms))
+        self.scan(ranker, work, pending()).await
     }
 
     /// Only a ranker that begins early waits for the `confirmation`.
@@ -420,14 +414,10 @@ impl<'a> Coordinator<'a> {
         Ok(ranked)
     }
 
-    /// The statistics, and which terms the asker can see if that may not be all that they count.
-    async fn statistics(&self, text: &TextQuery) -> Result<(Statistics, Option<Vec<bool>>)> {
-        if self.hides_words(text) {
-            return self.statistics_with_hidden(text).await;
-        }
+    async fn statistics(&self, text: &TextQuery) -> Result<Statistics> {
         let (task, mut sums) = (Task::Statistics(text.clone()), Statistics::default());
         self.gather(&task, self.every_group()).await?.values().for_each(|share| sums.add(share));
-        Ok((sums, None))
+        Ok(sums)
     }
 
     /// One answer from each of `shards`, which come with the ids to fetch from them.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tideline_model::{Answer, Counts, CountsSummary, Held, Pacer, Related, Result, Search, ShardId, Version};
+use tideline_model::{Answer, Counts, CountsSummary, Held, Pacer, Related, Result, Search, ShardId};
 use tideline_protocol::{ShardRequest, Task};
 use tideline_transport::{decode, encode};
 
@@ -63,8 +63,7 @@ impl Coordinator<'_> {
         // The later rounds of such a `collapse` reach fewer documents, which have another sum of hashes.
         let narrows_reach = search.collapse.is_some() && search.collapse.as_deref() == cluster_by;
         let is_worth_it = nodes >= LEAST_NODES && nodes * values.len() >= self.searcher.least_dealt_values;
-        let is_possible =
-            !narrows_reach && self.salvage.is_none() && log.cluster_state().version() >= Version::V7;
+        let is_possible = !narrows_reach && self.salvage.is_none();
         let most = (HASHES_PER_VALUE * values.len() * nodes / shards) as u64;
         let task = || Task::Hashes { by: by.clone(), within: filter.reach(cluster_by), most };
         (is_worth_it && is_possible).then(|| (values.clone(), task()))

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use tideline_index::View;
 use tideline_model::{
     DocId, Document, Excerpt, ExcerptQuery, Highlighter, Hit, Include, Pacer, RankKey, Result, Search,
-    Version,
 };
 use tideline_protocol::Task;
 
@@ -37,12 +36,9 @@ impl Fetched for Excerpted {
 }
 
 impl Coordinator<'_> {
-    /// Whether the search wants nothing of the texts but their excerpts, and every node can cut those.
+    /// Whether the search wants nothing of the texts but their excerpts.
     pub fn leaves_excerpts_to_shards(&self, search: &Search) -> bool {
-        search.form.excerpt
-            && !search.include.text
-            && !search.include.highlights
-            && self.searcher.log.cluster_state().version() >= Version::V7
+        search.form.excerpt && !search.include.text && !search.include.highlights
     }
 
     pub async fn hits_with_excerpts(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {

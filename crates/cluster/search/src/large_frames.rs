@@ -10,7 +10,7 @@ use tideline_transport::decode_first;
 use crate::Searcher;
 use crate::ticks::Origin;
 
-/// A frame is held this many times: as it came, and decoded or passed on.
+/// A frame is held this many times: as it came, and decoded.
 const COPIES: usize = 2;
 
 /// What the start of a [`Frame`] says.
@@ -53,7 +53,7 @@ impl Searcher {
                 .replies
                 .send(Origin::direct(peer), Frame::RequestRefused(attempt, error.for_coordinator())),
             Some(Head::Replies(round)) => self.rounds.no_room(round, error),
-            None => _ = self.refuse_relayed(peer, start, error.for_coordinator()),
+            None => {}
         }
     }
 }
@@ -80,14 +80,6 @@ mod tests {
             let bytes = encode(&frame);
             assert_eq!(Head::read(&bytes[..bytes.len() - 4]), Some(head));
         }
-        assert_eq!(
-            Head::read(&encode(&Frame::Relayed {
-                from: NodeId(1),
-                to: NodeId(2),
-                epoch_ms: 0,
-                is_last: false
-            })),
-            None
-        );
+        assert_eq!(Head::read(&encode(&Frame::Bundle(Vec::new()))), None);
     }
 }

@@ -5,7 +5,7 @@
 //! the fingerprint. If a shard has forgotten, the page is searched as a first one is.
 
 use parking_lot::Mutex;
-use tideline_model::{Answer, CountsSummary, Digest, Filter, Recent, Related, Result, Search, Version};
+use tideline_model::{Answer, CountsSummary, Digest, Filter, Recent, Related, Result, Search};
 use tideline_transport::encode;
 
 use crate::coordinator::Coordinator;
@@ -57,12 +57,7 @@ impl Coordinator<'_> {
     /// Stands for all that decides the filter's values. What purges have left of a snapshot is not decided by these.
     fn key_of(&self, filter: &Filter) -> Option<Digest> {
         let Self { searcher, collection, snapshot, scope, .. } = self;
-        let is_upgraded = || searcher.log.cluster_state().version() >= Version::V7;
-        if filter.all_related().is_empty()
-            || self.salvage.is_some()
-            || self.several.is_some()
-            || !is_upgraded()
-        {
+        if filter.all_related().is_empty() || self.salvage.is_some() || self.several.is_some() {
             return None;
         }
         let mut uncollected = filter.clone();

@@ -15,7 +15,6 @@ mod dealing;
 mod delegation;
 mod excerpts;
 mod fetch;
-mod from_version_6;
 mod guessing;
 mod health;
 mod hidden;
@@ -496,9 +495,6 @@ impl Searcher {
         let own_bytes = if peer == self.network.me() { length } else { 0 };
         let Some(copy) = self.reserve_or_refuse(peer, &encoded, own_bytes) else { return };
         let frame = decode(&encoded);
-        if let Some(Frame::Relayed { from, to, .. }) = frame {
-            return self.take_relayed(peer, from, to, &encoded);
-        }
         drop((encoded, copy));
         match frame {
             Some(Frame::Bundle(frames)) if peer != self.network.me() => self.take_bundle(peer, &frames),
@@ -511,7 +507,7 @@ impl Searcher {
     }
 
     fn take_bundle(&self, peer: NodeId, frames: &[Bytes]) {
-        let origin = Origin { is_bundled: true, ..Origin::direct(peer) };
+        let origin = Origin { node: peer, is_bundled: true };
         let (_hold, mut has_orders) = (self.replies.hold(peer), false);
         for encoded in frames {
             let frame = decode(encoded);
@@ -531,11 +527,7 @@ impl Searcher {
             Some(Frame::Batch(attempt, batch)) => self.rounds.deliver_batch(peer, attempt, batch, length),
             Some(Frame::RequestRefused(attempt, error)) => self.rounds.request_refused(peer, attempt, error),
             Some(Frame::Rota(rota)) => self.rounds.take_rota(peer, &rota),
-            Some(Frame::Multicast(multicast)) => self.pass_on(peer, multicast),
-            Some(
-                Frame::Bundle(_) | Frame::Relayed { .. } | Frame::Unreachable(_) | Frame::RoundRefused(..),
-            )
-            | None => tracing::debug!(%peer, "dropped a malformed search frame"),
+            Some(Frame::Bundle(_)) | None => tracing::debug!(%peer, "dropped a malformed search frame"),
         }
     }
 

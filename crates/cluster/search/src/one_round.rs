@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tideline_model::{AccessFilter, Error, ErrorCode, NodeId, Query, Ranking, Result, Search, ShardQuery};
+use tideline_model::{Error, ErrorCode, NodeId, Query, Ranking, Result, Search, ShardQuery};
 use tideline_protocol::{Ranker, RankingGoal, Round, ShardTarget, Task, TermRepeats};
 use tideline_scheduler::{Phase, timed};
 use tideline_state::{ClusterState, Collection, ShardState};
@@ -34,18 +34,16 @@ impl<'a> Coordinator<'a> {
         trace: &'a Trace,
         name: &str,
         search: &Search,
-        access_filter: Option<&'a AccessFilter>,
     ) -> Result<Self> {
         let known = searcher.log.cluster_state();
         let would_pay = !trace.tolerates_slow_nodes && trace.began >= *searcher.rounds.early_from.lock();
-        let Some(mut hasty) = (would_pay && may_begin_early(search))
+        let Some(hasty) = (would_pay && may_begin_early(search))
             .then(|| Self::in_cluster_state(searcher, trace, &known, name, None).ok())
             .flatten()
             .filter(|hasty| known.nodes().nth(hasty.collection.replicas as usize).is_some())
         else {
             return Self::begin(searcher, trace, name, search.snapshot).await;
         };
-        hasty.access_filter = access_filter;
         let read = timed(Phase::Snapshot, searcher.log.read_index()).shared();
         let (confirmed, early) = futures::join!(read.clone(), Box::pin(hasty.rank_early(search, read)));
         let coordinator = Self::in_cluster_state(searcher, trace, &*confirmed?, name, None)?;
@@ -101,7 +99,6 @@ impl<'a> Coordinator<'a> {
         let may_guess = !self.trace.is_watched && text.terms.len() <= MOST_GUESSED_TERMS
             && filter.as_ref().is_none_or(|filter| filter.all_related().is_empty())
             && self.left_out.is_empty()
-            && !self.hides_words(text)
             // A node's shards are a sample of the others only within one collection.
             && self.several.is_none()
             // A node that scans every shard knows the statistics.

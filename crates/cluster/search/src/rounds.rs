@@ -31,7 +31,7 @@ use crate::rota::{Rotas, Work, draw_for};
 use crate::stragglers::{Hedge, Stragglers};
 use crate::ticks::{Seat, Ticks};
 use crate::trace::Trace;
-use crate::{Settings, coordinators, from_version_6};
+use crate::{Settings, coordinators};
 
 /// A frame that finds its round's inbox full is lost, like any other.
 const INBOX_EVENTS: usize = 65_536;
@@ -182,9 +182,6 @@ impl Rounds {
 
     /// Sends it to all nodes that may be coordinating.
     fn send_rota(&self, rota: Rota) {
-        if !from_version_6::is_upgraded(&self.log) {
-            return;
-        }
         let (cluster_state, frame) = (self.log.cluster_state(), encode(&Frame::Rota(rota)));
         let live = cluster_state.nodes().map(|it| &it.spec).filter(|it| self.log.seems_alive(it.id));
         let audience =
@@ -229,7 +226,7 @@ impl Rounds {
     /// A cluster is large if its log needs a grid.
     fn size_of_large_cluster(&self) -> Option<usize> {
         let nodes = self.log.router().grid().nodes().len();
-        (nodes > 0 && from_version_6::is_upgraded(&self.log)).then_some(nodes)
+        (nodes > 0).then_some(nodes)
     }
 
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.

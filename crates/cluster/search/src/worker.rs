@@ -292,10 +292,6 @@ impl LeafTask {
                 return self.ask.shard_requests.iter().for_each(|part| self.refuse_part(part, error.clone()));
             }
         };
-        if let Origin { node, relay: Some(relay), .. } = self.channel.coordinator {
-            let needs = self.ask.shard_requests.iter().map(|part| part.needs).max().unwrap_or_default();
-            timed(Phase::CatchUp, relay.catch_up(&self.worker.log, node, needs)).await;
-        }
         let all_parts = || self.ask.shard_requests.iter().collect();
         match task {
             Task::Scan(query) if self.has_groups() => Box::pin(self.scan_groups(query, false)).await,
@@ -444,7 +440,7 @@ impl LeafTask {
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
         query.limit = self.channel.scan.lock().limit();
         match &self.ask.scoring {
-            &Some(Scoring::Guessed(shards) | Scoring::GuessedWithin { shards }) => {
+            &Some(Scoring::Guessed(shards)) => {
                 query.statistics = Guess::statistics_from(members.iter().map(|it| &it.share), shards);
             }
             Some(Scoring::Exact(sums)) => query.statistics.clone_from(sums),
@@ -472,8 +468,7 @@ impl LeafTask {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
-        let is_guessed =
-            matches!(self.ask.scoring, Some(Scoring::Guessed(_) | Scoring::GuessedWithin { .. }));
+        let is_guessed = matches!(self.ask.scoring, Some(Scoring::Guessed(_)));
         let advisor = self.advisor(rows);
         let engine = engine.clone().within(self.room.clone());
         let (results, counts) = engine.search_counting(views, query.clone(), advisor, is_guessed).await?;

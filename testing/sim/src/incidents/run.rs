@@ -93,7 +93,8 @@ impl Run {
     }
 
     fn restart_all_at(&mut self, newest: Version) {
-        self.cluster.machines.values_mut().for_each(|machine| machine.settings.log.versions.newest = newest);
+        let versions = VersionRange { oldest: newest.min(VersionRange::SUPPORTED.oldest), newest };
+        self.cluster.machines.values_mut().for_each(|machine| machine.settings.log.versions = versions);
         self.restart_all();
     }
 

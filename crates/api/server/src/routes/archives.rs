@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use tideline_api::{Closure, Ending, MAX_RESTORE_BYTES, Seal, parse};
 use tideline_archive::wire::{EndingRequest, RenewRequest, Renewed, StoredSeal};
-use tideline_model::{Digest, Error, Version};
+use tideline_model::{Digest, Error};
 use tideline_scheduler::Lane;
 use tideline_state::Stage;
 
@@ -112,9 +112,7 @@ pub async fn renew_seals(
             files: Some(files.parse::<Digest>().ok()?.to_string()),
             ..seal_of(&cluster_state, collection)
         };
-        let is_same = cluster_state.version() >= Version::V7
-            && through <= seal.through
-            && seal.gist().to_string() == gist;
+        let is_same = through <= seal.through && seal.gist().to_string() == gist;
         is_same.then(|| (name, seal.signed(&key).into()))
     };
     let renewals =

@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{BatchRequest, BatchResponse, SearchRequest, Sentence, parse};
-use tideline_model::{Answer, Error, ErrorCode, Held, Result, Snapshot, Version};
+use tideline_model::{Answer, Error, ErrorCode, Held, Result, Snapshot};
 use tideline_scheduler::RequestContext;
 use tideline_search::{BatchedSearch, Options};
 
@@ -81,12 +81,12 @@ pub async fn search_all(
     let copies = copies.reserve(&app.node.env.memory)?;
     let request_bytes = request_bytes + copies.json_bytes;
     let (asker, of_batch) = (caller.clone(), options.clone());
-    let (memory, version) = (app.node.env.memory.clone(), app.node.log.cluster_state().version());
+    let memory = app.node.env.memory.clone();
     let convert = move || {
         for (place, search) in searches.iter().enumerate() {
             check_could_rerun(search, request_bytes, &memory).map_err(|error| error.in_batch_at(place))?;
         }
-        converted(searches, &asker, &of_batch, version)
+        converted(searches, &asker, &of_batch)
     };
     let (mut searches, mut forms) = sized(app.node.engine.scheduler(), request_bytes, convert).await?;
     if let Some(snapshot) = snapshot {
@@ -148,11 +148,10 @@ fn converted(
     requests: Vec<SearchRequest>,
     caller: &Grantee,
     of_batch: &Options,
-    version: Version,
 ) -> Result<(Vec<BatchedSearch>, Vec<ReplyForm>)> {
     let convert = |request| {
-        let request = confined(request, caller, version)?;
-        let SearchParts { form, is_watched, search, asked } = SearchParts::of(request, caller, version)?;
+        let request = confined(request, caller)?;
+        let SearchParts { form, is_watched, search, asked } = SearchParts::of(request, caller)?;
         caller.grant().check_scope(search.scope.as_ref())?;
         let (timeout, request_id) = (asked.timeout.unwrap_or(of_batch.timeout), asked.request_id);
         let request_id = request_id.map(|id| caller.scoped(&id));

@@ -9,7 +9,7 @@ use axum::response::Response;
 use tideline_api::{
     Done, HiddenBody, Receipt, SearchOptions, SearchRequest, SearchResponse, check_timeout, parse,
 };
-use tideline_model::{Answer, Digest, Error, ErrorCode, HitForm, Include, Result, Search, Version};
+use tideline_model::{Answer, Digest, Error, ErrorCode, HitForm, Include, Result, Search};
 use tideline_node::Node;
 use tideline_scheduler::RequestContext;
 use tideline_search::Options;
@@ -48,20 +48,15 @@ pub(super) struct ReplyForm {
     pub first_page: Option<FirstPage>,
 }
 
-/// Adds the caller's filter to a request in a cluster of this version.
-pub(super) fn confined(request: SearchRequest, caller: &Grantee, version: Version) -> Result<SearchRequest> {
-    if version < Version::V7 && request.statistics_of.is_some() {
-        return Err(Error::new(ErrorCode::Conflict, "statistics_of: it needs all nodes to be upgraded"));
-    }
-    let within = if version < Version::V7 { SearchRequest::within } else { SearchRequest::scored_within };
-    caller.forced_filter().into_iter().try_fold(request, within)
+/// Adds the caller's filter to a request.
+pub(super) fn confined(request: SearchRequest, caller: &Grantee) -> Result<SearchRequest> {
+    caller.forced_filter().into_iter().try_fold(request, SearchRequest::scored_within)
 }
 
 impl SearchParts {
     /// The request must be [`confined`].
-    pub fn of(mut request: SearchRequest, caller: &Grantee, version: Version) -> Result<Self> {
-        let first_page = FirstPage::take_from(&mut request)
-            .filter(|_| version >= Version::V7 && caller.grant().is_confined());
+    pub fn of(mut request: SearchRequest, caller: &Grantee) -> Result<Self> {
+        let first_page = FirstPage::take_from(&mut request).filter(|_| caller.grant().is_confined());
         let essentials = request.essentials();
         let (is_watched, skips_hidden) = (request.watch, request.skip_hidden);
         let (search, asked) = request.into_parts()?;
@@ -128,16 +123,16 @@ pub async fn search(
 ) -> HandlerResult {
     let asked_at = SystemTime::now();
     let body = app.shed_search(body).await?;
-    let (memory, version) = (app.node.env.memory.clone(), app.node.log.cluster_state().version());
+    let memory = app.node.env.memory.clone();
     let read = move |json: &[u8]| {
         let request: SearchRequest = parse(json)?;
         let caller = caller.for_searches([&request.scope])?;
         let copies = FilterCopies::new(caller.grant()).and_search(&request)?;
         let copies = copies.reserve(&memory)?;
-        let mut request = confined(request, &caller, version)?;
+        let mut request = confined(request, &caller)?;
         check_could_rerun(&request, json.len() + copies.json_bytes, &memory)?;
         let read = match request.sentences()?.is_empty() {
-            true => Parsed::Ready(Box::new(SearchParts::of(request, &caller, version)?)),
+            true => Parsed::Ready(Box::new(SearchParts::of(request, &caller)?)),
             false => Parsed::WithSentences(Box::new(request)),
         };
         Ok((caller, read, json.len() + copies.json_bytes, copies))
@@ -150,7 +145,7 @@ pub async fn search(
             let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
             let deadline =
                 Box::pin(embed_sentences(&app, &caller, &name, request.sentences()?, deadline)).await?;
-            (deadline, SearchParts::of(*request, &caller, version)?)
+            (deadline, SearchParts::of(*request, &caller)?)
         }
     };
     caller.grant().check_scope(search.scope.as_ref())?;

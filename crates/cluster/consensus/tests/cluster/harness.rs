@@ -205,7 +205,7 @@ impl Cluster {
         let mut cluster = Self::new(founders, seed);
         cluster.voters = 3;
         if founders == 1 {
-            cluster.versions.newest = Version::V6;
+            cluster.versions = VersionRange { oldest: Version::V6, newest: Version::V6 };
         }
         cluster
     }

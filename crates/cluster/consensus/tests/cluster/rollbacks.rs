@@ -959,8 +959,8 @@ async fn a_node_with_a_full_or_empty_disk_answers_the_roll_call() {
 async fn a_voter_that_goes_back_whole_to_when_it_was_alone_listens_although_it_knows_of_a_former_node() {
     for (founders, seed) in (1..=2).flat_map(|founders| (0..crate::SEEDS).map(move |seed| (founders, seed))) {
         let mut cluster = Cluster::growing_from(founders, seed);
-        (cluster.versions.newest, cluster.peers) =
-            (Version::V6, Vec::from_iter((founders == 1).then_some(2)));
+        cluster.versions = tideline_model::VersionRange { oldest: Version::V6, newest: Version::V6 };
+        cluster.peers = Vec::from_iter((founders == 1).then_some(2));
         cluster.start_all(1..=2);
         cluster.found().await;
         cluster.wait_for("two voters", |log| log.status().voters.len() == 2).await;

@@ -19,7 +19,7 @@ use tideline_runtime::{Env, MemoryDisk};
 use tideline_scan::Engine;
 use tideline_search::Options;
 use tideline_state::{CollectionSpec, NodeSpec};
-use tideline_transport::{Handler, LocalHub, LocalNetwork, Network, Service, decode, decode_first, encode};
+use tideline_transport::{Handler, LocalHub, LocalNetwork, Network, Service, decode, encode};
 
 pub const CASES: &str = "cases";
 pub const SHARDS: u32 = 7;
@@ -33,8 +33,6 @@ pub struct Packet {
     pub frame: Frame,
     /// Whether it follows another frame in a bundle, and so has no packet of its own.
     pub is_passenger: bool,
-    /// What follows a `Frame::Relayed`.
-    rest: Vec<u8>,
 }
 
 /// Decides what arrives in place of a frame, and after how long.
@@ -42,12 +40,11 @@ type Tamper = Box<dyn FnMut(Packet) -> Vec<(Duration, Bytes)> + Send>;
 
 impl Packet {
     pub fn after(&self, delay: Duration) -> Vec<(Duration, Bytes)> {
-        vec![(delay, [&encode(&self.frame)[..], &self.rest].concat().into())]
+        vec![(delay, encode(&self.frame))]
     }
 
-    /// The order or reply, whether or not it is being relayed.
     pub fn content(&self) -> Frame {
-        decode(&self.rest).unwrap_or_else(|| self.frame.clone())
+        self.frame.clone()
     }
 
     /// Whether it hands a search to a coordinator.
@@ -63,8 +60,8 @@ impl Packet {
 /// Each frame of a bundle is tampered with by itself. Neighbours with the same delay stay in a bundle.
 fn send_tampered(tamper: &Mutex<Tamper>, network: &Arc<LocalNetwork>, to: NodeId, sent: &Bytes) {
     let tampered = |(place, encoded): (usize, &Bytes)| {
-        let (frame, rest) = decode_first(encoded).unwrap();
-        tamper.lock()(Packet { from: network.me(), to, frame, is_passenger: place > 0, rest: rest.to_vec() })
+        let frame = decode(encoded).unwrap();
+        tamper.lock()(Packet { from: network.me(), to, frame, is_passenger: place > 0 })
     };
     let arrivals = match decode(sent) {
         Some(Frame::Bundle(frames)) => {

@@ -73,11 +73,12 @@ async fn the_like_of_an_access_filter_stops_at_the_deadline_on_the_shards() {
     let presence = node.searcher.presence(&cluster_state, MAIL, &ids, Some(access_filter.filter()));
     let is_presence_stopped = timeout(deadline, presence).await.is_err();
 
-    // The search has no filter of its own, so only its statistics test the keyword.
+    let forced = access_filter.filter().clone();
+    let text = TextQuery { among: Some(forced.clone().into()), ..TextQuery::new("word") };
+    let search = Search { filter: Some(forced), ..Search::top(1, Ranking::Text(text)) };
     let grant = Some(Grant { access_filter: Some(access_filter), ..Grant::EVERYTHING });
     let options = Options { timeout: deadline, grant, ..Options::default() };
-    let answer =
-        node.searcher.search(MAIL, Search::top(1, Ranking::Text(TextQuery::new("word"))), options).await;
+    let answer = node.searcher.search(MAIL, search, options).await;
     assert_eq!((is_presence_stopped, answer.err().map(|it| it.code)), (true, Some(ErrorCode::Incomplete)));
     sleep(Duration::from_millis(100)).await;
     assert_eq!(cluster.running_scans(), 0);

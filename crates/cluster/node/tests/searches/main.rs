@@ -8,7 +8,6 @@ mod coordinators;
 mod detours;
 mod draining;
 mod failover;
-mod from_version_6;
 mod large_frames;
 mod late_commands;
 mod limits;

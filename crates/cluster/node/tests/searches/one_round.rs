@@ -85,7 +85,7 @@ async fn good_guesses_poor_guesses_and_two_rounds_all_give_the_answer_of_the_ref
         asks.lock().clear();
         assert_eq!(cluster.check(n % 5, &search).await.profile.repairs, 0);
         let way = |ask: &NodeRequest| match (&ask.scoring, decode(&ask.task).unwrap()) {
-            (Some(Scoring::Guessed(_) | Scoring::GuessedWithin { .. }), _) => Some("a good guess"),
+            (Some(Scoring::Guessed(_)), _) => Some("a good guess"),
             (Some(Scoring::Exact(_)), _) => Some("a poor guess"),
             (None, Task::Statistics(_)) => Some("two rounds"),
             (None, _) => None,
@@ -199,7 +199,7 @@ async fn a_search_does_not_begin_early_right_after_one_that_did_so_in_vain() {
 #[tokio::test(start_paused = true)]
 async fn a_key_with_a_filter_is_scored_by_what_it_sees_in_one_round_as_in_two() {
     let (mut cluster, asks) = start(6).await;
-    let (mut in_one_round, mut withheld, mut stated) = (0, 0, 0);
+    let mut in_one_round = 0;
     for n in 0..300 {
         let Ok(access_filter) = AccessFilter::new(cluster.adversary.filter()) else { continue };
         let mut search = text_search(&mut cluster);
@@ -220,17 +220,6 @@ async fn a_key_with_a_filter_is_scored_by_what_it_sees_in_one_round_as_in_two() 
         in_one_round += usize::from(asks.lock().iter().any(|ask| ask.scoring.is_some()));
         assert_eq!(hits, cluster.check(n % 5, &scored).await.hits);
         assert_eq!((hits, told.clone()), ask(&scored, true).await);
-
-        // At version 6 all documents count, and the words that the key can't see are withheld.
-        let (unconfined, (hits, at_version_6)) =
-            (cluster.check(n % 5, &search).await, ask(&search, false).await);
-        assert_eq!(hits, unconfined.hits);
-        for (term, all) in unconfined.statistics.unwrap().holding.into_iter().enumerate() {
-            let is_seen = told.holding[term] > Some(0);
-            assert_eq!(at_version_6.holding[term], all.filter(|_| is_seen));
-            withheld += usize::from(!is_seen && all > Some(0));
-            stated += usize::from(is_seen);
-        }
     }
-    assert!(in_one_round >= 20 && withheld >= 5 && stated >= 5, "{in_one_round}, {withheld}, {stated}");
+    assert!(in_one_round >= 20, "{in_one_round}");
 }

@@ -78,8 +78,6 @@ pub struct NodeRequest {
 pub enum Scoring {
     /// The node guesses them from its own shards, given that the collection has this many. Each ending has a [`Guess`].
     Guessed(u32),
-    /// Only 0.8.0 sends this. It is taken for `Guessed`, and that release then asks again with a round of statistics.
-    GuessedWithin { shards: u32 },
     /// The true ones, for shards whose guess was too far off.
     Exact(Box<Statistics>),
 }
@@ -115,9 +113,6 @@ pub enum Task {
     Chain,
     /// A scan without cutoffs of the documents that purges have left in a snapshot. It is answered in one frame.
     Salvage(ShardQuery),
-    /// Answered with the shard's [`Statistics`], and with whether a document that passes the filter holds each term.
-    /// Only version 6 needs it.
-    StatisticsWithin(TextQuery, Filter),
     /// Answered, for each requested id, with the ranges of snapshots in which a version of it was visible.
     Lifetimes,
     /// Answered with the shard's share of one partition of a term report, or a request for a finer one.
@@ -147,22 +142,22 @@ pub enum Task {
     /// Answered with a `LastVersion` for each of the requested ids. A shard may answer for only the first few, but
     /// for at least one. Each has a summary of the earlier versions, if one is asked for.
     LastVersionsWith(Option<Box<PastQuery>>),
-    /// Answered with the `Lives` of each requested id. It needs version 7.
+    /// Answered with the `Lives` of each requested id.
     Lives(Box<LivesQuery>),
     /// Answered with an `Option<String>` for each of the requested ids: its value of this keyword attribute. A shard
     /// may answer for only the first few, but for at least one.
     Groups(String),
     /// Like `Groups`, with an `Option<BestPassage>` for this vector.
     BestPassages(#[serde(with = "tideline_codec::floats")] Vec<f32>),
-    /// Like `Fetch`, with each document's excerpt in place of its text. It needs version 7.
+    /// Like `Fetch`, with each document's excerpt in place of its text.
     Excerpts(Include, Arc<ExcerptQuery>),
     /// A whole search, which the node is to coordinate. It is asked of one shard, which stands for none of the
-    /// collection's, and answered with the search's outcome. It needs version 7.
+    /// collection's, and answered with the search's outcome.
     Coordinate(Bytes),
     /// Answered with the [short hash](tideline_model::Counts::short_hash) of the value of `by` in each document that
-    /// passes `within`, as little-endian bytes, or with `None` if over `most` documents pass. It needs version 7.
+    /// passes `within`, as little-endian bytes, or with `None` if over `most` documents pass.
     Hashes { by: String, within: Filter, most: u64 },
-    /// Answered with a `Document` for each such version. It needs version 7.
+    /// Answered with a `Document` for each such version.
     Deleted(Box<DeletedQuery>),
 }
 
@@ -174,8 +169,7 @@ impl Task {
                 [query.filter.as_ref(), query.ranking.text().and_then(|text| text.among.as_deref())]
             }
             Task::Statistics(text) => [text.among.as_deref(), None],
-            Task::StatisticsWithin(_, filter)
-            | Task::HidesAnyOf(_, filter)
+            Task::HidesAnyOf(_, filter)
             | Task::Hashes { within: filter, .. }
             | Task::HiddenSince(_, filter, _) => [Some(filter), None],
             Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
@@ -216,11 +210,11 @@ pub struct ShardRequest {
     /// The documents that the task is about, if it is a fetch or a look-up.
     pub ids: Vec<DocId>,
     /// Those values of the `related` that the task names which the shard may hold, as encoded
-    /// [`Counts`](tideline_model::Counts). It needs version 7.
+    /// [`Counts`](tideline_model::Counts).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub values: Option<Bytes>,
     /// In a search of several collections, the shards that `shard` stands for. Only scans and statistics may have more
-    /// than one. It needs version 7.
+    /// than one.
     #[serde(default, skip_serializing_if = "ShardGroup::is_empty")]
     pub group: ShardGroup,
 }

@@ -134,9 +134,7 @@ impl Corpus {
         let shard = ask.shard_requests[0].shard;
         let share = self.statistics(&[shard], choice.snapshot);
         let stated = match ask.scoring.clone().expect("the task has no statistics") {
-            Scoring::Guessed(shards) | Scoring::GuessedWithin { shards, .. } => {
-                Guess::statistics_from([&share].into_iter(), shards)
-            }
+            Scoring::Guessed(shards) => Guess::statistics_from([&share].into_iter(), shards),
             Scoring::Exact(sums) => *sums,
         };
         let mut used = stated.clone();

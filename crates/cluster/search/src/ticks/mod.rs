@@ -6,7 +6,6 @@
 //!
 //! Orders to one node stay in order, and so do replies: a frame that may not wait takes the earlier ones with it.
 
-mod from_version_6;
 mod orders;
 mod replies;
 
@@ -17,7 +16,6 @@ use tideline_model::NodeId;
 use tideline_protocol::Frame;
 use tideline_transport::{Network, encode};
 
-pub(crate) use from_version_6::{Relay, relayed};
 pub(crate) use orders::{Seat, Ticks};
 pub(crate) use replies::{Origin, Replies};
 

@@ -11,7 +11,6 @@ use tideline_protocol::{Frame, Reply};
 use tideline_transport::{Network, encode};
 
 use super::Bundle;
-use super::from_version_6::Relay;
 use crate::own_frames::OwnFrames;
 
 /// Where a frame came from, and so how its replies go.
@@ -19,7 +18,6 @@ use crate::own_frames::OwnFrames;
 pub(crate) struct Origin {
     pub node: NodeId,
     pub is_bundled: bool,
-    pub relay: Option<Relay>,
 }
 
 pub(crate) struct Replies {
@@ -43,7 +41,7 @@ pub(crate) struct Hold {
 
 impl Origin {
     pub fn direct(node: NodeId) -> Self {
-        Self { node, is_bundled: false, relay: None }
+        Self { node, is_bundled: false }
     }
 }
 
@@ -58,9 +56,6 @@ impl Replies {
     }
 
     pub fn send(&self, to: Origin, frame: Frame) {
-        if let Some(relay) = to.relay {
-            return relay.reply(&*self.network, to.node, &frame);
-        }
         let Some(frame) = self.own.take(to.node, frame) else { return };
         // A refusal starts an exchange of its own, which the round would then wait for.
         let may_wait = to.is_bundled && !matches!(frame, Frame::Reply(_, Reply::Refused(..)));

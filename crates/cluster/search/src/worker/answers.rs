@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tideline_index::View;
-use tideline_model::{DocId, Held, Pacer, Result, ShardTerms, TallyQuery, TextQuery};
+use tideline_model::{DocId, Held, Pacer, Result, ShardTerms, TallyQuery};
 use tideline_protocol::{ShardRequest, Task};
 use tideline_transport::encode;
 
@@ -19,19 +19,11 @@ impl LeafTask {
     pub(super) async fn answer(&self, part: &ShardRequest, task: &Task) -> Result<Bytes> {
         let worker = &self.worker;
         let view = match task {
-            Task::Statistics(_) | Task::StatisticsWithin(..) | Task::Salvage(_) | Task::Hashes { .. } => {
-                self.view_to_scan(part).await?
-            }
+            Task::Statistics(_) | Task::Salvage(_) | Task::Hashes { .. } => self.view_to_scan(part).await?,
             _ => self.view(part).await?,
         };
         Ok(match task {
             Task::Statistics(text) => encode(&worker.statistics(&view, text, &self.room).await?),
-            Task::StatisticsWithin(text, filter) => {
-                let among = TextQuery { among: Some(filter.clone().into()), ..text.clone() };
-                let visible = worker.statistics(&view, &among, &self.room).await?.holding;
-                let visible = Vec::from_iter(visible.iter().map(|&holding| holding > 0));
-                encode(&(worker.statistics(&view, text, &self.room).await?, visible))
-            }
             Task::Lifetimes => {
                 let (ids, room) = (part.ids.clone(), self.room.clone());
                 let lifetimes = move || {

@@ -55,7 +55,7 @@ pub async fn search_several(
         let choice =
             Choice::new(&caller, &cluster_state, &request.wanted()?, request.open_only, request.snapshot)?;
         let copies = FilterCopies::new(choice.caller.grant()).and_search(&request)?.reserve(&memory)?;
-        let request = confined(request, &choice.caller, cluster_state.version())?;
+        let request = confined(request, &choice.caller)?;
         check_could_rerun(&request, json_bytes + copies.json_bytes, &memory)?;
         Ok::<_, Error>((choice, request, copies))
     };

@@ -177,11 +177,10 @@ async fn the_certificate_of_a_removed_node_gets_nothing_of_the_log() {
         request: LeaderRequest::Commit(vec![Command::Tick(0).into()]),
         position: Snapshot(0),
     };
-    let (position, source) = (Snapshot(0), to);
+    let position = Snapshot(0);
     let follow: LogRequest = serde_json::from_value(json!({"Follow": {"position": 0, "heard": []}})).unwrap();
     let calls = [
         (Service::Log, encode(&LogRequest::Pull(position))),
-        (Service::Log, encode(&LogRequest::PullThrough { position, wanted: position, source })),
         (Service::Log, encode(&json!({"CatchUp": {"position": 0}}))),
         (Service::Log, encode(&LogRequest::Lead { request: LeaderRequest::Read, position })),
         (Service::Log, encode(&LogRequest::Relay { request: LeaderRequest::Read, position })),
