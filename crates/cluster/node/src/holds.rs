@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Dated, DocId, Error, ErrorCode, Result, Scope};
+use tideline_model::scope_chain::ScopeId;
+use tideline_model::{
+    Dated, DocId, Error, ErrorCode, Facet, Filter, Like, Ranking, Result, Scope, Search, Value,
+};
 use tideline_replication::Checked;
-use tideline_state::{ClusterState, Command};
+use tideline_search::Options;
+use tideline_state::{ClusterState, Collection, Command, Stage};
 
 use crate::Node;
 use crate::late::{any_addressee, require_first_life};
@@ -12,6 +16,8 @@ use crate::preconditions::require_few_ids;
 
 /// Every node keeps every hold in memory.
 const MAX_SCOPE_BYTES: usize = 1024;
+/// How many spellings of a scope are compared with a hold's.
+const SPELLINGS: u32 = 100;
 
 impl Node {
     /// Places a hold on the whole collection.
@@ -34,10 +40,49 @@ impl Node {
                     "scope: that of a hold has at most {MAX_SCOPE_BYTES} bytes"
                 )));
             }
-            Some(scope) => Command::PlaceHoldOnScope { collection: found.id, label, scope: scope.value },
+            Some(scope) => {
+                if found.hold_scopes.get(&label) != Some(&scope.value) {
+                    Box::pin(self.require_well_spelt(&found, &scope)).await?;
+                }
+                Command::PlaceHoldOnScope { collection: found.id, label, scope: scope.value }
+            }
             None => Command::PlaceHold { collection: found.id, label },
         };
         self.commit(command).await.map(drop)
+    }
+
+    /// A hold may come before its scope's first document. But one on a scope that can get none, or beside a scope that
+    /// differs only in case or in outer blanks, would be confirmed and protect nothing.
+    async fn require_well_spelt(&self, collection: &Collection, scope: &Scope) -> Result<()> {
+        let id = ScopeId::of(&scope.value);
+        let chains = collection.scope_chains.as_ref().filter(|it| it.has_bases && it.covers(id));
+        let has_had_documents = chains.map(|it| it.of_scope(id).next().is_some());
+        if collection.life.stage == Stage::Closed && has_had_documents == Some(false) {
+            return Err(Error::invalid("scope: this collection is closed, and has no document in it"));
+        }
+        let is_searchable = collection.life.stage == Stage::Open && !collection.is_restoring;
+        let Value::Keyword(word) = &scope.value else { return Ok(()) };
+        if has_had_documents == Some(true) || !is_searchable || word.contains(['*', '?']) {
+            return Ok(());
+        }
+        let (attribute, trimmed) = (&scope.attribute, word.trim());
+        let patterns = [trimmed.to_owned(), format!("{trimmed} "), format!(" {trimmed}")];
+        let alike = patterns.into_iter().filter(|it| it.len() <= Like::MAX_BYTES);
+        let alike = alike.map(|pattern| Filter::LikeAsWritten { attribute: attribute.clone(), pattern });
+        let search = Search {
+            filter: Some(Filter::Or(alike.collect())),
+            facets: [(attribute.clone(), Facet::Top(SPELLINGS))].into(),
+            ..Search::top(1, Ranking::Listing)
+        };
+        let answer = self.searcher.search(&collection.name, search, Options::default()).await?;
+        let spellings =
+            Vec::from_iter(answer.details.facets.into_values().flatten().map(|bucket| bucket.value));
+        match spellings.first() {
+            Some(Value::Keyword(other)) if !spellings.contains(&scope.value) => {
+                Err(Error::invalid(format!("scope: no document is in {word:?}; did you mean {other:?}?")))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Releases a legal hold. It also succeeds if there is no such hold.

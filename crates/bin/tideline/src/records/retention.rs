@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tideline_api::{Attribute, PurgePreview, PurgeRequest, PurgeResponse, SharedChoice, SnapshotRange};
+use tideline_api::{
+    Attribute, PurgePreview, PurgeRequest, PurgeResponse, SearchRequest, SharedChoice, SnapshotRange,
+};
 use tideline_archive::wire::WAIT_FOR_A_BACKUP;
 use tideline_client::{Client, CollectionBody, Failover, Failure};
 use tideline_model::{AttributeKind, DocId, ErrorCode};
@@ -58,6 +60,9 @@ pub struct Hold {
     /// Cover only this value of cluster_by, such as one matter [default: the whole collection]
     #[arg(long, conflicts_with = "release")]
     scope: Option<String>,
+    /// Hold the scope although no document is in it now, such as before its first import
+    #[arg(long, requires = "scope")]
+    allow_absent_values: bool,
     /// Release the hold instead of placing it
     #[arg(long)]
     release: bool,
@@ -157,6 +162,21 @@ async fn scope_in(nodes: &Failover, collection: &str, text: String) -> Result<At
     Ok(if is_keyword { Attribute::Keyword(text) } else { crate::grant::scope(text) })
 }
 
+/// A scope that was typed wrongly has none. A closed collection can't be searched, so the node checks that itself.
+async fn require_documents_in(nodes: &Failover, collection: &str, scope: &Attribute) -> Result<()> {
+    let request = &SearchRequest { scope: Some(scope.clone()), k: Some(1), ..SearchRequest::default() };
+    match nodes.with_retries(|node| async move { node.search_with_receipt(collection, request).await }).await
+    {
+        Ok(answer) if answer.hits.is_empty() => {
+            bail!("no document is in this scope. If that is as you expect, add --allow-absent-values")
+        }
+        Err(failure) if failure.code() != Some(ErrorCode::Closed) => {
+            Err(failure).context("the scope can't be checked, which --allow-absent-values leaves out")
+        }
+        _ => Ok(()),
+    }
+}
+
 fn print_documents(preview: &PurgePreview, request: &PurgeRequest) {
     match &request.ids {
         Some(ids) => println!("{} of the {} ids ever had a document", preview.documents, ids.len()),
@@ -185,10 +205,14 @@ fn print_losses(preview: &PurgePreview, tense: &str) {
     println!("their receipts still rerun, unless they returned, counted or fused one of the documents");
 }
 
-pub async fn hold(Hold { collection, label, scope, release, connection }: Hold) -> Result<()> {
+pub async fn hold(hold: Hold) -> Result<()> {
+    let Hold { collection, label, scope, allow_absent_values, release, connection } = hold;
     let (nodes, collection, label) = (connection.failover()?, &collection, &label);
     if let Some(text) = scope {
         let scope = &scope_in(&nodes, collection, text).await?;
+        if !allow_absent_values {
+            require_documents_in(&nodes, collection, scope).await?;
+        }
         let place = |node: Client| async move { node.hold_scope(collection, label, scope.clone()).await };
         nodes.once(place).await?;
     } else {
