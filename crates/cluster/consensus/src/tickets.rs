@@ -45,11 +45,7 @@ impl Awaited<'_> {
     /// Wraps each command with its ticket.
     pub fn wrap(&self, commands: Vec<Command>, version: Version) -> Vec<Command> {
         let wrap = |(number, command)| Command::Once {
-            ticket: Ticket {
-                number,
-                digest: (version >= Version::V7).then(|| digest(&command)),
-                ..self.first
-            },
+            ticket: Ticket { number, ..self.first }.with_digest(digest(&command), version),
             command: Box::new(command),
         };
         (self.first.number..).zip(commands).map(wrap).collect()

@@ -399,11 +399,34 @@ pub struct Ticket {
     /// The sender no longer waits for the outcome of any ticket before this one.
     pub oldest: u64,
     /// A digest of the command, from version 7 on. The sender works it out, since later programs may encode it otherwise.
-    pub digest: Option<u32>,
+    pub digest: Option<CommandDigest>,
 }
 
-/// Release 0.8.0 rewrites any journal that it can decode, without the fields that it doesn't know. So a ticket of version 7
-/// has `awaited` in place of `oldest`, and that release refuses the journal instead.
+/// An earlier program rewrites any journal that it can decode, without the fields that it doesn't know. So each version
+/// gives its tickets a shape that the one before can't decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum CommandDigest {
+    OfVersion7(u32),
+    OfVersion8([u32; 1]),
+}
+
+impl Ticket {
+    /// The ticket of a command with this digest, in a cluster of this version.
+    pub fn with_digest(self, digest: u32, version: Version) -> Self {
+        let digest = match version {
+            Version::V7 => Some(CommandDigest::OfVersion7(digest)),
+            _ => (version > Version::V7).then_some(CommandDigest::OfVersion8([digest])),
+        };
+        Self { digest, ..self }
+    }
+
+    pub(crate) fn command_digest(&self) -> Option<u32> {
+        self.digest.map(|(CommandDigest::OfVersion7(digest) | CommandDigest::OfVersion8([digest]))| digest)
+    }
+}
+
+/// A ticket with a digest has `awaited` in place of `oldest`, which release 0.8.0 can't decode.
 #[derive(Serialize, Deserialize)]
 struct StoredTicket {
     sender: NodeId,
@@ -414,7 +437,7 @@ struct StoredTicket {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     awaited: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    digest: Option<u32>,
+    digest: Option<CommandDigest>,
 }
 
 impl From<Ticket> for StoredTicket {

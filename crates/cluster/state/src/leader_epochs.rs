@@ -21,7 +21,7 @@ const MAX_LINEAGES: u64 = 256;
 impl ClusterState {
     /// Must follow each command with a ticket. Those without are the leader's own, and change no client's data.
     pub(crate) fn extend_trail(&mut self, at: Snapshot, ticket: &Ticket) {
-        if let Some(digest) = ticket.digest.filter(|_| self.position == at) {
+        if let Some(digest) = ticket.command_digest().filter(|_| self.position == at) {
             self.trail.extend(at, digest);
         }
     }
@@ -236,7 +236,8 @@ mod tests {
     #[test]
     fn a_place_is_lacked_by_a_leader_that_was_resumed_from_its_memory() {
         let with_command = |at, digest| {
-            let ticket = Ticket { sender: NodeId(1), session: 1, number: 0, oldest: 0, digest: Some(digest) };
+            let ticket = Ticket { sender: NodeId(1), session: 1, number: 0, oldest: 0, digest: None }
+                .with_digest(digest, Version::V7);
             let mut state = history([(2, 1)]);
             state
                 .apply(Snapshot(at), &Command::Once { ticket, command: Box::new(Command::Tick(1)) })
