@@ -236,3 +236,61 @@ def test_a_machine_that_is_set_up_again_revives_no_replaced_key(own_cluster):
     own_cluster.start(2)
     own_cluster.wait_until_ready()
     assert status_with(own_cluster, old, 2) != 200
+
+
+def test_machines_that_are_set_up_anew_after_a_lost_majority_take_the_valid_key_and_its_force(own_cluster):
+    cluster = own_cluster
+    cluster.client().create_collection("mail", shards=1).write([{"id": "a"}])
+    keep_folder(cluster)
+    restart_with(cluster, 0, "root", cluster.run("key", "root", "new.key").strip())
+    old, new = cluster.key, Path("new.key").read_text().strip()
+    await_marks(cluster, new, range(3))
+    for index in range(3):
+        cluster.stop(index)
+    for name in "n2", "n3":
+        shutil.rmtree(cluster.folder / name)
+        shutil.copytree(f"safe/{name}", cluster.folder / name)
+    for index in range(3):
+        cluster.start(index)
+    for index in range(3):
+        assert status_with(cluster, old, index) != 200
+    for index in range(3):
+        eventually("the valid key", lambda index=index: status_with(cluster, new, index) == 200)
+    for index in range(3):
+        send(cluster, new, "POST /v1/cluster/force-recovery", node=index)
+    eventually("the document", lambda: send(cluster, new, "GET /v1/collections/mail/documents/a").is_success)
+
+
+def stop_and_upgrade(cluster):
+    for index, node in enumerate(cluster.nodes):
+        cluster.stop(index)
+        node["command"][0] = PROGRAM
+
+
+def test_a_key_that_is_replaced_before_the_log_has_any_hash_stays_replaced(release_0_8, tmp_path):
+    with Cluster(tmp_path / "cluster", program=release_0_8) as cluster:
+        stop_and_upgrade(cluster)
+        cluster.start(0)
+        eventually("the mark", (cluster.folder / "n1/marks/root-keys").exists)
+        cluster.stop(0)
+        for index in 1, 2:
+            cluster.start(index)
+        set_hash(cluster, 0, "root", cluster.run("key", "root", "new.key").strip())
+        cluster.start(0)
+        await_marks(cluster, Path("new.key").read_text().strip(), range(3))
+        mark = cluster.folder / "n1/marks/root-keys"
+        assert hash_of(cluster.key) in mark.read_bytes()
+        assert [settled_status(cluster, cluster.key, index) for index in range(3)] == [401] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+def test_a_hash_that_is_changed_on_one_node_in_an_upgrade_from_0_8_replaces_the_key(release_0_8, tmp_path):
+    with Cluster(tmp_path / "cluster", program=release_0_8) as cluster:
+        stop_and_upgrade(cluster)
+        set_hash(cluster, 2, "root", cluster.run("key", "root", "new.key").strip())
+        for index in range(3):
+            cluster.start(index)
+        cluster.wait_until_ready()
+        mark = cluster.folder / "n3/marks/root-keys"
+        eventually("the log's hash", lambda: mark.exists() and hash_of(cluster.key) in mark.read_bytes())
+        assert status_with(cluster, cluster.key, 2) == 401

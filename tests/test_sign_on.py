@@ -104,7 +104,9 @@ def test_rotated_keys_are_picked_up_and_an_outage_ends_no_token(own_firm):
     cluster.stop(0)
     cluster.start(0)
     cluster.wait_until_ready()
-    assert [send(cluster, it).status_code for it in [new, old, provider.token("staff")]] == [200, 401, 401]
+    assert [send(cluster, it).status_code for it in [new, old, provider.token("staff")]] == [200, 503, 503]
+    provider.is_down = False
+    assert [send(cluster, it).status_code for it in [provider.token("staff"), new, old]] == [200, 401, 401]
 
 
 def test_every_route_treats_a_group_as_it_treats_a_key_with_the_same_grant(own_firm):

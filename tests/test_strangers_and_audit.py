@@ -613,14 +613,16 @@ def test_a_hang_up_stops_a_search_and_leaves_a_line(tmp_path, after_body):
 @needs_mounts
 def test_the_audit_log_leaves_room_to_revoke_and_drop(tmp_path):
     with Node(tmp_path, disk_mib=131) as node:
+        assert node.ask(node.root, "PUT /v1/grants/staff", {"role": "read"})[0] == 200
+        assert node.ask(node.root, f"PUT {CASES}/holds/kept")[0] == 200
         node.fill_disk(leaving=97 * MIB)
         node.fill_audit_log(node.key)
         node.fill_audit_log(node.root)
         assert node.free_bytes() > 95 * MIB
         assert node.metric("tideline_audit_room_bytes") < MIB
-        for request in ["DELETE /v1/keys/ada", f"DELETE {CASES}"]:
-            assert node.ask(node.root, request, x_request_id="repair")[0] == 200
-        assert len(node.lines("repair")) == 4
+        for path in ["/v1/keys/ada", "/v1/grants/staff", f"{CASES}/holds/kept", CASES]:
+            assert node.ask(node.root, f"DELETE {path}", x_request_id="repair")[0] == 200
+        assert len(node.lines("repair")) == 8
 
 
 @needs_mounts

@@ -1,6 +1,6 @@
 //! The state that the tasks of one node's log share, whether or not the node votes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tideline_model::{Digest, NodeId, Snapshot, Version};
 use tideline_routing::Router;
 use tideline_runtime::Env;
+use tideline_state::{ConfiguredKey, Succession};
 use tideline_transport::{Network, NoReply, Service, decode, encode};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
@@ -51,7 +52,7 @@ pub struct Context {
     pub voted_for: Mutex<Option<Leader>>,
     pub absences: Mutex<Absences>,
     pub configured_keys: Mutex<BTreeSet<Digest>>,
-    pub replaced_keys: Mutex<BTreeSet<Digest>>,
+    pub successions: Mutex<BTreeMap<ConfiguredKey, Succession>>,
     /// Set once the data folder's file `identity` names this node and its cluster.
     pub identity_is_recorded: OnceCell<()>,
     /// Whether the node has tried to make its configuration name its cluster.
@@ -89,7 +90,7 @@ impl Context {
             voted_for: Mutex::default(),
             absences: Mutex::default(),
             configured_keys: Mutex::default(),
-            replaced_keys: Mutex::default(),
+            successions: Mutex::default(),
             identity_is_recorded: OnceCell::new(),
             has_configured_cluster: AtomicBool::new(false),
             has_marked: AtomicBool::new(false),

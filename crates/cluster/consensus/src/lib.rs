@@ -313,9 +313,8 @@ impl Log {
                 LogRequest::SpareRoom => Some(encode(&self.context.replicas()?.spare_room().await)),
                 LogRequest::HadApiKeys => Some(encode(&self.knows_of_api_keys().await?)),
                 LogRequest::UsesKey(hash) => Some(encode(&self.uses_key(hash)?)),
-                LogRequest::HasReplacedKey(hash) => {
-                    Some(encode(&self.context.replaced_keys.lock().contains(&hash)))
-                }
+                LogRequest::HasReplacedKey(hash) => Some(encode(&self.has_replaced_key(hash))),
+                LogRequest::Successions => Some(encode(&*self.context.successions.lock())),
                 LogRequest::Serves(shard) => Some(encode(&self.context.replicas()?.serves(shard))),
                 LogRequest::GoOnWithout(nodes) => Some(encode(&self.excuse(nodes))),
                 LogRequest::ConfirmRemoval(commits) => {

@@ -69,15 +69,16 @@ pub enum LogRequest {
     /// Asks how large a replica the receiver can take and still leave writes their room. The reply is a
     /// [`tideline_state::Size`]. This needs version 5.
     SpareRoom,
-    /// Asks whether the receiver knows that the cluster has had API keys. The reply is a `bool`. The sender doesn't
-    /// know the cluster's version yet, and a program that lacks version 6 doesn't reply.
+    /// Asks whether the receiver knows that the cluster has had API keys. The reply is a `bool`.
     HadApiKeys,
-    /// Asks whether this is the hash of the receiver's root or monitor key. The reply is a `bool`. A program that lacks
-    /// version 6 doesn't reply, nor does a node that can't tell.
+    /// Asks whether this is the hash of the receiver's root or monitor key. The reply is a `bool`.
+    /// A node that can't tell doesn't reply.
     UsesKey(Digest),
-    /// Asks whether the receiver knows that this key has been replaced. The reply is a `bool`. A program that lacks
-    /// version 7 doesn't reply.
+    /// Asks whether the receiver knows that this key has been replaced. The reply is a `bool`.
     HasReplacedKey(Digest),
+    /// Asks for the hashes that the root and monitor keys have had, as a map to each key's `Succession`. A program that
+    /// lacks version 8 doesn't reply.
+    Successions,
     /// An operator lets a roll call end without these nodes. The reply is a `Vec<NodeId>` of those that it waits for.
     GoOnWithout(BTreeSet<NodeId>),
     /// Asks whether the sender is removed for good, by a log that has these commits. The reply is a `bool`.

@@ -38,6 +38,8 @@ pub struct RootKeys {
     vouched_for: Mutex<Vec<Digest>>,
     /// The hashes that another node has called replaced. They stay refused when it no longer answers.
     heard_replaced: Mutex<BTreeSet<Digest>>,
+    /// What the other nodes have said while this one could not read the log.
+    heard: Mutex<BTreeMap<ConfiguredKey, Succession>>,
     /// The hashes that `cluster add` has copied from a folder, which may have been out of date.
     copied: Vec<Digest>,
 }
@@ -57,6 +59,7 @@ impl RootKeys {
             has_read_log: false.into(),
             vouched_for: Mutex::default(),
             heard_replaced: Mutex::default(),
+            heard: Mutex::default(),
             copied: String::from_utf8_lossy(&copied.unwrap_or_default())
                 .lines()
                 .flat_map(str::parse)
@@ -79,21 +82,20 @@ impl RootKeys {
     pub(super) async fn find(&self, node: &Node, hash: Digest) -> Result<Option<ConfiguredKey>> {
         let cluster_state = node.log.cluster_state();
         for (&key, &configured) in &self.configured {
-            match self.succession(key, &cluster_state).current() {
-                Some(current) if current == hash => {
-                    if Box::pin(node.log.has_missed_replacement(hash, ASK_WITHIN)).await {
-                        self.heard_replaced.lock().insert(hash);
-                    }
-                    if self.heard_replaced.lock().contains(&hash) {
-                        return Err(Error::new(ErrorCode::Unauthorized, "this key has been replaced"));
-                    }
-                    return Ok(Some(key));
-                }
-                None if configured == hash => {
-                    return Box::pin(self.ask_others(node, hash)).await.map(|()| Some(key));
-                }
-                _ => {}
+            let current = self.succession(key, &cluster_state).current();
+            if current.unwrap_or(configured) != hash {
+                continue;
             }
+            if Box::pin(node.log.has_missed_replacement(hash, ASK_WITHIN)).await {
+                self.heard_replaced.lock().insert(hash);
+            }
+            if self.heard_replaced.lock().contains(&hash) {
+                return Err(Error::new(ErrorCode::Unauthorized, "this key has been replaced"));
+            }
+            if current.is_none() {
+                Box::pin(self.ask_others(node, hash)).await?;
+            }
+            return Ok(Some(key));
         }
         Ok(None)
     }
@@ -107,8 +109,13 @@ impl RootKeys {
     fn succession(&self, key: ConfiguredKey, cluster_state: &ClusterState) -> Succession {
         let (mut succession, records) = (cluster_state.succession(key), self.records.lock());
         records.get(&key).inspect(|record| succession.merge(&record.succession));
-        let configured = self.configured[&key];
-        if records.get(&key).and_then(|record| record.configured) != Some(configured) {
+        self.heard.lock().get(&key).inspect(|heard| succession.merge(heard));
+        let (before, configured) = (records.get(&key).and_then(|it| it.configured), self.configured[&key]);
+        if before != Some(configured) {
+            // The log may have no hash yet. If it takes the old one first, the new one must still be its successor.
+            if let Some(before) = before.filter(|_| succession.current().is_none()) {
+                succession.replace_by(before);
+            }
             succession.replace_by(configured);
         }
         succession
@@ -138,10 +145,11 @@ impl RootKeys {
     }
 
     fn publish(&self, node: &Node, cluster_state: &ClusterState) {
-        let valid = |(&key, &own): (_, &Digest)| self.succession(key, cluster_state).current().unwrap_or(own);
-        let replaced =
-            self.configured.keys().flat_map(|&key| self.succession(key, cluster_state).replaced().to_vec());
-        node.log.set_configured_keys(self.configured.iter().map(valid).collect(), replaced.collect());
+        let successions = BTreeMap::from_iter(
+            self.configured.keys().map(|&key| (key, self.succession(key, cluster_state))),
+        );
+        let valid = |(key, &own): (_, &Digest)| successions[key].current().unwrap_or(own);
+        node.log.set_configured_keys(self.configured.iter().map(valid).collect(), successions);
     }
 
     /// Keeps the log and the marks in step with each other.
@@ -149,6 +157,27 @@ impl RootKeys {
         if self.configured.is_empty() {
             std::future::pending::<()>().await;
         }
+        tokio::join!(self.listen_to_others(node), self.follow_log(node)).1
+    }
+
+    /// A machine that was set up anew, or was down, must know the valid key to be forced.
+    async fn listen_to_others(&self, node: &Node) {
+        loop {
+            tokio::time::sleep(ASK_WITHIN).await;
+            if self.has_read_log() {
+                return;
+            }
+            for (key, theirs) in node.log.successions_elsewhere(ASK_WITHIN).await.into_iter().flatten() {
+                // That a node has a hash and knows of no other is no news, since it may be as old as this one.
+                if !theirs.replaced().is_empty() {
+                    self.heard.lock().entry(key).or_default().merge(&theirs);
+                }
+            }
+            self.publish(node, &node.log.cluster_state());
+        }
+    }
+
+    async fn follow_log(&self, node: &Node) -> ! {
         let mut changes = node.log.changes();
         loop {
             let seen = changes.borrow_and_update().clone();

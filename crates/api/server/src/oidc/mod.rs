@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tideline_api::{ProviderBody, Secret};
-use tideline_model::{Digest, Error, Result};
+use tideline_model::{Digest, Error, ErrorCode, Result};
 use tideline_node::Node;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -39,8 +39,14 @@ pub struct IdentityProvider {
     http: reqwest::Client,
     known: RwLock<Option<Arc<(Publication, TokenChecker)>>>,
     refresh_wanted: Notify,
-    /// When the last refresh that has ended began, whether or not it succeeded.
-    refreshed: watch::Sender<Option<Instant>>,
+    refreshed: watch::Sender<Refreshes>,
+}
+
+/// When the newest refreshes that have ended began.
+#[derive(Clone, Copy, Default)]
+struct Refreshes {
+    any: Option<Instant>,
+    successful: Option<Instant>,
 }
 
 impl IdentityProvider {
@@ -57,11 +63,18 @@ impl IdentityProvider {
     /// Checks all but the token's time. `hash` is that of `secret`.
     pub(crate) async fn check(&self, secret: &Secret, hash: Digest) -> Result<Arc<Token>> {
         let check = || self.known().ok_or(Rejection::UnknownKey)?.1.check(secret, hash, &self.settings);
-        match check() {
+        let is_refreshed = match check() {
             Err(Rejection::UnknownKey) => Box::pin(self.await_refresh()).await,
             outcome => return Ok(outcome?),
+        };
+        match check() {
+            // Another node may have the key, and this one may have it soon.
+            Err(Rejection::UnknownKey) if !is_refreshed => Err(Error::new(
+                ErrorCode::NoQuorum,
+                "this node doesn't know the token's key, and the identity provider doesn't answer in time",
+            )),
+            outcome => Ok(outcome?),
         }
-        Ok(check()?)
     }
 
     /// What the console needs to sign people in, if it can.
@@ -84,10 +97,12 @@ impl IdentityProvider {
         self.known.read().clone()
     }
 
-    async fn await_refresh(&self) {
+    /// Returns whether the keys are now at least as new as this call.
+    async fn await_refresh(&self) -> bool {
         let asked = Some(Instant::now());
         self.refresh_wanted.notify_one();
-        _ = timeout(REFRESH_WAIT, self.refreshed.subscribe().wait_for(|&began| began >= asked)).await;
+        _ = timeout(REFRESH_WAIT, self.refreshed.subscribe().wait_for(|it| it.any >= asked)).await;
+        self.refreshed.borrow().successful >= asked
     }
 
     /// The task that keeps the provider's keys up to date.
@@ -125,7 +140,9 @@ impl IdentityProvider {
             if let Err(error) = kept.await {
                 node.env.failures.report("refresh_identity_provider", &error);
             }
-            self.refreshed.send_modify(|last| *last = Some(began).max(*last));
+            self.refreshed.send_modify(|last| {
+                *last = Refreshes { any: Some(began).max(last.any), successful: newest_success };
+            });
         }
     }
 
