@@ -322,7 +322,7 @@ def test_mail_that_comes_again_keeps_a_text_that_another_tool_has_extracted(clus
     assert documents(cluster, mail.name)[pdf]["text"] == "rig the bids"
 
 
-def test_a_replacement_refills_a_text_that_was_read_in_part_and_then_emptied(cluster, mail):  # noqa: F811
+def test_a_replacement_refills_an_emptied_text_only_if_it_is_told_to(cluster, mail):  # noqa: F811
     content = (
         ENVELOPE + HEADERS + b"Content-Type: text/plain; charset=utf-8\n\nShred the ledgers \xff today\n"
     )
@@ -330,7 +330,9 @@ def test_a_replacement_refills_a_text_that_was_read_in_part_and_then_emptied(clu
     [id] = texts(mail, filter={"eq": {"text_missing": True}})
     cluster.run("import", mail.name, save("overlay.csv", f"id,text\n{id},\n"), "--replace")
     assert not texts(mail, text="ledgers")
-    cluster.run("import", mail.name, "Inbox.mbox", LAY, "--replace")
+    cluster.run("import", mail.name, "Inbox.mbox", LAY, "--replace", ASIDE)
+    assert not texts(mail, text="ledgers") and "--override text" in rejects()[0]["reason"]
+    cluster.run("import", mail.name, "Inbox.mbox", LAY, "--replace", "--override=text")
     assert list(texts(mail, text="ledgers")) == [id]
 
 

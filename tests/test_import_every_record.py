@@ -94,13 +94,21 @@ def test_a_person_is_reduced_to_an_address_in_any_usual_form(into, heading):
     assert into.column(heading, cells) == ("keyword", ["bob@x.com"] * 4)
 
 
-def test_mail_that_is_pasted_with_its_envelope_is_split_off_only_in_a_mailbox(into):
-    pasted = HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND
-    [whole] = into.read("in.eml", pasted).values()
+@pytest.mark.parametrize(
+    "file, start",
+    [
+        ("in.eml", b""),
+        pytest.param(
+            "in.mbox",
+            ENVELOPE,
+            marks=pytest.mark.xfail(strict=True, reason="two messages have the same bytes"),
+        ),
+    ],
+    ids=["alone", "in a mailbox"],
+)
+def test_mail_that_is_pasted_with_its_envelope_stays_in_its_message(into, file, start):
+    [whole] = into.read(file, start + HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND).values()
     assert "See this" in whole["text"] and "Privileged" in whole["text"]
-    # These are also the bytes of two messages.
-    texts = {it["source"]: it["text"] for it in into.read("in.mbox", ENVELOPE + pasted).values()}
-    assert "See this" in texts["in.mbox#1"] and "Privileged" in texts["in.mbox#2"]
 
 
 @pytest.mark.parametrize("start", [b"\x01\x01\x01\x01\n", b"Saved by Ann\n", b"\n", b"X-Saved: yes\n"])

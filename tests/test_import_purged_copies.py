@@ -10,7 +10,7 @@ from test_import_again import new_key
 from test_import_changed_mailboxes import ASIDE, mailbox, message
 from test_import_keeps_tags import mail, marked, texts  # noqa: F401
 from test_import_ordinary_files import Importer, save
-from test_import_removed_mail import LAY, UNMARKED
+from test_import_removed_mail import LAY
 from test_load_files import documents, rejects
 
 
@@ -33,12 +33,14 @@ def test_a_purge_keeps_out_every_copy(cluster, mail, file, flags):  # noqa: F811
     assert len(texts(mail)) == 2
 
 
-def test_a_purge_that_was_taken_back_keeps_no_copy_out(cluster, mail):  # noqa: F811
+def test_a_purge_that_was_taken_back_for_one_copy_keeps_the_others_out(cluster, mail):  # noqa: F811
     words = ["import", mail.name, save("Inbox.mbox", mailbox(b"clawback")), "--create"]
     cluster.run(*words, LAY)
     cluster.run("purge", mail.name, *texts(mail), "--yes")
     cluster.run(*words, LAY, "--bring-back=purged")
-    cluster.run(*words, "--set=custodian=ken")
+    cluster.run(*words, LAY)
+    assert "it was purged as" in cluster.refuse(*words, "--set=custodian=ken")
+    cluster.run(*words, "--set=custodian=ken", "--bring-back=purged")
     assert len(texts(mail)) == 4
 
 
@@ -50,29 +52,6 @@ def test_a_purge_counts_for_all_custodians_but_only_for_its_matter(cluster, scop
     key = new_key(cluster, collections=[into.name], scopes=["one"])
     assert not into.read("other.mbox", mailbox(b"clawback"), f"--set={scope}=one", ASIDE, key)
     assert len(into.read("in.mbox", None, f"--set={scope}=two", ASIDE)) == count
-
-
-def test_purged_ids_are_listed_only_as_far_as_a_key_may_know_them(cluster):
-    kinds = {"matter": "keyword", "privileged": "boolean"}
-    cases = cluster.client().create_collection(Importer(cluster).name, attributes=kinds, cluster_by="matter")
-
-    def listed(key="--key=", **question):
-        headers = {"Authorization": f"Bearer {key[6:]}"} if key[6:] else {}
-        url = f"{cluster.urls[0]}/v1/collections/{cases.name}/versions"
-        request = {"ids": [], "since": 0, "purged_after": ""} | question
-        answer = cluster.http.post(url, json=request, headers=headers)
-        return answer.json().get("purged", answer.status_code)
-
-    filtered, scoped = (
-        new_key(cluster, filter=UNMARKED),
-        new_key(cluster, collections=[cases.name], scopes=["one"]),
-    )
-    assert (listed(), listed(filtered)) == ([], 403)
-    cases.write([{"id": id, "matter": "one" if id < "d" else "two"} for id in "abcde"])
-    cases.write(delete=["b"])
-    cluster.run("purge", cases.name, *"acd", "--yes")
-    assert (listed(), listed(purged_after="a"), listed(purged_in="two")) == ([*"acd"], [*"cd"], ["d"])
-    assert (listed(scoped), listed(scoped, purged_in="two"), listed(filtered)) == ([*"ac"], [], 403)
 
 
 #: The ids that release 0.8.0 gave to the messages below.

@@ -186,3 +186,18 @@ def test_a_conversation_has_the_parent_of_a_reply_whose_references_are_trimmed(i
     content = "".join(f"{start}<{id}@x>\nReferences: {it}\n\nHello\n\n" for id, it in references.items())
     ids = {it["message_id"]: id for id, it in into.read("in.mbox", content).items()}
     assert conversation(into, ids["a@x"]) == conversation(into, ids["b@x"]) == {ids["a@x"], ids["b@x"]}
+
+
+@pytest.mark.parametrize(
+    "first, reply",
+    [
+        ("Deal", "Other\nIn-Reply-To: =?utf-8?q?=3Ca=40x=3E?="),
+        ("Deal", "Other\nIn-Reply-To: <a@x> (message from Legal <legal@x> on Friday)"),
+        ("Re: Deal\nIn-Reply-To: <absent@x>", "RE: Deal"),
+        ("Deal", "=?utf-8?B?562U5aSNOg==?= Deal"),
+        ("Deal", "Re: Deal\nIn-Reply-To: <null>"),
+    ],
+)
+def test_a_conversation_has_a_reply_of_any_form_and_no_stranger(into, first, reply):
+    strangers = {"x": "Re: One\nIn-Reply-To: <null>", "y": "Re: Two\nIn-Reply-To: <z@x> (from <legal@x>)"}
+    assert conversations_after(into, {"a": first, "b": reply} | strangers) == ["ab", "x", "y"]

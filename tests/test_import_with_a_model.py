@@ -97,7 +97,11 @@ def test_a_refused_call_is_split_and_then_a_refused_text(host, notes, model, sta
     host.run(*IMPORT)
     assert_covered(notes.document("long"), model)
     assert all(has_vector_of(notes, it["id"], model, it["text"]) for it in RECORDS)
-    assert notes.search(sentence=long).hits[0].id == "long"
+    assert notes.search(sentence=long[:500]).hits[0].id == "long"
+    with pytest.raises(
+        tideline.ModelUnavailable if status == 500 else tideline.InvalidRequest, match="too much"
+    ):
+        host.client(retry_for_s=0).collection("notes").search(sentence=long)
 
 
 def test_a_failure_by_chance_cuts_no_text(notes, model):

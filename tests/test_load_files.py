@@ -158,7 +158,9 @@ def test_a_record_whose_text_file_is_missing_is_set_aside_with_its_id(cluster, n
 def test_an_exported_load_file_imports_as_the_same_documents(cluster, name):
     cluster.run("import", name, *production("utf-8"))
     Path("out").mkdir()
-    cluster.run("export", name, "--include-privileged", "--all-attributes", "-o", "out/p.dat")
+    export = ["export", name, "--include-privileged", "--all-attributes", "-o", "out/p.dat"]
+    assert "carriage return" in cluster.refuse(*export)
+    cluster.run(*export, "--accept-changes")
     assert "p_TEXT is in the way" in cluster.refuse("export", name, "-o", "out/p.dat")
     assert sorted(path.name for path in Path("out").iterdir()) == [
         "p.dat",

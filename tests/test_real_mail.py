@@ -25,6 +25,7 @@ CHARSETS = {"iso-8859-1": "cp1252", "gb2312": "gb18030", "ks_c_5601-1987": "cp94
 DIFFERENCES = {
     "hard-ham-1/00189": "Three uuencoded files become attachments. The others take their code for words.",
     "hard-ham-1/00220": "It is UTF-8 but says Latin-1. The others read its pound sign as two characters.",
+    "spam-2/01083": "It is mostly UTF-8 but says Latin-1. The others read its `é` as two characters.",
     "spam-1/00313": "A footer follows its base64, and Python gives up and returns the code.",
     "spam-2/01072": "Python decodes a footer as if it were base64, and gets noise.",
     "spam-2/00556": "Chromium glues two options of a menu into one word.",

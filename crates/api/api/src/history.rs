@@ -48,19 +48,11 @@ pub struct VersionsRequest {
     /// Also asks whether a document that passed this filter has ever been deleted. It may test only attributes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted: Option<FilterBody>,
-    /// Also asks for the ids that follow this string and whose documents have been purged. A key with a filter may
-    /// not ask, and one with scopes is told only of those.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub purged_after: Option<String>,
-    /// With `purged_after`: only the ids that had this value of `cluster_by`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub purged_in: Option<crate::Attribute>,
 }
 object!(VersionsRequest);
 
 impl VersionsRequest {
     pub const MAX_IDS: usize = 1000;
-    pub const MAX_PURGED_IDS: usize = 50_000;
 
     /// The filter in `deleted`, validated.
     pub fn sought(&self, schema: &Schema) -> Result<Option<Filter>> {
@@ -84,10 +76,6 @@ pub struct VersionsResponse {
     /// is also true, whatever was asked, once any deleted document has been shown to the key and then hidden.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted: Option<bool>,
-    /// The first 50,000 of the ids that `purged_after` asks for, in order.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<String>>)]
-    pub purged: Option<Vec<DocId>>,
 }
 
 /// A node's signed statement of a collection's settings and hash chain at one moment. An archive's

@@ -81,7 +81,7 @@ pub use json::{UniqueMap, check_label, check_timeout, nearest, parse};
 pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use key_ends::{KeyEndBody, SealedKeyEnds};
 pub use known_history::{ArchivedPast, KnownHistory, name_digest};
-pub use load::{Difference, LoadRequest, LoadResponse, Removal, Unembedded};
+pub use load::{Difference, LoadRequest, LoadResponse, MessageBody, PurgedCopy, Removal, Unembedded};
 pub use marks::{
     MarkBody, MarksRequest, MarksResponse, RemovedBody, RemovedCause, RemovedRequest, RemovedResponse,
 };

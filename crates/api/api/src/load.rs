@@ -1,7 +1,9 @@
 //! The JSON of a load, which adds a batch of documents without overwriting what the collection has.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use tideline_model::{DocId, Snapshot};
+use tideline_model::{DocId, MailMessage, MailObjection, Snapshot};
 use utoipa::ToSchema;
 
 use crate::DocumentBody;
@@ -18,7 +20,7 @@ pub struct LoadRequest {
     /// Gives an existing document the record's own fields, and keeps all its others.
     pub replace: bool,
     /// With `replace`: the attributes in which a new value may undo a patch. A record that would undo one in any
-    /// other is skipped as `different`.
+    /// other is skipped as `different`. With `mail`, `text` lets a record undo a later version.
     #[serde(rename = "override", skip_serializing_if = "Vec::is_empty")]
     pub overrides: Vec<String>,
     /// With `replace`: a record may move its document to another scope, with all its other fields. Otherwise a record
@@ -27,6 +29,10 @@ pub struct LoadRequest {
     pub moves: bool,
     /// Also writes the ids that were removed in one of these ways.
     pub bring_back: Vec<Removal>,
+    /// Says that the records have been read from mail, and what is known of their messages, by those messages' ids.
+    /// Such a record keeps the fields in which its document differs from the id's first version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mail: Option<BTreeMap<String, MessageBody>>,
     /// Unless this is false, the collection's model, if it has one, embeds each document that is written with a
     /// text and without a vector. A text that is too long for the model gets passages.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -47,6 +53,47 @@ object!(LoadRequest);
 pub enum Removal {
     Deleted,
     Purged,
+    /// With `mail`: it may have been purged under another id, but nothing shows that it was.
+    Untraceable,
+}
+
+/// What shows a message, and its attachments, to be purged mail although their ids don't.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct MessageBody {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message_id: Option<String>,
+    /// The ids of other forms of the message.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub copies: Vec<DocId>,
+    /// Whether it may have had other bytes when it was purged.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_changed: bool,
+    /// Whether it may have been purged as a part of another message, or hold one that was.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_uncertain_ends: bool,
+}
+
+impl From<MessageBody> for MailMessage {
+    fn from(MessageBody { message_id, copies, may_have_changed, has_uncertain_ends }: MessageBody) -> Self {
+        Self { message_id, copies, may_have_changed, has_uncertain_ends }
+    }
+}
+
+/// A record of mail that is skipped because of a purge of another id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PurgedCopy {
+    #[schema(value_type = String)]
+    pub id: DocId,
+    /// `copy` and `message_id` say what shows it to be purged mail. With `older_id` or `changed` it may be, and with
+    /// `hidden` the key can't see all the purges that count.
+    #[schema(value_type = String)]
+    pub reason: MailObjection,
+    /// The id that was purged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub of: Option<DocId>,
 }
 
 /// What became of each record. Every id is in exactly one list, and each list is in the order of the request.
@@ -67,15 +114,18 @@ pub struct LoadResponse {
     /// Skipped, because the document exists, although it was upserted with other values, or because the id is or
     /// was in another scope.
     pub different: Vec<Difference>,
-    /// With `replace`, the fields that keep a patch's value against the record's. If other fields were
+    /// With `replace`, the fields that keep a patch's value, or with `mail` a later version's, against the record's. If other fields were
     /// written, the id is also in `inserted` or `replaced`.
     pub overruled: Vec<Difference>,
     /// Skipped, because the document has been deleted.
     #[schema(value_type = Vec<String>)]
     pub deleted: Vec<DocId>,
-    /// Skipped, because the document has been purged.
+    /// Skipped, because the document has been purged, or is a copy of purged mail.
     #[schema(value_type = Vec<String>)]
     pub purged: Vec<DocId>,
+    /// Says more of the copies among those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub purged_copies: Vec<PurgedCopy>,
     /// Still to be written. Send these records again, with a new idempotency key.
     #[schema(value_type = Vec<String>)]
     pub pending: Vec<DocId>,

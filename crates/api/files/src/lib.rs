@@ -12,8 +12,8 @@ use anyhow::{Result, bail};
 pub use jiff::tz::TimeZone;
 pub use read::{
     AS_WRITTEN, AsExported, Backslashes, BadRecord, ContentLengths, DateNumbers, DateOrder, Doubts, Fields,
-    Form, FromLines, Identity, MAIL_SURROUNDINGS, MailFile, MailOrigin, Options, Place, ProposedSchema,
-    Provenance, Reader, Source, Spelling, THREAD_LINKS, Texts, Thousands, UntidyCell, bare_subject,
+    Form, FromLines, Identity, MailFile, MailOrigin, Options, Place, ProposedSchema, Provenance, Reader,
+    Source, Spelling, THREAD_LINKS, Texts, Thousands, Topic, UntidyCell, is_message_id,
     parquet_being_decoded, parse_boolean, parse_integer, parse_time_zone, profile, read_text,
 };
 pub use write::{Columns, ExportedRow, SafeCsv, Writer, Written, read_export, refuse_other_texts};

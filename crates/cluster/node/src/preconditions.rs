@@ -34,6 +34,8 @@ pub(crate) struct Demands {
     pub unchanged_since: Option<Snapshot>,
     /// The collection for whose schema the write has been validated already.
     pub validated_for: Option<CollectionId>,
+    /// If this is given, the collection must have had no later purge, of any id.
+    pub last_purge: Option<Snapshot>,
     /// See [`crate::WriteTarget::may_hide`].
     pub may_hide: bool,
 }
@@ -129,6 +131,9 @@ impl<'a> Preconditions<'a> {
     pub async fn check(&self, cluster_state: Arc<ClusterState>) -> Result<Option<Checked>> {
         let collection = require_same(&cluster_state, self.collection, self.presumed.iter().copied())?;
         self.require_chosen_unpurged(collection).await?;
+        if self.demands.last_purge.is_some_and(|known| collection.last_purge() > known) {
+            return Err(Error::new(ErrorCode::Conflict, "a purge has overtaken this load"));
+        }
         // What `Checked` says must stay true covers the second check too, since that tests the same attributes.
         let (checked, admitted) = futures::join!(
             self.check_documents(&cluster_state, collection),

@@ -314,7 +314,9 @@ impl Node {
             .await?
             .for_person(target.author.and_then(|author| author.by.as_ref()), target.group_grant);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
-        let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true, last_purge: None };
+        let last_purge =
+            demands.last_purge.filter(|_| self.log.cluster_state().version() >= tideline_model::Version::V8);
+        let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true, last_purge };
         match demands.validated_for {
             Some(_) => self.replication.writer.write_validated_if(collection, write, key, conditions).await,
             None => self.replication.writer.write_if(collection, write, key, conditions).await,

@@ -54,6 +54,8 @@ pub(crate) enum Request {
     History(HistoryRange),
     /// The reply is a `Result<Vec<DocId>>`.
     Purges(PurgeQuestion),
+    /// Asks a shard that has applied this write. The reply is a `Result<Vec<PurgedMail>>`. This needs cluster version 8.
+    PurgedMail(ShardRef, Snapshot, Arc<tideline_model::PurgedMailQuery>),
     /// The reply is a `Result<Vec<(Snapshot, Digest)>>`.
     Chains(ChainRange),
     /// Asks for which of these shards the node has no use for the parts up to the last purge. The reply is a
@@ -192,6 +194,7 @@ impl Request {
             | Request::Chunk { .. }
             | Request::History(_)
             | Request::Purges(_)
+            | Request::PurgedMail(..)
             | Request::AllPurges(_)
             | Request::Errand(_)
             | Request::Scopes(..)

@@ -58,6 +58,9 @@ impl Replication {
                 let ids = self.history.read_purges(question, from).await;
                 self.env.compute_in(Lane::Long, move || encode(&ids)).await
             }
+            Request::PurgedMail(shard, needs, query) => {
+                encode(&self.history.read_purged_mail(shard, needs, query, from).await)
+            }
             Request::AllPurges(range) => {
                 let purges = self.replicas.read_all_purges(range, from).await;
                 self.env.compute_in(Lane::Long, move || encode(&purges)).await

@@ -62,6 +62,10 @@ pub struct Past {
     pub upserted: BTreeMap<String, BTreeSet<Digest>>,
     /// Whether one of them fails the asker's filter, as it was upserted or after its patches.
     pub was_hidden: bool,
+    /// The fields in which the last upsert differs from the id's first, named as a load's answer names them. It is
+    /// `None` if that was not asked for, or the first has been purged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewritten: Option<BTreeSet<String>>,
 }
 
 impl Past {
@@ -69,8 +73,18 @@ impl Past {
         Digest::of(&value.map(Value::tagged).unwrap_or_default())
     }
 
+    /// See [`Self::rewritten`].
+    pub fn differences(first: &Document, last: &Document) -> BTreeSet<String> {
+        let names = first.attributes.keys().chain(last.attributes.keys());
+        let names = names.filter(|&name| first.attributes.get(name) != last.attributes.get(name));
+        let text = (first.text != last.text).then(|| "text".to_owned());
+        names.map(|name| format!("attributes.{name}")).chain(text).collect()
+    }
+
     pub(crate) fn bytes(&self) -> usize {
-        self.upserted.iter().map(|(name, digests)| name.len() + digests.len() * size_of::<Digest>()).sum()
+        let upserted =
+            self.upserted.iter().map(|(name, digests)| name.len() + digests.len() * size_of::<Digest>());
+        upserted.chain(self.rewritten.iter().flatten().map(String::len)).sum()
     }
 }
 

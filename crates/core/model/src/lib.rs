@@ -30,6 +30,7 @@ mod kin;
 mod last_version;
 mod late;
 mod like;
+mod mail;
 mod nesting;
 mod passage;
 mod past;
@@ -83,6 +84,10 @@ pub use kin::{Kin, Tracing};
 pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Past, Patches, Standing};
 pub use late::{Dated, Lives, LivesQuery, Sent};
 pub use like::Like;
+pub use mail::{
+    Clue, MailId, MailMessage, MailObjection, MailPurges, MailSummary, PurgedMail, PurgedMailQuery,
+    Remainder, names_custodian,
+};
 pub use passage::{BestPassage, Passage};
 pub use past::PastQuery;
 pub use patch::{Edit, Operation, Patch, Salt};

@@ -17,6 +17,9 @@ const DIGEST_BYTES: usize = 4 * size_of::<Digest>();
 pub struct PastQuery {
     /// It comes with the schema, since a replica's own copy may lack attributes that the filter tests.
     pub access_filter: Option<(AccessFilter, Arc<Schema>)>,
+    /// Whether [`Past::rewritten`] is wanted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub compares_first: bool,
 }
 
 impl PastQuery {

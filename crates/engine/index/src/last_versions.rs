@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    Decision, DocId, Document, EarlierVersion, ErasedScope, Filter, KeptVersion, LastVersion, Lives,
-    LivesQuery, Past, PastQuery, Patches, Protections, Result, Snapshot, Standing, Value,
+    Decision, DocId, Document, EarlierVersion, Filter, KeptVersion, LastVersion, Lives, LivesQuery, Past,
+    PastQuery, Patches, Protections, Result, Snapshot, Standing, Value,
 };
 use tideline_postings::{DocSet, Pacer};
 
@@ -25,6 +25,8 @@ struct Predecessors {
     versions: Vec<(u32, u32)>,
     /// The attributes that they or the last version have had patched.
     patched: BTreeSet<String>,
+    /// Whether the id had a version before that purge.
+    follow_erased: bool,
 }
 
 /// Where an id's last version is, and the numbers of the writes that made it and removed it.
@@ -61,7 +63,7 @@ impl View {
             let has_changed = last_change > Some(since);
             standings.push(match fate {
                 Some(fate) if filter.is_some() && self.is_erased(fate) => {
-                    Standing::Purged { has_changed, scope: self.erased_scope(fate)? }
+                    Standing::Purged { has_changed, scope: self.scope_of_version(fate.place, fate.ordinal)? }
                 }
                 Some(fate) if hidden.get(&fate.place).is_some_and(|it| it.contains(fate.ordinal)) => {
                     Standing::Hidden
@@ -78,7 +80,7 @@ impl View {
     pub fn last_version(&self, id: &DocId) -> Result<LastVersion> {
         let Some(fate) = self.fate(id)? else { return Ok(LastVersion::Missing) };
         if self.is_erased(&fate) {
-            return self.erased_scope(&fate).map(LastVersion::Purged);
+            return self.scope_of_version(fate.place, fate.ordinal).map(LastVersion::Purged);
         }
         let (upserted, patched) = self.with_patches(fate.place, fate.ordinal)?;
         let (earlier, past) = Default::default();
@@ -161,7 +163,16 @@ impl View {
 
     /// Sums up the versions before `last`, which [`Self::last_version`] has given.
     pub async fn past_of(&self, last: &Document, query: &PastQuery, pace: &mut Pacer) -> Result<Past> {
-        let Predecessors { versions, patched } = self.predecessors(&last.id)?;
+        let Predecessors { versions, patched, follow_erased } = self.predecessors(&last.id)?;
+        let rewritten = match versions.first() {
+            _ if follow_erased || !query.compares_first => None,
+            Some(&(place, ordinal)) => {
+                let first = self.all_segments()[place as usize].document(ordinal)?;
+                pace.spend(first.total_bytes()).await;
+                Some(Past::differences(&first, last))
+            }
+            None => Some(BTreeSet::new()),
+        };
         let filter = query.access_filter.as_ref().filter(|_| !patched.is_empty());
         let filter = filter.filter(|(it, _)| !it.filter().own_attributes().is_disjoint(&patched));
         let mut past = query
@@ -170,7 +181,7 @@ impl View {
         if let Some((filter, schema)) = filter.filter(|_| !past.was_hidden) {
             past.was_hidden = self.was_patched_out_of(&filter.validate(schema)?, &last.id, pace).await?;
         }
-        Ok(past)
+        Ok(Past { rewritten, ..past })
     }
 
     fn earlier_version(&self, (place, ordinal): (u32, u32)) -> Result<EarlierVersion> {
@@ -185,7 +196,7 @@ impl View {
         changes.retain(|change| change.0 <= self.snapshot());
         changes.sort_unstable();
         let (mut versions, mut patched) = (Vec::new(), BTreeSet::new());
-        for (_, place, ordinal) in changes.into_iter().rev() {
+        while let Some((_, place, ordinal)) = changes.pop() {
             let rows = &segments[place as usize].rows;
             if rows.kind(ordinal) == Kind::Purge {
                 break;
@@ -194,7 +205,9 @@ impl View {
                 versions.push((place, ordinal));
             }
         }
-        Ok(Predecessors { versions: versions.into_iter().skip(1).rev().collect(), patched })
+        let follow_erased =
+            changes.iter().any(|&(_, place, ordinal)| segments[place as usize].rows.is_version(ordinal));
+        Ok(Predecessors { versions: versions.into_iter().skip(1).rev().collect(), patched, follow_erased })
     }
 
     /// It is `None` if the id has had no version up to the snapshot.
@@ -251,14 +264,5 @@ impl View {
     /// Whether the version's content is gone, or must no longer be shown.
     fn is_erased(&self, fate: &Fate) -> bool {
         fate.purged.is_some() || !self.all_segments()[fate.place as usize].rows.is_upsert(fate.ordinal)
-    }
-
-    /// The scope that an erased version keeps, whether or not its file has been rewritten yet.
-    fn erased_scope(&self, fate: &Fate) -> Result<ErasedScope> {
-        let segment = &self.all_segments()[fate.place as usize];
-        Ok(match segment.row_reader().tombstone(fate.ordinal)? {
-            None => ErasedScope::of(&segment.document(fate.ordinal)?, self.schema().cluster_by.as_deref()),
-            Some(tombstone) => tombstone.scope(),
-        })
     }
 }

@@ -44,6 +44,7 @@ mod last_versions;
 mod missing;
 mod policy;
 mod purge;
+mod purged_mail;
 mod report;
 mod revisions;
 mod scopes;

@@ -102,10 +102,14 @@ pub(crate) fn any_after(segments: &[Arc<Segment>], number: Snapshot) -> bool {
 pub(crate) fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> Result<Vec<Purge>> {
     let mut purges = Vec::new();
     for segment in segments.iter().filter(|&segment| any_after(std::slice::from_ref(segment), after)) {
-        let own = segment.purges(|| purges_that_matter(segments, segment))?;
-        purges.extend(own.iter().filter(|purge| purge.1 > after).cloned());
+        purges.extend(purges_in(segments, segment)?.iter().filter(|purge| purge.1 > after).cloned());
     }
     Ok(purges)
+}
+
+/// Those of one of the `segments`, in the order of their ids.
+pub(crate) fn purges_in(segments: &[Arc<Segment>], segment: &Segment) -> Result<Arc<Vec<Purge>>> {
+    segment.purges(|| purges_that_matter(segments, segment))
 }
 
 /// The purges of one of the `segments`. If they are many, it leaves out those whose id got no content before,

@@ -30,6 +30,9 @@ pub fn decode(bytes: &[u8], label: Option<&str>) -> Text {
         (Some(named), _) if named == UTF_8 && apparent != UTF_8 => guess(bytes, apparent),
         (Some(named), _) if named == WINDOWS_1252 && apparent != UTF_8 => decode_as(bytes, apparent),
         (Some(named), _) if named == WINDOWS_1252 && str::from_utf8(bytes).is_ok() => guess(bytes, UTF_8),
+        (Some(named), _) if named != UTF_8 && apparent == UTF_8 && !bytes.is_ascii() => {
+            against_utf8(bytes, named)
+        }
         (Some(named), _) => decode_as(bytes, named),
         (None, Some(decoder)) if Encoding::for_label(label).is_none() => {
             let text = decoder(bytes);
@@ -38,6 +41,21 @@ pub fn decode(bytes: &[u8], label: Option<&str>) -> Text {
         // The charset is known but can't be decoded. What it has in ASCII can still be found.
         (None, Some(_)) => Text { is_damaged: true, ..guess(bytes, apparent) },
         (None, None) => guess(bytes, apparent),
+    }
+}
+
+/// A gateway may turn a text into UTF-8 and leave its label. Text in an older encoding looks like that only by a rare
+/// chance, unless it is short and has two bytes to a letter.
+fn against_utf8(bytes: &[u8], named: &'static Encoding) -> Text {
+    let as_named = decode_as(bytes, named);
+    let is_plain = |text: &str| text.chars().filter(|it| !it.is_ascii()).count() >= MIN_EVIDENCE;
+    match str::from_utf8(bytes) {
+        _ if !named.is_ascii_compatible() && !as_named.is_damaged => as_named,
+        Ok(text) if is_plain(text) || as_named.is_damaged => decode_as(bytes, UTF_8),
+        Ok(_) if named.is_single_byte() => Text { is_damaged: true, ..decode_as(bytes, UTF_8) },
+        Err(_) if named.is_single_byte() && utf8_against_faults(bytes).is_gt() => mend_utf8(bytes),
+        Err(_) if !named.is_single_byte() && utf8_against_faults(bytes).is_eq() => as_named,
+        _ => Text { is_damaged: true, ..as_named },
     }
 }
 

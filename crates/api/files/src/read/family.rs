@@ -3,17 +3,16 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use mail_parser::parsers::fields::thread::thread_name;
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
-use tideline_model::{AttributeKind, Digest};
+use tideline_model::{AttributeKind, Digest, MailId};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
 use super::identity::Identity;
 use super::mail_date::{Sent, Zones};
 use super::mime::{self, Content, Part};
-use super::{Record, calendar, charset, html, mail_date, transfer};
+use super::{Record, calendar, charset, html, mail_date, threads, transfer};
 
 /// Each member takes over a kilobyte here, however few bytes it has in the message.
 const MAX_MEMBERS: usize = 100_000;
@@ -22,19 +21,17 @@ const MAX_DEPTH: usize = 100;
 /// What an encoded attached message counts for in that depth, since each one is held as a copy.
 const ENCODED_DEPTH: usize = 20;
 const MAX_QUOTED_CHARACTERS: usize = 100;
-/// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
-const MAX_THREAD_BYTES: usize = 998;
 /// Only the latest of a message's cited ids are kept. Mail programs trim `References` long before this.
 const MAX_THREAD_LINKS: usize = 100;
 /// With these 128 bits, no two bodies share a digest by chance.
 const DIGEST_DIGITS: usize = 32;
+/// The subtypes of text, and the endings of files, whose markup or encoding is not read.
+const MARKED_UP: [&str; 9] = ["rtf", "enriched", "richtext", "xml", "sgml", "eml", "mht", "mhtml", "xhtml"];
 
 /// The attribute that copies of a message or of an attachment share.
 pub const BODY_DIGEST: &str = "body_digest";
 /// The attribute with the other messages that a message names, besides its `thread`.
 pub const THREAD_LINKS: &str = "thread_links";
-/// The attributes that only group messages, or say where one lies. A message that has other values for them is still the same.
-pub const MAIL_SURROUNDINGS: [&str; 4] = ["thread", THREAD_LINKS, BODY_DIGEST, "source"];
 
 /// Every attribute that a member of a family can have.
 pub const ATTRIBUTES: [(&str, AttributeKind); 17] = [
@@ -72,13 +69,15 @@ pub fn records(
     ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
     let mut family = Family { members: Vec::new(), uuencoded: Vec::new(), unread_dates: Vec::new(), zones };
     family.add_message(&part, 0)?;
-    let (thread, mut cited) = thread_and_cited(&message);
+    let people = ADDRESS_HEADERS.into_iter().flat_map(|name| message.header_values(name));
+    let people = BTreeSet::from_iter(parsed_addresses(people.filter_map(HeaderValue::as_address)));
+    let (thread, mut cited) = threads::thread_and_cited(&message, &people);
     cited.truncate(MAX_THREAD_LINKS);
     family.members[0].extend((!cited.is_empty()).then(|| (THREAD_LINKS.to_owned(), json!(cited))));
     let shared = fields(json!({
         "family": id,
         "family_date": sent(&message, zones)?,
-        "thread": thread.unwrap_or(Identity::stem_of(&id).unwrap_or(&id)),
+        "thread": thread.as_deref().unwrap_or(MailId::parse(&id).map_or(&*id, MailId::beginning)),
         "source": source,
     }));
     let unread_dates = family.unread_dates;
@@ -89,29 +88,6 @@ pub fn records(
         member.extend(shared.clone());
     }
     Ok((family, unread_dates))
-}
-
-/// The earliest message that it names, or else its own Message-ID, and then the others that it names, the latest first.
-/// See journal/mail-depends-on-itself.md.
-fn thread_and_cited<'a>(message: &'a Message) -> (Option<&'a str>, Vec<&'a str>) {
-    let people = ADDRESS_HEADERS.into_iter().flat_map(|name| message.header_values(name));
-    let people = BTreeSet::from_iter(parsed_addresses(people.filter_map(HeaderValue::as_address)));
-    let is_id = |id: &&str| !id.trim().is_empty() && id.len() <= MAX_THREAD_BYTES;
-    // Older programs write `Message from Bob <bob@x> of "Friday" <id@x>`, or only such words. Those name no message.
-    let names_message =
-        |id: &&str| is_id(id) && !id.contains(char::is_whitespace) && !people.contains(&id.to_lowercase());
-    let ids = |header: &'a HeaderValue| {
-        header.as_text_list().into_iter().flatten().map(AsRef::as_ref).filter(names_message)
-    };
-    let mut cited = ids(message.references()).chain(ids(message.in_reply_to()).next_back());
-    let thread = cited.next().or(message.message_id().filter(is_id));
-    let mut seen = BTreeSet::from_iter(thread);
-    (thread, cited.rev().filter(|id| seen.insert(*id)).collect())
-}
-
-/// The subject without prefixes such as `RE:` and `Fwd:`.
-pub fn bare_subject(subject: &str) -> &str {
-    thread_name(subject)
 }
 
 pub fn is_mail(message: &Message) -> bool {
@@ -163,6 +139,7 @@ impl Family<'_> {
         let flaw = match mail_date::parse(written, self.zones)? {
             Sent::Unreadable => "can't be read, and is only in the text",
             Sent::WithoutZone => "has no zone, and is only in the text unless you give --time-zone",
+            Sent::Twice => "is in the hour that comes twice in its zone, and is only in the text",
             Sent::At(_) | Sent::Waived => return Ok(()),
         };
         let written: String = written.trim().chars().take(MAX_QUOTED_CHARACTERS).collect();
@@ -250,15 +227,22 @@ impl Family<'_> {
 
     fn text_in(&mut self, content: &Content, kind: &str, headers: &Message) -> Result<charset::Text> {
         let parameter = |name| headers.content_type().and_then(|it| it.attribute(name));
+        let name = headers.attachment_name().unwrap_or_default().to_lowercase();
+        let extension = name.rsplit_once('.').unwrap_or_default().1;
         let mut text = match kind {
-            "text/html" => html::text_of(&content.bytes, parameter("charset")),
+            _ if kind == "text/html" || (kind == "text/plain" && ["htm", "html"].contains(&extension)) => {
+                html::text_of(&content.bytes, parameter("charset"))
+            }
             _ if calendar::MEDIA_TYPES.contains(&kind) => {
                 calendar::text_of(&content.bytes, parameter("charset"))
             }
             _ => charset::decode(&content.bytes, parameter("charset")),
         };
-        // Its commands and escapes lie within words.
-        text.is_damaged |= kind == "text/rtf" || text.text.starts_with("{\\rtf");
+        // Their commands and escapes lie within words.
+        text.is_damaged |= [kind.rsplit(['/', '+']).next().unwrap_or_default(), extension]
+            .iter()
+            .any(|it| MARKED_UP.contains(it));
+        text.is_damaged |= ["{\\rtf", "<?xml"].iter().any(|start| text.text.trim_start().starts_with(start));
         text.is_damaged |= text.text.contains("-----BEGIN PGP MESSAGE-----");
         text.is_damaged |= !calendar::MEDIA_TYPES.contains(&kind) && calendar::is_unread(&text.text);
         text.is_damaged |= content.is_damaged || transfer::has_encoded_part(&content.bytes);
@@ -345,7 +329,7 @@ fn message_record(message: &Message, body: &Body, zones: &Zones) -> Result<Recor
         "bcc": addresses(message, HeaderName::Bcc),
         "subject": message.subject(),
         "sent": sent(message, zones)?,
-        "message_id": message.message_id(),
+        "message_id": threads::own_id(message),
         BODY_DIGEST: digest_of_words(&body.text).filter(|_| !body.is_text_missing).map(spelt),
         "media_type": "message/rfc822",
         "text_missing": body.is_text_missing || heading.contains(char::REPLACEMENT_CHARACTER),

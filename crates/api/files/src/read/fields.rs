@@ -1,7 +1,7 @@
 //! Turns a record's fields into a document: first its id, text and vector, then its typed attributes.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, from_value};
@@ -11,7 +11,7 @@ use tideline_model::{AttributeKind, DocId, Document, Passage, Schema};
 use super::Record;
 use super::cells::addresses::{self, AS_WRITTEN};
 use super::cells::dates::{Beside, parse_time_zone};
-use super::cells::lists::Backslashes;
+use super::cells::lists::{self, Backslashes};
 use super::cells::names::{split_zone, squashed};
 use super::cells::{self, Ambiguous, MAX_TYPED_BYTES, Spelling, trimmed};
 use crate::load_file::{LIST_SEPARATOR, split_list};
@@ -90,8 +90,8 @@ pub(super) struct Given {
 #[derive(Clone)]
 struct TimeOfDay {
     cell: String,
-    /// Its column's name without `time`, and the zone in that name.
-    event: String,
+    /// Its column's [`events`], and the zone in that name.
+    events: Vec<String>,
     zone: Option<String>,
 }
 
@@ -146,7 +146,7 @@ impl Fields {
             .flatten()
             .filter(|(name, value)| !value.is_null() && !self.ignored.contains(name));
         let fields: Vec<_> = record.into_iter().chain(nested).collect();
-        let zone = fields.iter().find_map(|(name, value)| zone_in(name, value));
+        let zone = zone_in(&fields);
         Ok(Untyped {
             id,
             text,
@@ -262,30 +262,43 @@ fn time_in(name: &str, value: &Value) -> Option<TimeOfDay> {
     let cell = trimmed(value.as_str()?);
     let is_time = cell.get(..3)?.contains(':') && cell.starts_with(|it: char| it.is_ascii_digit());
     let (name, zone) = is_time.then(|| split_zone(name))?;
-    let event = Some(squashed(name)).filter(|name| name.contains("time"))?.replacen("time", "", 1);
-    Some(TimeOfDay { cell: cell.to_owned(), event, zone: zone.map(str::to_uppercase) })
+    let events = Some(events(name, "time")).filter(|it| !it.is_empty())?;
+    Some(TimeOfDay { cell: cell.to_owned(), events, zone: zone.map(str::to_uppercase) })
+}
+
+/// The name without `word`, for each place at which it has that. `Updated Date` has two.
+fn events(name: &str, word: &str) -> Vec<String> {
+    let name = squashed(name);
+    name.match_indices(word).map(|(at, _)| [&name[..at], &name[at + word.len()..]].concat()).collect()
 }
 
 /// A time whose column names the same zone comes first. One with another zone is of another day.
 fn time_for(date: &str, times: &[TimeOfDay]) -> Option<TimeOfDay> {
     let (name, zone) = split_zone(date);
-    let (event, zone) = (squashed(name).replacen("date", "", 1), zone.map(str::to_uppercase));
+    let (mut events, zone) = (events(name, "date"), zone.map(str::to_uppercase));
+    events.push(squashed(name));
     let meant = |zone: &Option<String>| zone.as_deref().and_then(parse_time_zone);
     let is_same =
         |other: &Option<String>| *other == zone || meant(other).is_some_and(|it| Some(it) == meant(&zone));
     let fits = |time: &&TimeOfDay| {
-        time.event == event && (is_same(&time.zone) || time.zone.is_none() || zone.is_none())
+        time.events.iter().any(|it| events.contains(it))
+            && (is_same(&time.zone) || time.zone.is_none() || zone.is_none())
     };
     times.iter().filter(fits).min_by_key(|time| !is_same(&time.zone)).cloned()
 }
 
-/// The cell of a column such as `Time Zone`.
-fn zone_in(name: &str, value: &Value) -> Option<String> {
-    let has_zone = name.as_bytes().windows(4).any(|letters| letters.eq_ignore_ascii_case(b"zone"));
-    let is_zone = has_zone && squashed(name).contains("timezone");
-    is_zone
-        .then(|| trimmed(&spelt(value)).to_owned())
-        .filter(|it| !it.is_empty() && !cells::is_placeholder(it))
+/// The cell of the column `Time Zone`, or else of those whose names have these words. If they differ, it names them all,
+/// and so is no zone.
+fn zone_in(fields: &[(String, Value)]) -> Option<String> {
+    let has_zone =
+        |name: &str| name.as_bytes().windows(4).any(|letters| letters.eq_ignore_ascii_case(b"zone"));
+    let columns = fields.iter().filter(|it| has_zone(&it.0)).map(|(name, value)| (squashed(name), value));
+    let columns = Vec::from_iter(columns.filter(|it| it.0.contains("timezone")));
+    let has_own = columns.iter().any(|it| it.0 == "timezone");
+    let cells =
+        columns.iter().filter(|it| !has_own || it.0 == "timezone").map(|it| trimmed(&spelt(it.1)).to_owned());
+    let zones = BTreeSet::from_iter(cells.filter(|it| !it.is_empty() && !cells::is_placeholder(it)));
+    (!zones.is_empty()).then(|| Vec::from_iter(zones).join(" or "))
 }
 
 impl Untyped {
@@ -402,6 +415,12 @@ impl Raw {
             (Raw::Exported(cell), Keywords) if spelling.backslashes != Some(Backslashes::Escapes) => {
                 Attribute::Keywords(split_list(cell, LIST_SEPARATOR))
             }
+            // An entry that is taken for a part of another would slip past `--withhold`.
+            (Raw::Cell(cell), Keyword) if may_be_list(cell, spelling) => bail!(Ambiguous(format!(
+                "it may be a list, but the collection's attribute holds one keyword. Give the column a new attribute \
+                 by --rename and --create, or keep each cell whole by --kind {name}=keyword"
+            ))),
+            (Raw::Json(Value::String(word)), Keywords) => Attribute::Keywords(vec![word.clone()]),
             (Raw::Cell(cell) | Raw::Exported(cell), _) => {
                 return cells::parse(cell, name, kind, spelling, beside);
             }
@@ -453,6 +472,13 @@ impl Raw {
             ))),
         }
     }
+}
+
+/// Addresses are counted where they are read.
+fn may_be_list(cell: &str, spelling: &Spelling) -> bool {
+    spelling.may_have_lists
+        && !(spelling.has_addresses && cell.contains('@'))
+        && (cell.trim_matches(LIST_SEPARATOR).contains(LIST_SEPARATOR) || lists::is_plainly_bracketed(cell))
 }
 
 /// A value as a cell would have it.

@@ -9,6 +9,7 @@ use html5ever::tokenizer::states::RawKind;
 use html5ever::tokenizer::{BufferQueue, Tag, TagKind, Token, TokenSink, TokenSinkResult, Tokenizer};
 
 use super::charset::{self, Text};
+use super::redlines::Redlines;
 
 /// The elements that begin and end a line. Any other, known or not, may lie within a word.
 const BLOCKS: &str = "address article aside blockquote body br caption center dd details dialog dir div dl dt \
@@ -70,7 +71,10 @@ fn read(mut rest: &str, page: Page) -> Page {
     }
     tokenizer.sink.0.borrow_mut().is_at_end = true;
     tokenizer.end();
-    tokenizer.sink.0.take()
+    let mut page = tokenizer.sink.0.take();
+    let (text, readings) = page.redlines.part(page.text);
+    page.descriptions.extend(readings);
+    Page { text, ..page }
 }
 
 fn own_charset(bytes: &[u8]) -> Option<String> {
@@ -99,7 +103,7 @@ struct Page {
     separators: usize,
     /// Whether a comment or a tag that is not closed has swallowed some of it.
     has_lost_text: bool,
-    /// The values of `alt` and `title`.
+    /// What `alt`, `title` and the fields of forms say, and the other readings of words that have been parted.
     descriptions: Vec<String>,
     /// The HTML within comments.
     comments: Vec<String>,
@@ -108,6 +112,7 @@ struct Page {
     is_in_settings: bool,
     /// The last element that its style made a block, until it ends.
     styled_block: Option<html5ever::LocalName>,
+    redlines: Redlines,
 }
 
 impl TokenSink for Sink {
@@ -159,13 +164,22 @@ impl Page {
             self.styled_block = Some(tag.name.clone());
             self.end_word();
         }
+        self.redlines.add_tag(tag, self.text.len());
         if is_among("pre xmp plaintext textarea") {
             self.is_preformatted = is_start;
         }
         if name == "xml" {
             self.is_in_settings = self.hides_xml && is_start && !tag.self_closing;
         }
-        let descriptions = tag.attrs.iter().filter(|it| ["alt", "title"].contains(&&*it.name.local));
+        let is_of_type = |kind: &str| {
+            tag.attrs.iter().any(|it| &*it.name.local == "type" && it.value.eq_ignore_ascii_case(kind))
+        };
+        let shows_value =
+            name == "input" && !["hidden", "checkbox", "radio", "image"].into_iter().any(is_of_type);
+        let is_shown = |name: &str| {
+            ["alt", "title", "label", "placeholder"].contains(&name) || (shows_value && name == "value")
+        };
+        let descriptions = tag.attrs.iter().filter(|it| is_shown(&it.name.local));
         self.descriptions.extend(descriptions.map(|it| it.value.to_string()));
         self.has_lost_text |= has_open_quote(tag);
         self.is_in_code = is_start && !tag.self_closing && ["script", "style"].contains(&name);

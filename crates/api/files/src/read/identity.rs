@@ -12,20 +12,11 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tideline_model::DocId;
+use tideline_model::{DocId, MailId};
 
 use super::mime;
 use super::transfer::lines;
 
-/// The hex digits of a stem, of the hash with `--set` that follows it, and of the hash with the file's name too. Only
-/// the copies of one message must differ in the last.
-const STEM_DIGITS: usize = 16;
-const SET_DIGITS: usize = 4;
-const FILE_DIGITS: usize = 16;
-/// Those of a numbered id, and of the whole id of a message that has its file to itself.
-const OLDER_DIGITS: usize = 24;
-/// Those of the whole id of a message in a mailbox.
-const OLDER_MAILBOX_DIGITS: usize = 32;
 /// How the names of the headers begin in which mail programs note what has been done with a message.
 const BOOKKEEPING: [&str; 14] = [
     "status",
@@ -94,7 +85,7 @@ impl MailFile {
     }
 
     fn older_id(&self, message: &Hashed, name: &str, count: usize) -> DocId {
-        format!("{}{}", Identity::PREFIX, self.digits(message, name, count)).into()
+        format!("{}{}", MailId::PREFIX, self.digits(message, name, count)).into()
     }
 }
 
@@ -138,9 +129,6 @@ impl Place {
 }
 
 impl Identity {
-    /// How the id of every message and attachment begins.
-    pub const PREFIX: &str = "M-";
-
     /// Older ids are of `message`, the bytes as they are saved. `read` has no byte order mark, and has line feeds.
     pub(super) fn of_file(file: Arc<MailFile>, message: &[u8], read: &[u8], has_envelope: bool) -> Self {
         let kept = if file.is_in_maildir { &without_bookkeeping(message) } else { message };
@@ -191,7 +179,7 @@ impl Identity {
     /// Equal messages of one mailbox are counted, so that each stays a document.
     pub(super) fn counted(self, copies: &mut HashMap<DocId, u32>) -> Self {
         let name = self.lasting_name(&self.file.names[0]);
-        let ids = [self.id(), self.file.older_id(&self.older_message, &name, OLDER_MAILBOX_DIGITS)];
+        let ids = [self.id(), self.file.older_id(&self.older_message, &name, MailId::OLDER_MAILBOX_DIGITS)];
         let [copy, older_copy] = ids.map(|id| *copies.entry(id).and_modify(|copy| *copy += 1).or_default());
         Self { copy, older_copy, ..self }
     }
@@ -203,16 +191,10 @@ impl Identity {
     /// The id that it has if its file has this name.
     pub fn id_by(&self, name: &str) -> DocId {
         let name = format!("{}#{}", self.lasting_name(name), self.copy);
-        let stem = &self.message.0.finalize().to_hex()[..STEM_DIGITS];
-        let [set, file] =
-            [("", SET_DIGITS), (&name, FILE_DIGITS)].map(|it| self.file.digits(&self.message, it.0, it.1));
-        format!("{}{stem}{set}{file}", Self::PREFIX).into()
-    }
-
-    /// Whether two ids with one stem were made with the same values of `--set`.
-    pub fn have_same_set(one: &DocId, other: &DocId) -> bool {
-        let length = Self::PREFIX.len() + STEM_DIGITS + SET_DIGITS;
-        one.as_str().get(..length) == other.as_str().get(..length)
+        let stem = &self.message.0.finalize().to_hex()[..MailId::STEM_DIGITS];
+        let [set, file] = [("", MailId::SET_DIGITS), (&name, MailId::FILE_DIGITS)]
+            .map(|it| self.file.digits(&self.message, it.0, it.1));
+        format!("{}{stem}{set}{file}", MailId::PREFIX).into()
     }
 
     /// The name of its mailbox, its maildir or its own file.
@@ -223,20 +205,17 @@ impl Identity {
         maildir.map_or(name.clone(), |folder| folder.display().to_string())
     }
 
-    /// The beginning of a message's id that all its copies share. An older id has none.
-    pub fn stem_of(id: &str) -> Option<&str> {
-        (count_digits(id)? == STEM_DIGITS + SET_DIGITS + FILE_DIGITS)
-            .then(|| &id[..Self::PREFIX.len() + STEM_DIGITS])
-    }
-
-    /// Whether this is a message's id that has no stem.
-    pub fn is_older(id: &str) -> bool {
-        matches!(count_digits(id), Some(OLDER_DIGITS | OLDER_MAILBOX_DIGITS))
+    /// That of its mailbox, its maildir, or the folder of its own file.
+    pub fn batch(&self) -> String {
+        let folder = Path::new(&self.file.names[0])
+            .parent()
+            .filter(|_| self.place.is_none() && !self.file.is_in_maildir);
+        folder.map_or_else(|| self.mailbox(), |folder| folder.display().to_string())
     }
 
     /// The pattern for `like` that numbered ids fit.
     pub fn numbered_pattern() -> String {
-        Self::PREFIX.to_owned() + &"?".repeat(OLDER_DIGITS)
+        MailId::PREFIX.to_owned() + &"?".repeat(MailId::OLDER_DIGITS)
     }
 
     /// A message of a maildir moves from `new` to `cur`, and has its flags in its name.
@@ -254,16 +233,21 @@ impl Identity {
         let alone = self.alone.as_ref().map(|message| {
             let name = self.lasting_name(name);
             let name = if copy > 0 { format!("{name}#copy{copy}") } else { name };
-            self.file.older_id(message, &name, OLDER_DIGITS)
+            self.file.older_id(message, &name, MailId::OLDER_DIGITS)
         });
-        let in_mailbox =
-            || self.file.older_id(&self.older_message, &format!("{name}#copy{copy}"), OLDER_MAILBOX_DIGITS);
+        let in_mailbox = || {
+            self.file.older_id(
+                &self.older_message,
+                &format!("{name}#copy{copy}"),
+                MailId::OLDER_MAILBOX_DIGITS,
+            )
+        };
         alone.into_iter().chain(self.has_envelope.then(in_mailbox))
     }
 
     /// The numbered ids that it may have got with this `source`.
     pub fn numbered_ids(&self, source: &str) -> Vec<DocId> {
-        self.exact.iter().map(|message| self.file.older_id(message, source, OLDER_DIGITS)).collect()
+        self.exact.iter().map(|message| self.file.older_id(message, source, MailId::OLDER_DIGITS)).collect()
     }
 
     /// The `source` that it has if its file has this name, and those that it had with other flags.
@@ -278,11 +262,6 @@ impl Identity {
         }
         sources
     }
-}
-
-fn count_digits(id: &str) -> Option<usize> {
-    let digits = id.strip_prefix(Identity::PREFIX)?;
-    digits.bytes().all(|byte| byte.is_ascii_hexdigit()).then_some(digits.len())
 }
 
 pub(super) fn is_in_new_or_cur(path: &Path) -> bool {

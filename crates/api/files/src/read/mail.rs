@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
-use tideline_model::DocId;
+use tideline_model::{DocId, MailMessage};
 use walkdir::WalkDir;
 
 use super::identity::{Identity, MailFile, Place, is_in_new_or_cur};
@@ -18,7 +18,7 @@ use super::line_ends::with_line_feeds;
 use super::mail_date::Zones;
 use super::mailbox::{self, ContentLengths, FromLines, Mailbox, Message};
 use super::mime::{self, Part};
-use super::{MailOrigin, Options, Record, Records, family};
+use super::{MailOrigin, Options, Record, Records, family, is_message_id};
 
 /// Attachments make a message far larger than the text that is taken from it.
 const MAX_MESSAGE_BYTES: u64 = 1 << 30;
@@ -39,8 +39,6 @@ pub struct Messages {
     mailbox: Option<Mailbox>,
     /// That of the open mailbox as one message, if its name doesn't show it to be a mailbox.
     whole_file: Option<Arc<Identity>>,
-    /// That of the last message.
-    identity: Option<Arc<Identity>>,
     /// How many further copies each message has had so far.
     copies: HashMap<DocId, u32>,
     /// The messages that are joined to the last one with an envelope on a line of its own, and have yet to be read.
@@ -53,7 +51,8 @@ pub struct Messages {
     source: String,
     /// The members of its family that have yet to be returned.
     family: VecDeque<Record>,
-    unread_dates: Arc<[String]>,
+    /// Where they came from.
+    origin: Option<MailOrigin>,
     constants: String,
     zones: Zones,
     content_lengths: Option<ContentLengths>,
@@ -74,14 +73,13 @@ impl Messages {
             file: Arc::default(),
             mailbox: None,
             whole_file: None,
-            identity: None,
             copies: HashMap::new(),
             joined: VecDeque::new(),
             joined_headers: VecDeque::new(),
             is_joined: false,
             source: String::new(),
             family: VecDeque::new(),
-            unread_dates: Arc::default(),
+            origin: None,
             constants: serde_json::to_string(&options.fields.constants)?,
             zones: Zones::new(sent, options.fields.read_as.get(sent), options.spelling.time_zone.clone())?,
             content_lengths: options.content_lengths,
@@ -208,9 +206,22 @@ impl Messages {
     }
 
     fn read_family(&mut self, (identity, bytes): Identified) -> Result<Vec<Record>> {
-        let identity = self.identity.insert(Arc::new(identity.counted(&mut self.copies)));
-        let (records, unread_dates) = family::records(&bytes, identity, &self.source, &self.zones)?;
-        self.unread_dates = unread_dates.into();
+        let identity = Arc::new(identity.counted(&mut self.copies));
+        let (records, unread_dates) = family::records(&bytes, &identity, &self.source, &self.zones)?;
+        self.origin = Some(MailOrigin {
+            identity,
+            unread_dates: unread_dates.into(),
+            whole_file: self.whole_file.clone(),
+            message_id: records[0]
+                .get(MailMessage::MESSAGE_ID)
+                .and_then(Value::as_str)
+                .filter(|it| is_message_id(it))
+                .map(Arc::from),
+            is_wrapped: mime::header_name(&bytes).is_none(),
+            // A maildir's file is one message whatever it holds, and this folder may have been a maildir.
+            has_uncertain_ends: self.mailbox.as_ref().is_some_and(|it| it.has_chosen_ends)
+                || (self.whole_file.is_some() && self.file.is_in_maildir),
+        });
         Ok(records)
     }
 }
@@ -269,8 +280,7 @@ impl Records for Messages {
     }
 
     fn mail_origin(&self) -> Option<MailOrigin> {
-        let (identity, unread_dates) = (self.identity.clone()?, self.unread_dates.clone());
-        Some(MailOrigin { identity, unread_dates, whole_file: self.whole_file.clone() })
+        self.origin.clone()
     }
 
     fn place(&self) -> String {

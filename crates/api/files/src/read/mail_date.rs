@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
+use jiff::tz::{AmbiguousOffset, TimeZone};
 use tideline_model::Date;
 
 const MONTHS: [&str; 12] = [
@@ -54,6 +54,9 @@ impl Zones {
     fn read_unnamed(&self, time: &str) -> Sent {
         let Ok(time) = time.parse::<DateTime>() else { return Sent::Unreadable };
         let Some(zone) = &self.unnamed else { return Sent::WithoutZone };
+        if comes_twice(time, zone) {
+            return Sent::Twice;
+        }
         let date = zone.to_timestamp(time).ok().and_then(|it| Date::try_from(it.as_millisecond()).ok());
         date.map_or(Sent::Unreadable, Sent::At)
     }
@@ -65,6 +68,8 @@ pub enum Sent {
     /// The user has said that mail with its zone gets no date.
     Waived,
     WithoutZone,
+    /// See [`comes_twice`].
+    Twice,
     Unreadable,
 }
 
@@ -96,6 +101,11 @@ pub fn parse(written: &str, zones: &Zones) -> Result<Sent> {
         zones.attribute
     );
     Ok(Sent::Unreadable)
+}
+
+/// Whether clocks show this time once before they are put back, and once after.
+pub fn comes_twice(time: DateTime, zone: &TimeZone) -> bool {
+    matches!(zone.to_ambiguous_timestamp(time).offset(), AmbiguousOffset::Fold { .. })
 }
 
 fn is_abbreviation(zone: &str) -> bool {

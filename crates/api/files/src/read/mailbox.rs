@@ -96,6 +96,10 @@ pub struct Mailbox {
     has_lengths: bool,
     content_lengths: Option<ContentLengths>,
     doubtful_lines: Option<FromLines>,
+    /// Whether another [`FromLines`] or [`ContentLengths`] would join the last message to the one before it, or split its body.
+    pub has_chosen_ends: bool,
+    /// Whether it would join the next message to that one.
+    is_next_chosen: bool,
 }
 
 /// Its number counts every line that begins with "From ", and a numbered id is of its bytes up to the first such line.
@@ -151,6 +155,8 @@ impl Mailbox {
             has_lengths: true,
             content_lengths,
             doubtful_lines,
+            has_chosen_ends: false,
+            is_next_chosen: false,
         };
         mailbox.read_line()?;
         mailbox.has_dates = is_dated(&mailbox.read_line()?);
@@ -158,7 +164,29 @@ impl Mailbox {
     }
 
     pub fn next_message(&mut self) -> Result<Option<Message>> {
-        (!self.next_line.is_empty()).then(|| self.read_message()).transpose()
+        self.has_chosen_ends = std::mem::take(&mut self.is_next_chosen);
+        let message = (!self.next_line.is_empty()).then(|| self.read_message()).transpose()?;
+        match message.as_ref().zip(self.content_lengths) {
+            Some((it, ContentLengths::Right)) => self.has_chosen_ends |= !it.own_envelopes.is_empty(),
+            Some((it, ContentLengths::Stale)) => {
+                let part = mime::Part::parse(&it.bytes);
+                self.is_next_chosen |= announced_length(&part) > Some(part.body.len());
+            }
+            None => {}
+        }
+        Ok(message)
+    }
+
+    /// Settles the verdicts on a line's beginning and on its end.
+    fn choose(&mut self, of_line: FromLine, of_end: FromLine, is_in_body: bool) -> (FromLine, FromLine) {
+        let is_doubtful = |verdict| matches!(verdict, FromLine::Doubtful);
+        match self.doubtful_lines.filter(|_| is_doubtful(of_line) || is_doubtful(of_end)) {
+            Some(FromLines::Envelopes) if is_doubtful(of_line) => self.is_next_chosen = true,
+            Some(FromLines::Envelopes) => self.has_chosen_ends = true,
+            Some(FromLines::Text) => self.has_chosen_ends |= is_in_body,
+            None => {}
+        }
+        (self.settled(of_line), self.settled(of_end))
     }
 
     fn read_message(&mut self) -> Result<Message> {
@@ -195,10 +223,10 @@ impl Mailbox {
                     spanned_line = spanned_line.or((!is_certain).then(|| excerpt(text)));
                 }
             }
-            let end = bytes.len() + text.len();
-            let doubt_at = |start: usize| excerpt(&text[start..]);
+            let (end, doubt_at) = (bytes.len() + text.len(), |start: usize| excerpt(&text[start..]));
             let (of_line, (of_end, start)) = verdicts;
-            match (self.settled(of_line), (self.settled(of_end), start)) {
+            let (of_line, of_end) = self.choose(of_line, of_end, is_in_body);
+            match (of_line, (of_end, start)) {
                 (FromLine::Envelope, _) if own_lines > 0 => own_envelopes.push((self.from_lines, end)),
                 _ if own_lines > 0 => {}
                 // The last line of a mailbox may itself begin with "From ", and its words must not be lost.

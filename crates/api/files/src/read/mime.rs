@@ -34,7 +34,7 @@ pub struct Part<'a> {
     headers: String,
     /// Lines among the headers that belong to none, and all headers after them.
     pub stray_lines: &'a [u8],
-    body: &'a [u8],
+    pub body: &'a [u8],
     /// If so, the headers of its content are left out.
     pub has_too_many_parameters: bool,
     /// Whether a subject, a person's name or a file's name may be garbled.

@@ -23,9 +23,11 @@ mod parameters;
 mod parquet;
 mod parquet_vectors;
 mod profile;
+mod redlines;
 mod table;
 mod text;
 mod text_files;
+mod threads;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -40,7 +42,7 @@ pub use cells::lists::Backslashes;
 pub use cells::numbers::{Thousands, parse_integer};
 pub use cells::{Spelling, parse_boolean};
 pub use exports::Provenance;
-pub use family::{MAIL_SURROUNDINGS, THREAD_LINKS, bare_subject};
+pub use family::THREAD_LINKS;
 pub use fields::{AsExported, Doubts, Fields, UntidyCell};
 pub use identity::{Identity, MailFile, Place};
 pub use mailbox::{ContentLengths, FromLines};
@@ -49,6 +51,7 @@ use serde::Serialize;
 pub use table::Form;
 pub use text::read_text;
 pub use text_files::Texts;
+pub use threads::{Topic, is_message_id};
 use tideline_api::MAX_BODY_BYTES;
 use tideline_model::{AttributeKind, Document, Metric, Schema};
 
@@ -200,6 +203,8 @@ pub struct Options {
     pub text_root: Option<PathBuf>,
     /// Whether a DAT or CSV file may lack a column of texts.
     pub has_no_text: bool,
+    /// Whether the user leaves the kinds of attributes to the [`profile`].
+    pub chooses_kinds: bool,
 }
 
 /// A record that can't become a document. The records after it can still be read.
@@ -228,6 +233,12 @@ pub struct MailOrigin {
     pub unread_dates: Arc<[String]>,
     /// That of its mailbox as one message, if the file's name doesn't show it to be a mailbox.
     pub whole_file: Option<Arc<Identity>>,
+    /// That of its family's message.
+    pub message_id: Option<Arc<str>>,
+    /// Whether something precedes the message's headers, as in an .emlx file. Its flags are then a part of its stem.
+    pub is_wrapped: bool,
+    /// Whether its file can also be read so that the message begins or ends elsewhere.
+    pub has_uncertain_ends: bool,
 }
 
 /// The documents of one source, each known to fit the collection.
@@ -355,13 +366,11 @@ impl Reader {
             let has_column = || self.format != Format::Mail && self.records.columns().contains(text);
             self.has_text =
                 !self.fields.ignored.contains(text) && (record.contains_key(text) || has_column());
-            // A collection that was made without these attributes still takes mail.
-            for name in [BODY_DIGEST, THREAD_LINKS] {
-                if self.format == Format::Mail
-                    && !self.schema.attributes.contains_key(self.fields.attribute_of(name))
-                {
-                    record.remove(name);
-                }
+            // A collection that was made without this attribute still takes mail.
+            if self.format == Format::Mail
+                && !self.schema.attributes.contains_key(self.fields.attribute_of(BODY_DIGEST))
+            {
+                record.remove(BODY_DIGEST);
             }
             let mut untyped = self.fields.split_record(record, self.records.is_exact())?;
             if self.format.is_table() {

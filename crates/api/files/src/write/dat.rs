@@ -59,9 +59,9 @@ impl Table {
     fn check(&self, fields: &[String], row: &str) -> Result<()> {
         for (name, field) in self.exact.iter().zip(fields) {
             ensure!(
-                !field.contains([NEWLINE, SEPARATOR]),
+                !field.contains([NEWLINE, SEPARATOR, '\r']),
                 "nothing was exported, because a load file can't hold the {name:?} of {row}: {NEWLINE} is read as a \
-                 line break, and the byte 0x14 becomes a blank.\n\
+                 line break, a carriage return becomes a line feed, and the byte 0x14 becomes a blank.\n\
                  Choose another format, leave the attribute out with --omit, or add --accept-changes"
             );
         }

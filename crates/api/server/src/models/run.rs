@@ -1,7 +1,7 @@
 //! Embeds a list of texts with as many calls as that takes.
 //!
-//! If the endpoint refuses a call, the call is split. If it refuses one text, the text is cut shorter. Only a text
-//! that it refuses however short, while it takes another, is given up. See journal/embedding-in-the-load.md.
+//! If the endpoint refuses a call, the call is split. If it refuses one text, a document's is cut shorter. Only a text
+//! that it refuses however short, or a query, is given up, and only while it takes another. See journal/embedding-in-the-load.md.
 
 use std::time::Duration;
 
@@ -74,7 +74,10 @@ impl<'a> Run<'a> {
                 continue;
             }
             let length = text.chars().count();
-            if length <= SHORTEST_CUT_CHARACTERS {
+            let is_query = matches!(self.role, TextRole::Query);
+            if is_query && may_be_chance {
+                return Err(Fault::Refused { reason, may_be_chance });
+            } else if is_query || length <= SHORTEST_CUT_CHARACTERS {
                 return Ok(Err(reason));
             }
             text = text.chars().take(SHORTEST_CUT_CHARACTERS.max(length * 2 / 3)).collect();

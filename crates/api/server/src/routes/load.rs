@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{
-    Difference, DocumentBody, LoadRequest, LoadResponse, Removal, Unembedded, check_label, parse,
+    Difference, DocumentBody, LoadRequest, LoadResponse, PurgedCopy, Removal, Unembedded, check_label, parse,
 };
 use tideline_model::{Dated, Result, Sent};
 use tideline_node::{Load, LoadOutcome, Loaded, Loader, Record, WriteTarget};
@@ -62,6 +62,7 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         overrides,
         moves,
         bring_back,
+        mail,
         embed,
         reembed,
         dry_run,
@@ -81,6 +82,8 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         has_one_scope: false,
         brings_back_deleted: bring_back.contains(&Removal::Deleted),
         brings_back_purged: bring_back.contains(&Removal::Purged),
+        brings_back_untraceable: bring_back.contains(&Removal::Untraceable),
+        mail: mail.map(|messages| messages.into_iter().map(|(id, it)| (id, it.into())).collect()),
         embeds: embed.unwrap_or(true),
         reembeds: reembed,
     };
@@ -134,6 +137,10 @@ fn response(Loaded { snapshot, verdicts, overruled }: Loaded) -> LoadResponse {
             LoadOutcome::Overruled => {}
             LoadOutcome::Deleted => response.deleted.push(id),
             LoadOutcome::Purged => response.purged.push(id),
+            LoadOutcome::PurgedMail(reason, of) => {
+                response.purged.push(id.clone());
+                response.purged_copies.push(PurgedCopy { id, reason, of });
+            }
             LoadOutcome::Pending => response.pending.push(id),
             LoadOutcome::Unembedded(reason) => response.unembedded.push(Unembedded { id, reason }),
         }

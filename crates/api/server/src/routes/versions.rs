@@ -1,13 +1,13 @@
 //! The route that tells when documents were deleted or replaced. An export needs that to find the marks that
 //! they had then, and an import to leave out mail that was removed on purpose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{SnapshotRange, VersionsRequest, VersionsResponse, parse};
-use tideline_model::{DocId, Error, ErrorCode, Filter, Pacer, Result, Scope, Snapshot};
+use tideline_model::{DocId, Error, ErrorCode, Filter, Pacer, Result, Snapshot};
 use tideline_scheduler::Demand;
 
 use super::Shared;
@@ -87,31 +87,10 @@ async fn look_up(app: &App, caller: &Caller, name: &str, request: &VersionsReque
             versions.insert(id, ranges);
         }
     }
-    let purged = purged_ids(app, &callers, name, request).await?;
-    let bytes = count * VERSION_BYTES
-        + versions.keys().chain(purged.iter().flatten()).map(|id| id.as_str().len()).sum::<usize>();
-    let response = app
-        .responses
-        .send(bytes, move || to_json(&VersionsResponse { snapshot, versions, deleted, purged }))
-        .await?;
+    let bytes = count * VERSION_BYTES + versions.keys().map(|id| id.as_str().len()).sum::<usize>();
+    let response =
+        app.responses.send(bytes, move || to_json(&VersionsResponse { snapshot, versions, deleted })).await?;
     Ok(with_audited_snapshot(name.to_owned(), snapshot, response))
-}
-
-async fn purged_ids(
-    app: &App,
-    callers: &[Grantee],
-    name: &str,
-    request: &VersionsRequest,
-) -> Result<Option<Vec<DocId>>> {
-    let Some(after) = &request.purged_after else { return Ok(None) };
-    let schema = app.node.log.cluster_state().collection(name)?.schema.clone();
-    let (mut ids, most) = (BTreeSet::new(), VersionsRequest::MAX_PURGED_IDS);
-    for caller in callers {
-        let access_filter = caller.grant().access_filter_in(&schema)?;
-        let scope = request.purged_in.clone().map(|it| Scope::new(it.into()));
-        ids.extend(app.node.purged_ids(name, access_filter.as_ref(), scope, after, most).await?);
-    }
-    Ok(Some(ids.into_iter().take(most).collect()))
 }
 
 async fn may_have_deleted(

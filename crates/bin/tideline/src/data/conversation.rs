@@ -2,14 +2,15 @@
 //!
 //! A message's `thread` is the earliest message that it names, which may be only its parent. So a conversation is all
 //! that `thread`, `thread_links` and `message_id` lead to. Some programs leave reply headers out. A reply that names no message is
-//! taken to answer every message of its subject that names none.
+//! taken to answer every message of its subject.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tideline_api::{Attribute, FilterBody, HitBody, SearchRequest};
-use tideline_files::{Identity, THREAD_LINKS, bare_subject};
+use tideline_files::{THREAD_LINKS, Topic, is_message_id};
+use tideline_model::MailId;
 
 use super::values::Values;
 
@@ -20,7 +21,7 @@ struct Message {
     thread: String,
     message_id: Option<String>,
     cited: Vec<String>,
-    subject: String,
+    topic: Topic,
 }
 
 /// The filter for the conversation of this document, with all attachments.
@@ -36,8 +37,8 @@ pub async fn conversation_of(id: &str, values: &Values<'_>) -> Result<FilterBody
         let is_linked = json!({"or": Vec::from_iter(links.map(|name| json!({"in": {name: next}})))});
         let mut found = find_messages(is_linked, values).await?;
         threads.append(&mut next);
-        let unlinked = found.iter().filter(|it| it.names_none()).map(Message::topic);
-        for topic in Vec::from_iter(unlinked.filter(|it| subjects.insert(it.clone()))) {
+        let topics = found.iter().map(|it| it.topic.words.clone());
+        for topic in Vec::from_iter(topics.filter(|it| subjects.insert(it.clone()))) {
             found.extend(linked_by_subject(&topic, values).await?);
         }
         let ids =
@@ -52,7 +53,7 @@ fn thread_links(values: &Values<'_>) -> Option<&'static str> {
     values.remote.schema.attributes.contains_key(THREAD_LINKS).then_some(THREAD_LINKS)
 }
 
-/// The messages with this topic that name no other, if one of them is a reply or a forward.
+/// The messages with this topic, if one of them is a reply or a forward that names no other.
 async fn linked_by_subject(topic: &str, values: &Values<'_>) -> Result<Vec<Message>> {
     let rule = values.remote.schema.token_rule;
     let words = topic.split(|it: char| (it.is_ascii() && !it.is_alphanumeric()) || "“”„".contains(it));
@@ -62,20 +63,9 @@ async fn linked_by_subject(topic: &str, values: &Values<'_>) -> Result<Vec<Messa
         return Ok(Vec::new());
     }
     let mut found = find_messages(json!({"and": all}), values).await?;
-    found.retain(|it| it.names_none() && it.topic() == topic);
-    let has_reply = found.iter().any(|it| is_reply(&it.subject));
+    found.retain(|it| it.topic.words == topic);
+    let has_reply = found.iter().any(|it| it.topic.is_reply && it.names_none());
     Ok(if has_reply { found } else { Vec::new() })
-}
-
-/// Whether a subject has a mark of a reply or a forward. A list's `[tag]` is none.
-fn is_reply(subject: &str) -> bool {
-    let (bare, mut rest) = (bare_subject(subject), subject.trim());
-    while let Some((_, after)) = rest.strip_prefix('[').and_then(|it| it.split_once(']'))
-        && after.contains(bare)
-    {
-        rest = after.trim_start();
-    }
-    rest != bare
 }
 
 /// An attached message has the thread of the one that carries it, so it is left out.
@@ -107,12 +97,17 @@ impl Message {
             Attribute::Keyword(value) => Some(value.clone()),
             _ => None,
         };
-        let subject = value("subject").unwrap_or_default();
+        let (topic, message_id) = (Topic::of(&value("subject").unwrap_or_default()), value("message_id"));
         let cited = match hit.attributes.as_ref()?.get(THREAD_LINKS) {
             Some(Attribute::Keywords(ids)) => ids.clone(),
             _ => Vec::new(),
         };
-        Some(Self { thread: value("thread")?, message_id: value("message_id"), cited, subject })
+        Some(Self {
+            thread: value("thread")?,
+            message_id: message_id.filter(|it| is_message_id(it)),
+            cited,
+            topic,
+        })
     }
 
     /// Release 0.8.0 named the threads of such replies after their subjects.
@@ -121,11 +116,6 @@ impl Message {
             || self
                 .message_id
                 .as_ref()
-                .map_or(self.thread.starts_with(Identity::PREFIX), |id| *id == self.thread)
-    }
-
-    /// The subject without its prefixes, its case and its layout.
-    fn topic(&self) -> String {
-        Vec::from_iter(bare_subject(&self.subject).split_whitespace()).join(" ").to_lowercase()
+                .map_or(self.thread.starts_with(MailId::PREFIX), |id| *id == self.thread)
     }
 }

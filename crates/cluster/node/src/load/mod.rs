@@ -12,18 +12,24 @@
 //! An id belongs to the scope of its last version, even one that was removed. A record of another scope is most likely
 //! another document under the same id, so it is left out as different unless the load is told to move documents.
 //! A record that names no scope may be such a one too, so it changes no document that has a scope.
+//!
+//! Imported mail has further rules, since the same message can come under many ids. See [`mail`].
 
 mod from_version_6;
+mod from_version_7;
 mod kept;
+mod mail;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Change, Digest, DocId, Document, ErasedScope, Error, ErrorCode, Held, KeptVersion, LastVersion, Pacer,
-    PastQuery, Result, Schema, Snapshot, ValidatedAccessFilter, Value, Version, Write,
+    Change, Digest, DocId, Document, ErasedScope, Error, ErrorCode, Held, KeptVersion, LastVersion,
+    MailMessage, MailObjection, Pacer, PastQuery, Result, Schema, Snapshot, ValidatedAccessFilter, Value,
+    Version, Write,
 };
 use tideline_replication::IdempotencyKey;
 use tideline_runtime::{Charge, Purpose};
@@ -36,6 +42,8 @@ use crate::{Node, WriteTarget};
 
 /// How often a load is planned at most. From the third plan on, each writes fewer documents than the last.
 const MAX_PLANS: u32 = 32;
+/// The field of the text, as answers and `override` name it.
+const TEXT: &str = "text";
 
 /// A batch of records, and what to do with those whose ids are taken.
 #[derive(Default)]
@@ -52,6 +60,10 @@ pub struct Load {
     pub has_one_scope: bool,
     pub brings_back_deleted: bool,
     pub brings_back_purged: bool,
+    /// Whether it inserts the mail that may have been purged, if nothing shows that it was.
+    pub brings_back_untraceable: bool,
+    /// It is there if the records have been read from mail, and has what is known of their messages, by their ids.
+    pub mail: Option<BTreeMap<String, MailMessage>>,
     /// Whether the caller gives the documents of each plan the vectors that they lack, if there is a model.
     pub embeds: bool,
     /// Whether a document with a text loses the vectors that its record doesn't give, so that it is embedded again.
@@ -59,6 +71,7 @@ pub struct Load {
 }
 
 /// One document of a load, as far as the input describes it.
+#[derive(Clone)]
 pub struct Record {
     document: Document,
     /// A record without a text says nothing about it, unlike one whose text is empty.
@@ -78,6 +91,8 @@ struct Comparison {
     /// The fields in which it would undo a patch, and may not: either the load doesn't override them, or the record may be
     /// outdated by a version that is hidden from the key.
     doubtful: Vec<String>,
+    /// Whether the record is mail, and a later version has another text.
+    keeps_text: bool,
 }
 
 /// What a plan does with one record.
@@ -103,6 +118,8 @@ pub enum LoadOutcome {
     Different(Vec<String>),
     Deleted,
     Purged,
+    /// It is skipped as a copy of purged mail, or as what may be one. The id is that of the original.
+    PurgedMail(MailObjection, Option<DocId>),
     /// It is still to be written, and the client must send it again.
     Pending,
     /// It is not written, because the collection's model has no vector for it, for this reason.
@@ -150,6 +167,8 @@ pub struct LoadPlan {
     /// The documents to write, by the places of their records.
     documents: BTreeMap<usize, Document>,
     overruled: BTreeMap<usize, Vec<String>>,
+    /// The collection's last purge, if a later one could be of mail that the plan inserts.
+    last_purge: Option<Snapshot>,
     memory: Vec<Charge>,
     /// For the names of fields in the verdicts, which can be far larger than the records.
     for_fields: Held,
@@ -189,7 +208,8 @@ impl Load {
     /// Also returns the places of the records, in the order of their ids.
     fn validated(mut self, schema: &Schema) -> Result<(Self, Vec<usize>)> {
         for (field, names) in [("columns", &self.columns), ("override", &self.overrides)] {
-            if let Some(name) = names.iter().find(|&name| !schema.attributes.contains_key(name)) {
+            let is_text = |name: &String| name == TEXT && field == "override" && self.mail.is_some();
+            if let Some(name) = names.iter().find(|&it| !schema.attributes.contains_key(it) && !is_text(it)) {
                 return Err(Error::invalid(format!("{field}: the collection has no attribute {name:?}")));
             }
         }
@@ -198,6 +218,9 @@ impl Load {
         }
         if self.moves && !(self.replaces && schema.scoped_by().is_some()) {
             return Err(Error::invalid("move: it needs `replace` and a collection with scopes"));
+        }
+        if self.moves && self.mail.is_some() {
+            return Err(Error::invalid("move: the ids of mail depend on its scope, so move it by its ids"));
         }
         if self.reembeds && !(self.replaces && self.embeds && schema.model.is_some()) {
             return Err(Error::invalid("reembed: it needs `replace`, `embed` and a collection with a model"));
@@ -223,7 +246,13 @@ impl Load {
             Digest::of_fields(fields.into_iter().chain(record.emptied.iter().map(String::as_bytes)))
         }));
         let fields = [if self.moves { &b"moving load"[..] } else { b"load" }, &flags, &columns.0, &records.0];
-        Digest::of_fields(fields.into_iter().chain(self.overrides.iter().map(String::as_bytes)))
+        let plain = Digest::of_fields(fields.into_iter().chain(self.overrides.iter().map(String::as_bytes)));
+        let Some(mail) = &self.mail else { return plain };
+        Digest::of_fields([
+            &plain.0[..],
+            &[self.brings_back_untraceable.into()],
+            &tideline_codec::encode(mail),
+        ])
     }
 
     fn renews(&self, document: &Document) -> bool {
@@ -241,7 +270,7 @@ impl Load {
     fn differences(&self, record: &Record, stored: &Document, outdated: &BTreeSet<String>) -> Vec<String> {
         let Document { text, vector, passages, attributes, .. } = &record.document;
         let mut fields = Vec::new();
-        fields.extend((record.has_text && *text != stored.text).then(|| "text".to_owned()));
+        fields.extend((record.has_text && *text != stored.text).then(|| TEXT.to_owned()));
         fields.extend((vector.is_some() && *vector != stored.vector).then(|| "vector".to_owned()));
         fields.extend((!passages.is_empty() && *passages != stored.passages).then(|| "passages".to_owned()));
         let names =
@@ -302,12 +331,15 @@ impl LoadPlan {
 
     /// Lets the caller add validated vectors to each of those, or take it out by giving it another verdict.
     pub fn revise(&mut self, mut revise: impl FnMut(&mut Document) -> Option<LoadOutcome>) {
-        self.documents.retain(|&place, document| {
-            let Some(verdict) = revise(document) else { return true };
-            self.verdicts[place].1 = Ok(verdict);
-            self.overruled.remove(&place);
-            false
-        });
+        let verdicts = self.documents.iter_mut().filter_map(|(&place, it)| Some((place, revise(it)?)));
+        Vec::from_iter(verdicts).into_iter().for_each(|(place, verdict)| self.withdraw(place, verdict));
+    }
+
+    /// Takes a record's document out.
+    fn withdraw(&mut self, place: usize, verdict: LoadOutcome) {
+        self.verdicts[place].1 = Ok(verdict);
+        self.documents.remove(&place);
+        self.overruled.remove(&place);
     }
 
     fn note(&mut self, place: usize, judged: Result<Judgement>) -> Result<()> {
@@ -404,7 +436,7 @@ impl<'a> Loader<'a> {
     /// Writes the plan's documents. Returns `None` if one of them has changed meanwhile, so that nothing was written
     /// and another plan is needed.
     pub async fn commit(&mut self, plan: LoadPlan) -> Result<Option<Loaded>> {
-        let planned = plan.documents.len();
+        let (planned, last_purge) = (plan.documents.len(), plan.last_purge);
         let loaded = match self.target.key() {
             Some(name) => Box::pin(self.commit_once(plan, &name)).await,
             None => self.commit_without_key(plan).await,
@@ -415,8 +447,17 @@ impl<'a> Loader<'a> {
                 self.contention = (self.plans > 1).then_some(Contention { planned, changed });
                 Ok(None)
             }
+            Err(error) if error.code == ErrorCode::Conflict && self.has_had_purge_after(last_purge) => {
+                Ok(None)
+            }
             loaded => loaded.map(Some),
         }
+    }
+
+    fn has_had_purge_after(&self, last_purge: Option<Snapshot>) -> bool {
+        let cluster_state = self.node.log.cluster_state();
+        let collection = cluster_state.collection_by_id(self.collection.id).ok();
+        last_purge.zip(collection).is_some_and(|(known, it)| it.last_purge() > known)
     }
 
     async fn commit_without_key(&self, mut plan: LoadPlan) -> Result<Loaded> {
@@ -463,8 +504,10 @@ impl<'a> Loader<'a> {
 
     /// The records for which the answer has no room are pending, so their documents are taken out of the plan.
     async fn answer_to_keep(&self, plan: &mut LoadPlan, name: &str) -> KeptAnswer {
+        let is_mixed = self.node.log.cluster_state().version() < Version::V8;
         let outcome = |place: &usize| {
             let verdict = plan.verdicts[*place].1.clone().expect("the plan has no refusal");
+            let verdict = if is_mixed { from_version_7::keepable(verdict) } else { verdict };
             (verdict, plan.overruled.get(place).cloned().unwrap_or_default())
         };
         let outcomes = Outcomes::new(plan.snapshot, self.by_id.iter().map(outcome));
@@ -503,10 +546,10 @@ impl<'a> Loader<'a> {
 
     fn blank_plan(&self, snapshot: Snapshot) -> LoadPlan {
         let pending = |record: &Record| (record.document.id.clone(), Ok(LoadOutcome::Pending));
-        let (documents, overruled, memory) = Default::default();
+        let (documents, overruled, last_purge, memory) = Default::default();
         let verdicts = self.load.records.iter().map(pending).collect();
         let for_fields = self.node.env.memory.room_for_searches().held();
-        LoadPlan { snapshot, verdicts, documents, overruled, memory, for_fields }
+        LoadPlan { snapshot, verdicts, documents, overruled, last_purge, memory, for_fields }
     }
 
     async fn plan_in(&self, cluster_state: &ClusterState) -> Result<LoadPlan> {
@@ -516,8 +559,10 @@ impl<'a> Loader<'a> {
         let access_filter = self.target.access_filter.map(|it| it.validate(schema)).transpose()?;
         let ids = Vec::from_iter(self.load.records.iter().map(|record| record.document.id.clone()));
         let mut plan = self.blank_plan(snapshot);
-        let past =
-            PastQuery { access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())) };
+        let past = PastQuery {
+            access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())),
+            compares_first: self.load.mail.is_some(),
+        };
         let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
@@ -532,6 +577,7 @@ impl<'a> Loader<'a> {
                 plan.memory.push(self.node.env.memory.reserve(bytes as u64, Purpose::Growth)?);
             }
         }
+        self.keep_out_purged_mail(cluster_state, &mut plan, access_filter.as_ref()).await?;
         Ok(plan)
     }
 
@@ -586,12 +632,17 @@ impl<'a> Loader<'a> {
         pace: &mut Pacer,
     ) -> Result<Judgement> {
         let (load, is_deleted) = (&self.load, version.is_deleted);
-        let Comparison { stored, differences, outdated, doubtful } =
+        let Comparison { stored, differences, outdated, doubtful, keeps_text } =
             self.compare(record, version, access_filter, pace).await?;
+        let record = &*match keeps_text {
+            true => Cow::Owned(Record { has_text: false, ..record.clone() }),
+            false => Cow::Borrowed(record),
+        };
         let is_same = differences.is_empty();
         let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
         let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
+        overruled.splice(..0, (keeps_text && (load.replaces || is_deleted)).then(|| TEXT.to_owned()));
         let scope = self.schema().scoped_by().and_then(|(name, _)| stored.attributes.get(name));
         let would_change = !is_same && (!is_deleted || load.brings_back_deleted);
         let foreign = load.foreign_field(record, scope, would_change, self.schema());
@@ -631,7 +682,8 @@ impl<'a> Loader<'a> {
         let decided =
             if shows_all { version.decided_by_patches() } else { self.schema().attributes.keys().collect() };
         let decided = decided.into_iter().filter(|name| load.owns(record, name));
-        let (outdated, new): (BTreeSet<_>, BTreeSet<_>) = decided.cloned().partition(was_upserted);
+        let (mut outdated, mut new): (BTreeSet<_>, BTreeSet<_>) = decided.cloned().partition(was_upserted);
+        let rewritten = version.past.rewritten.take().filter(|_| shows_all);
         let as_upserted = shows_upserted.then(|| load.differences(record, &version.upserted, &outdated));
 
         version.upserted.attributes = version.patched.applied_to(&version.upserted.attributes);
@@ -639,12 +691,18 @@ impl<'a> Loader<'a> {
         if !allows(access_filter, &stored, pace).await? {
             return Err(outside("the last version of", &stored.id));
         }
-        let differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored, &outdated));
+        let mut differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored, &outdated));
+        let mut later = load.later_fields(&differences, rewritten.as_ref());
+        // A document that has been moved is still named as one of another scope.
+        self.schema().scoped_by().inspect(|(name, _)| _ = later.remove(&format!("attributes.{name}")));
+        differences.retain(|field| !later.contains(field));
+        outdated.extend(later.iter().filter_map(|it| it.strip_prefix("attributes.")).map(str::to_owned));
+        new.retain(|name| !outdated.contains(name));
         let may_undo = |name| load.overrides.contains(name) && shows_all;
         let doubtful =
             new.iter().filter(|&name| !may_undo(name) && given.get(name) != stored.attributes.get(name));
         let doubtful = doubtful.map(|name| format!("attributes.{name}")).collect();
-        Ok(Comparison { stored, differences, outdated, doubtful })
+        Ok(Comparison { stored, differences, outdated, doubtful, keeps_text: later.contains(TEXT) })
     }
 
     /// Takes the documents out of the plan, and writes them unless one has changed since.
@@ -652,7 +710,9 @@ impl<'a> Loader<'a> {
         let write =
             Write::new(std::mem::take(&mut plan.documents).into_values().map(Change::Upsert).collect());
         let validated_for = Some(self.collection.id);
-        let demands = Demands { unchanged_since: Some(plan.snapshot), validated_for, ..Demands::default() };
+        let (unchanged_since, last_purge) =
+            (Some(plan.snapshot), plan.last_purge.filter(|_| !write.changes.is_empty()));
+        let demands = Demands { unchanged_since, validated_for, last_purge, ..Demands::default() };
         self.node.commit_write(self.target, write, key, demands).await
     }
 }

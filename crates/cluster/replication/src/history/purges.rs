@@ -1,11 +1,12 @@
 //! Asks the shards about their purges, for the writes that must not be committed without knowing of them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tideline_model::{DocId, NodeId, Result, ShardId, Snapshot};
+use tideline_model::{DocId, NodeId, Pacer, PurgedMail, PurgedMailQuery, Result, ShardId, Snapshot};
 use tideline_scheduler::Lane;
-use tideline_state::{Collection, ShardState};
+use tideline_state::{Collection, ShardRef, ShardState};
 
 use crate::History;
 use crate::messages::{PurgeQuestion, Request, WantedIds};
@@ -25,6 +26,36 @@ impl History {
         let wanted =
             |_, shard: &ShardState| (shard.last_write() > Snapshot(0)).then_some(WantedIds::AllUnexplained);
         self.ask_about_purges(collection, wanted).await
+    }
+
+    /// The purged versions that the query asks for, by at least those purges that `collection` knows of.
+    pub async fn purged_mail(
+        &self,
+        collection: &Collection,
+        query: PurgedMailQuery,
+    ) -> Result<Vec<PurgedMail>> {
+        let (query, mut asks) = (&Arc::new(query), Vec::new());
+        for (shard_ref, shard) in collection.shards_with_refs().filter(|(_, it)| it.last_purge > Snapshot(0))
+        {
+            let needs = shard.last_write();
+            let read_here = move || self.read_purged_mail(shard_ref, needs, query.clone(), self.peers.me());
+            let request = move || Request::PurgedMail(shard_ref, needs, query.clone());
+            asks.push(self.peers.ask_replicas(shard_ref, shard, read_here, request));
+        }
+        stream::iter(asks).buffered(SHARDS_AT_ONCE).try_concat().await
+    }
+
+    pub(crate) async fn read_purged_mail(
+        &self,
+        shard: ShardRef,
+        needs: Snapshot,
+        query: Arc<PurgedMailQuery>,
+        asker: NodeId,
+    ) -> Result<Vec<PurgedMail>> {
+        let view = self.replicas.view(shard, needs, needs, asker).await?;
+        let mut pace = Pacer::within(&self.env.memory.room_for_searches());
+        let read = move || tideline_model::run_steps(view.purged_mail(&query, &mut pace), &|| false);
+        self.env.compute_in(Lane::Long, read).await.inspect_err(|_| self.replicas.report_damage(shard))
     }
 
     /// Asks each shard for the ids that `wanted` names, if any.

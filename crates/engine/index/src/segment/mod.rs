@@ -37,7 +37,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_container::Sections;
-use tideline_model::{Change, DocId, Document, Error, Patch, Result, Snapshot};
+use tideline_model::{Change, DocId, Document, Error, MailSummary, Patch, Result, Snapshot};
 use tideline_runtime::FileRange;
 
 use self::cached::Cached;
@@ -105,6 +105,7 @@ pub(crate) struct Segment {
     resident: Resident,
     pub recent: Mutex<recent::RecentMatches>,
     purges: Cached<Vec<(DocId, Snapshot)>>,
+    mail_summary: Cached<MailSummary>,
     erased_lives: Cached<ErasedLives>,
 }
 
@@ -125,6 +126,7 @@ impl Segment {
             resident: Resident::new(&sections),
             recent: recent::none_for(rows.documents()).into(),
             purges: Cached::default(),
+            mail_summary: Cached::default(),
             erased_lives: Cached::default(),
             rows,
             sections,
@@ -193,6 +195,11 @@ impl Segment {
         find: impl FnOnce() -> Result<Vec<(DocId, Snapshot)>>,
     ) -> Result<Arc<Vec<(DocId, Snapshot)>>> {
         self.purges.get_or_load(find)
+    }
+
+    /// Likewise for what they have left of mail.
+    pub fn mail_summary(&self, find: impl FnOnce() -> Result<MailSummary>) -> Result<Arc<MailSummary>> {
+        self.mail_summary.get_or_load(find)
     }
 
     pub fn erased_lives(&self, end_of: EndOf) -> Result<Arc<ErasedLives>> {

@@ -185,6 +185,7 @@ impl Segment {
     /// Like [`Self::release_if_history`], unless a view has searched the segment since the last call.
     pub fn release_if_idle(&self) {
         self.purges.release_if_idle();
+        self.mail_summary.release_if_idle();
         // Without its section, it would take a look-up for each version to make again.
         if self.sections.get(ERASED_LIVES).is_some() {
             self.erased_lives.release_if_idle();

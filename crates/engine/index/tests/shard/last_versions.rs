@@ -112,7 +112,12 @@ fn check(world: &mut World, view: &View) -> Vec<Standing> {
     let access_filter =
         Some((AccessFilter::new(unprivileged.clone()).unwrap(), Arc::new(world.adversary.schema().clone())));
     ids.iter().for_each(|id| {
-        check_last_version(view, id, fate(id).0, &PastQuery { access_filter: access_filter.clone() })
+        check_last_version(
+            view,
+            id,
+            fate(id).0,
+            &PastQuery { access_filter: access_filter.clone(), compares_first: false },
+        )
     });
     let mut checked = Vec::new();
     for filter in [None, Some(&unprivileged)].repeat(8) {

@@ -292,6 +292,10 @@ fn offset_at(moment: civil::DateTime, spelling: &Spelling, beside: Beside) -> Re
             ))
         })?,
     };
+    ensure!(
+        !mail_date::comes_twice(moment, &zone),
+        "its time comes twice when summer time ends, so it needs an offset"
+    );
     // The library's instants end a day before its calendar does, which 9999-12-31 would pass.
     Ok(zone.to_timestamp(moment).map_or(Offset::UTC, |instant| zone.to_offset(instant)))
 }

@@ -46,6 +46,8 @@ pub struct Spelling {
     pub may_have_other_things: bool,
     /// Whether the profile chose the attribute's kind. A cell that doesn't fit then casts doubt on that choice.
     pub is_kind_proposed: bool,
+    /// Whether the attribute may be a `keyword` only because earlier files had one entry in each cell.
+    pub may_have_lists: bool,
 }
 
 /// A cell that can be read in two ways. Others of its column will be too, so it ends the import even if bad

@@ -117,6 +117,12 @@ pub fn is_list(name: &str) -> bool {
     is_tags(name) || ends_in_word(name, &RECIPIENTS) || is_mail_header(name, &RECIPIENTS)
 }
 
+/// Whether a document may well have several of what the column names.
+pub fn may_be_plural(name: &str) -> bool {
+    squashed(name).ends_with('s')
+        || has_word(name, &["all", "custodian", "issue", "tag", "designation", "category"])
+}
+
 const ADDRESS_HEADERS: [&str; 8] =
     ["from", "to", "cc", "bcc", "sender", "recipient", "recipients", "participants"];
 

@@ -34,6 +34,8 @@ enum Look {
     String,
     Long,
     Semicolon,
+    /// A `;` before a blank, which is not how an export writes a list.
+    SpacedSemicolon,
     HasDigit,
     Yes,
     No,
@@ -105,6 +107,7 @@ impl KindEvidence {
         }
         self.note(Look::Number, is_integer);
         self.note(Look::Date, is_date);
+        self.note(Look::SpacedSemicolon, cell.contains("; ") && !cell.contains('"'));
         self.note(Look::String, !is_boolean && !is_integer && !is_date);
         self.note(Look::Semicolon, cell.contains(';'));
         self.note(Look::Long, cell.len() > MAX_KEYWORD_BYTES);
@@ -141,6 +144,14 @@ impl KindEvidence {
 
     pub fn with_lists(mut self, has_lists: bool) -> Self {
         self.note(Look::List, has_lists);
+        self
+    }
+
+    /// For a column that is just as it was exported.
+    pub fn of_an_export(mut self) -> Self {
+        if self.count(Look::SpacedSemicolon) > 0 {
+            self.counts[Look::Semicolon as usize] = 0;
+        }
         self
     }
 

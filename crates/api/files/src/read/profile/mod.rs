@@ -12,6 +12,7 @@ use tideline_model::{AttributeKind, Schema};
 use self::kind::KindEvidence;
 use self::spelling::SpellingEvidence;
 use super::cells::addresses::AS_WRITTEN;
+use super::cells::names;
 use super::fields::{Raw, Untyped};
 use super::text_files::looks_like_path;
 use super::{Options, Provenance, Reader, Source, family};
@@ -52,7 +53,15 @@ pub fn profile(
             let mut spelling = shown.spelling(&options.spelling, is_comma_separated);
             spelling.is_kind_proposed =
                 ![&known.attributes, &options.kinds].iter().any(|it| it.contains_key(&name));
+            let is_settled = spelling.is_kind_proposed
+                || options.kinds.contains_key(&name)
+                || options.fields.constants.contains_key(&name);
+            spelling.may_have_lists = !is_settled
+                && names::may_have_addresses(&name)
+                && (options.chooses_kinds || names::may_be_plural(&name));
             let kind = kind.with_lists(shown.has_lists(&spelling));
+            let kind =
+                if source.provenance == Provenance::UneditedExport { kind.of_an_export() } else { kind };
             has_names.extend((spelling.has_addresses && shown.has_names()).then(|| name.clone()));
             kinds.entry(name.clone()).or_default().add(kind);
             source.spellings.insert(name, spelling);

@@ -116,7 +116,8 @@ impl Edits {
         let wanted =
             BTreeSet::from_iter(names.into_iter().flat_map(|it| [it.clone(), format!("{it}{AS_WRITTEN}")]));
         let wanted = wanted.into_iter().filter(|name| remote.schema.attributes.contains_key(name)).collect();
-        let hits = documents_passing(remote, json!({"in": {"_id": ids}}), None, wanted).await?;
+        let records = self.waiting.iter().map(|it| &it.0);
+        let hits = documents_passing(remote, json!({"in": {"_id": ids}}), (None, records), wanted).await?;
         Ok(hits.into_iter().map(|hit| (hit.id, hit.attributes.unwrap_or_default())).collect())
     }
 

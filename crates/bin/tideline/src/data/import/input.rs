@@ -189,6 +189,7 @@ impl Input {
             columns: self.columns.clone(),
             text_root: self.text_root.clone(),
             has_no_text: self.no_text,
+            chooses_kinds: false,
         }
     }
 

@@ -4,6 +4,7 @@
 //! and changes no document unless it is told to. See journal/import-only-inserts.md.
 
 mod copies;
+mod deleted;
 mod edits;
 mod history;
 mod input;
@@ -18,6 +19,7 @@ pub mod salvage;
 mod schema;
 mod send;
 mod standing;
+mod strangers;
 mod survey;
 mod totals;
 
@@ -27,9 +29,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use tideline_api::{LoadRequest, Removal};
-use tideline_model::Digest;
+use tideline_model::{Digest, names_custodian};
 
-use self::copies::names_custodian;
 use self::history::History;
 use self::input::Input;
 use self::mail::MailCheck;
@@ -86,7 +87,8 @@ pub struct Arguments {
     replace: bool,
     // Gains: an overlay of coding can be loaded; there is nothing to measure. Off because a vendor's cell would undo a
     // reviewer's mark. Give it if the column is newer than the marks. See journal/loads.md.
-    /// With --replace: attributes in which a new value may undo a reviewer's patch, with commas between them
+    /// With --replace: attributes in which a new value may undo a reviewer's patch, with commas between them.
+    /// For mail, `text` lets it undo a later version, such as a redaction
     #[arg(long = "override", requires = "replace", value_delimiter = ',', value_name = "ATTRIBUTES")]
     overrides: Vec<String>,
     // Gains: documents that were loaded into the wrong matter can be corrected; there is nothing to measure. Off because
@@ -186,8 +188,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     progress.save()?;
     totals.snapshot = Some(collection.snapshot);
     let batch_size = arguments.batch_size as usize;
-    let sender =
-        Sender::new(remote.clone(), history, arguments.template(), batch_size, &mut totals, &mut progress);
+    let mut template = arguments.template();
+    template.bring_back.extend(arguments.bring_back_untraceable.then_some(Removal::Untraceable));
+    let sender = Sender::new(remote.clone(), history, template, batch_size, &mut totals, &mut progress);
     let outcome =
         sender.send_all(Records::new(&sources, &options, &remote.schema, "sent"), &mut survey).await;
     outcome.inspect_err(|_| {

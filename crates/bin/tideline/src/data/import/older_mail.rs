@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tideline_api::{Attribute, DocumentBody, LoadRequest, Removal, VersionsRequest};
+use tideline_api::{Attribute, DocumentBody, LoadRequest, Removal};
 use tideline_files::{Fields, Identity};
-use tideline_model::{DocId, Value};
+use tideline_model::{DocId, MailId, Value, names_custodian};
 
-use super::copies::{name_and_number, names_custodian};
-use super::records::{Held, Record, family_of};
-use super::standing::{Standing, documents_passing, outline, standings};
+use super::copies::name_and_number;
+use super::deleted::{same_set, sources_of};
+use super::records::{Held, Record};
+use super::standing::{Standing, documents_passing, given_scope, outline, standings};
 use crate::data::Remote;
 
 pub const READ_ANEW: &str = "to read it anew, note the tags of its family, delete that and import it again with \
@@ -77,23 +78,15 @@ pub async fn is_renumbered(remote: &Remote, attachments: Vec<&Record>) -> Result
 /// numbered ids, and the mailbox as one document if it may have been that. It is `None` if no document can have the
 /// message's `--set`.
 pub fn untraceable(remote: &Remote, fields: &Fields, message: &Record) -> Option<serde_json::Value> {
-    let (has, source) =
-        (|name: &str| remote.schema.attributes.contains_key(name), fields.attribute_of("source"));
-    let (attributes, name) = (&message.document.attributes, message.origin().identity.mailbox());
-    let constants = attributes
-        .iter()
-        .filter(|it| fields.constants.contains_key(it.0) && matches!(it.1, Value::Keyword(_)));
-    let same =
-        constants.map(|(name, it)| has(name).then(|| json!({"eq": {name: Attribute::from(it.clone())}})));
-    let mut all = same.collect::<Option<Vec<_>>>()?;
+    let (mut all, source) = (same_set(remote, fields, message)?, fields.attribute_of("source"));
     let (is_numbered, may_be_one) =
         (json!({"like": {"_id": Identity::numbered_pattern()}}), message.origin().whole_file.is_some());
-    if has(source) && attributes.contains_key(source) {
-        let from = |first: &str, past: &str| json!({"range": {source: {"gte": format!("{name}{first}"), "lt": format!("{name}{past}")}}});
-        let numbered = json!({"and": [is_numbered, {"or": [from("#", "$"), from("/", "0")]}]});
-        all.push(if may_be_one { json!({"or": [{"eq": {source: name}}, numbered]}) } else { numbered });
-    } else if !may_be_one {
-        all.push(is_numbered);
+    match sources_of(remote, fields, message) {
+        Some((name, within)) => {
+            let numbered = json!({"and": [is_numbered, within]});
+            all.push(if may_be_one { json!({"or": [{"eq": {source: name}}, numbered]}) } else { numbered });
+        }
+        None => all.extend((!may_be_one).then_some(is_numbered)),
     }
     Some(json!({"and": all}))
 }
@@ -107,11 +100,18 @@ pub async fn whole_documents(remote: &Remote, fields: &Fields, message: &Record)
     };
     let filter = json!({"and": [filter, {"eq": {source: file.names[0]}}]});
     let compared = Vec::from_iter(held.keys().filter(|it| names_custodian(it) || *it == message_id).cloned());
-    let mut hits = documents_passing(remote, filter, None, compared.clone()).await?;
+    let mut hits = documents_passing(
+        remote,
+        filter,
+        (given_scope(remote, fields, message), [message]),
+        compared.clone(),
+    )
+    .await?;
     hits.retain(|hit| {
         let given = |name| message.document.attributes.get(name).cloned().map(Attribute::from);
         // Today only a maildir's file is one message whatever it holds.
-        (Identity::is_older(hit.id.as_str()) || (file.is_in_maildir && family_of(&hit.id) == hit.id.as_str()))
+        MailId::parse(hit.id.as_str())
+            .is_some_and(|id| id.part.is_empty() && (id.stem().is_none() || file.is_in_maildir))
             && compared
                 .iter()
                 .all(|name| hit.attributes.as_ref().and_then(|it| it.get(name)) == given(name).as_ref())
@@ -127,10 +127,4 @@ pub fn sameness(remote: &Remote, fields: &Fields, message: &Record) -> Option<se
         Some(id) => json!({"eq": {name: Attribute::from(id.clone())}}),
         None => json!({"not": {"exists": name}}),
     })
-}
-
-pub async fn has_deleted(remote: &Remote, filter: serde_json::Value) -> Result<bool> {
-    let deleted = Some(serde_json::from_value(filter)?);
-    let request = VersionsRequest { deleted, ..Default::default() };
-    Ok(remote.versions(&request).await?.deleted == Some(true))
 }

@@ -1,73 +1,75 @@
-//! Finds the copies of purged mail, whatever their files are called and whatever `--set` they come with.
-//!
-//! A purge leaves an id, whose stem is a hash of the message alone.
+//! Tells the node what the input says of its messages, and the user why the node keeps one out as purged mail.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
-use tideline_api::{Attribute, VersionsRequest};
-use tideline_files::Identity;
-use tideline_model::{DocId, ErrorCode};
+use tideline_api::{LoadRequest, MessageBody, PurgedCopy, Removal};
+use tideline_model::{DocId, MailId, MailObjection};
 
-use super::records::family_of;
+use super::records::Record;
+use super::standing::{RECORDS_A_LOOKUP, outline};
 use crate::data::Remote;
 
-const OLDER: &str = "it may be mail that was purged under an id of release 0.8.0 or earlier, which is known only by \
-                     its first file and --set. If no message with this reason was purged, give --bring-back-untraceable";
-const HIDDEN: &str = "the collection has had a purge, and this key may not ask whether that was of this mail. Use a key \
-                      without a filter";
-
-/// The mail that has been purged from one scope, or from a whole collection.
-#[derive(Default)]
-pub struct PurgedMail {
-    /// The purged ids by their [`content_of`].
-    by_content: HashMap<String, Vec<DocId>>,
-    /// Why other mail may have been purged too.
-    pub doubt: Option<&'static str>,
-    /// Whether the key may not list it. Another key can, so the user's word doesn't settle that doubt.
-    pub is_hidden: bool,
+/// What a load must be told of this record's message, under that message's id.
+pub fn described(record: &Record) -> (String, MessageBody) {
+    let origin = record.origin();
+    let message_id = origin.message_id.as_deref().map(str::to_owned);
+    (
+        record.family().to_string(),
+        MessageBody { message_id, has_uncertain_ends: origin.has_uncertain_ends, ..MessageBody::default() },
+    )
 }
 
-impl PurgedMail {
-    pub async fn list(remote: &Remote, scope: Option<Attribute>) -> Result<Self> {
-        let mut purged = Self::default();
-        let mut after = (remote.describe().await?.last_purge.0 > 0).then(|| Identity::PREFIX.to_owned());
-        while after.is_some() {
-            let request =
-                VersionsRequest { purged_after: after, purged_in: scope.clone(), ..Default::default() };
-            let page = match remote.versions(&request).await {
-                Err(failure) if failure.code() == Some(ErrorCode::Forbidden) => {
-                    return Ok(Self { doubt: Some(HIDDEN), is_hidden: true, ..purged });
-                }
-                answer => answer?.purged.unwrap_or_default(),
-            };
-            let may_go_on = |id: &&DocId| {
-                page.len() == VersionsRequest::MAX_PURGED_IDS && id.as_str().starts_with(Identity::PREFIX)
-            };
-            after = page.last().filter(may_go_on).map(DocId::to_string);
-            for id in page {
-                purged.doubt = purged.doubt.or(Identity::is_older(family_of(&id)).then_some(OLDER));
-                if let Some(content) = content_of(&id) {
-                    purged.by_content.entry(content).or_default().push(id);
-                }
-            }
+/// Those of the records that a load would keep out, by their ids. It assumes that each may have had other bytes.
+pub async fn objections(
+    remote: &Remote,
+    records: Vec<&Record>,
+    copies: &BTreeMap<DocId, Vec<DocId>>,
+    bring_back: &[Removal],
+) -> Result<BTreeMap<DocId, PurgedCopy>> {
+    let mut objections = BTreeMap::new();
+    for records in records.chunks(RECORDS_A_LOOKUP) {
+        let mut mail = BTreeMap::from_iter(records.iter().map(|it| described(it)));
+        for (id, message) in &mut mail {
+            message.copies = copies.get(&id.as_str().into()).cloned().unwrap_or_default();
+            message.may_have_changed = true;
         }
-        Ok(purged)
+        let documents = records.iter().map(|it| outline(remote, it)).collect();
+        let (mail, bring_back) = (Some(mail), bring_back.to_vec());
+        let request = LoadRequest { documents, mail, bring_back, dry_run: true, ..Default::default() };
+        objections
+            .extend(remote.load(&request).await?.purged_copies.into_iter().map(|it| (it.id.clone(), it)));
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.by_content.is_empty()
-    }
-
-    /// The ids under which copies of this message or attachment were purged. A message's purge counts for its attachments.
-    pub fn copies_of(&self, id: &DocId) -> impl Iterator<Item = &DocId> {
-        let contents = [Identity::stem_of(family_of(id)).map(str::to_owned), content_of(id)];
-        contents.into_iter().flatten().filter_map(|it| self.by_content.get(&it)).flatten()
-    }
+    Ok(objections)
 }
 
-/// What the ids of all copies of a message or an attachment share: the stem, and the attachment's number.
-fn content_of(id: &DocId) -> Option<String> {
-    let (message, number) = id.as_str().split_at(family_of(id).len());
-    Some(format!("{}{number}", Identity::stem_of(message)?))
+/// Why the record is a bad one. It is `None` for a custodian's own purged mail, which is only counted. Another
+/// custodian's copy, or one that may be, is not left out unnamed.
+pub fn complaint(PurgedCopy { id, reason, of }: &PurgedCopy, has_custodian: bool) -> Option<String> {
+    let ids = MailId::parse(id.as_str()).zip(of.as_ref().and_then(|it| MailId::parse(it.as_str())));
+    let under = of.as_ref().map(|it| format!(" as {it}")).unwrap_or_default();
+    const IF_WANTED: &str = "If you want this copy, give --bring-back purged";
+    const IF_NONE: &str = "If no message with this reason was purged, give --bring-back-untraceable";
+    Some(match reason {
+        MailObjection::Copy if has_custodian && ids.is_some_and(|(own, of)| own.has_set_of(of)) => {
+            return None;
+        }
+        MailObjection::Copy => {
+            format!("it was purged{under}, from another file or with another --set. {IF_WANTED}")
+        }
+        MailObjection::MessageId => format!("mail with its Message-ID was purged{under}. {IF_WANTED}"),
+        MailObjection::OlderId => format!(
+            "it may be mail that was purged under an id of release 0.8.0 or earlier, which is known only by its \
+             first file and --set. {IF_NONE}"
+        ),
+        MailObjection::Changed => format!(
+            "it may have been purged with other bytes, or as a part of another message, since its file has changed \
+             or can be read in several ways. {IF_NONE}"
+        ),
+        MailObjection::Hidden => {
+            "the collection has had a purge, and this key may not ask whether that was of this \
+                                  mail. Use a key without a filter, and with all custodians in its scopes"
+                .to_owned()
+        }
+    })
 }

@@ -10,7 +10,7 @@ use tideline_client::Failure;
 use tideline_files::Fields;
 use tideline_model::{DocId, ErrorCode};
 
-use super::copies::{copies_where, name_and_number};
+use super::copies::{copies_of, name_and_number};
 use super::older_mail::ids_in_place;
 use super::records::{Record, family_of};
 use super::standing::{RECORDS_A_LOOKUP, Standing, standings};
@@ -25,11 +25,14 @@ pub struct FormerNames(HashMap<String, BTreeSet<String>>);
 
 impl FormerNames {
     pub async fn learn(&mut self, remote: &Remote, fields: &Fields, messages: &[&Record]) -> Result<()> {
-        let copies = copies_where(remote, fields, messages.to_vec(), |_, _, _| true).await?;
+        let copies = copies_of(remote, fields, messages.to_vec()).await?;
         for message in messages {
             let own = &message.origin().identity.file.names[0];
             let sources = copies.get(&message.document.id).into_iter().flatten();
-            let names = sources.filter_map(|it| name_and_number(&it.1)).map(|it| it.0);
+            let names = sources
+                .filter(|it| it.has_same_owner)
+                .filter_map(|it| name_and_number(&it.source))
+                .map(|it| it.0);
             for name in names.filter(|name| name != own) {
                 self.0.entry(own.clone()).or_default().insert(name.to_owned());
             }

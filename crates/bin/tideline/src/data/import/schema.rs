@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tideline_client::{Client, CollectionSettings};
-use tideline_files::{AS_WRITTEN, ProposedSchema, Source, profile};
+use tideline_files::{AS_WRITTEN, Options, ProposedSchema, Source, profile};
 use tideline_model::Schema;
 
 use super::Arguments;
@@ -35,7 +35,8 @@ pub async fn plan(arguments: &Arguments) -> Result<Plan> {
     };
     let mut sources = arguments.input.sources()?;
     let needs_dimensions = existing.is_none();
-    let mut proposal = profile(&mut sources, &arguments.input.options(), &schema, needs_dimensions)?;
+    let options = Options { chooses_kinds: arguments.create, ..arguments.input.options() };
+    let mut proposal = profile(&mut sources, &options, &schema, needs_dimensions)?;
     if existing.is_some() && !arguments.create {
         for lacking in std::mem::take(&mut proposal.attributes).keys() {
             if let Some(addresses) = lacking.strip_suffix(AS_WRITTEN) {

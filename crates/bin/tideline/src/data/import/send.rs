@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
-use tideline_files::{BadRecord, MAIL_SURROUNDINGS};
-use tideline_model::{DocId, Snapshot};
+use tideline_files::BadRecord;
+use tideline_model::{DocId, MailMessage, Snapshot, names_custodian};
 use tokio::task::JoinHandle;
 
 use super::history::{Chain, History};
 use super::progress::Progress;
+use super::purged::{complaint, described};
 use super::records::{BATCH_BYTES, Record, Records};
 use super::survey::{CHANGED, Survey};
 use super::totals::Totals;
@@ -28,8 +29,9 @@ pub struct Sender<'a> {
     progress: &'a mut Progress,
     /// The batches that have not been acknowledged yet, oldest first.
     in_flight: VecDeque<Sent>,
-    /// Once a record has been named, the saved offset stays before it, so that a resumed run names it too.
-    has_named_a_record: bool,
+    /// The saved offset stays before the first record that has been named, so that a resumed run judges it again.
+    first_named: u64,
+    has_custodian: bool,
     /// The fields in which mail may differ from its document and still be the same.
     surroundings: Vec<String>,
 }
@@ -75,7 +77,8 @@ impl<'a> Sender<'a> {
             totals,
             progress,
             in_flight: VecDeque::new(),
-            has_named_a_record: false,
+            first_named: u64::MAX,
+            has_custodian: false,
             surroundings: Vec::new(),
         }
     }
@@ -83,7 +86,9 @@ impl<'a> Sender<'a> {
     /// Reading the files blocks this thread, which is fine because the batches are sent on other threads.
     pub async fn send_all(mut self, mut records: Records<'_>, survey: &mut Survey) -> Result<()> {
         let field = |name| format!("attributes.{}", records.options.fields.attribute_of(name));
-        self.surroundings = MAIL_SURROUNDINGS.map(field).into();
+        self.surroundings = MailMessage::SURROUNDINGS.map(field).into();
+        self.has_custodian = records.options.fields.constants.keys().any(|it| names_custodian(it));
+        self.first_named = survey.first_set_aside;
         let offset = self.progress.offset();
         let mut batch = Batch::default();
         let mut met = 0;
@@ -116,7 +121,8 @@ impl<'a> Sender<'a> {
     async fn send(&mut self, Batch { records, .. }: Batch) -> Result<()> {
         let Some(last) = records.last() else { return Ok(()) };
         let (last_number, columns) = (last.number, last.columns.to_vec());
-        let only_adds_mail = !self.template.replace && records.iter().all(|it| it.mail_origin.is_some());
+        let mail = last.mail_origin.is_some().then(|| records.iter().map(described).collect());
+        let only_adds_mail = !self.template.replace && mail.is_some();
         if self.in_flight.len() == BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;
         }
@@ -126,7 +132,7 @@ impl<'a> Sender<'a> {
         let unscoped = unscoped.map(|it| it.document.id.clone()).collect();
         let bodies = records.into_iter().map(Record::into_body);
         let (places, documents) = bodies.map(|(body, place)| ((body.id.clone(), place), body)).unzip();
-        let request = LoadRequest { documents, columns, ..self.template.clone() };
+        let request = LoadRequest { documents, columns, mail, ..self.template.clone() };
         let loaded = tokio::spawn(load_all(self.remote.clone(), self.history.clone(), request));
         self.in_flight.push_back(Sent { places, unscoped, last_number, only_adds_mail, loaded });
         Ok(())
@@ -141,25 +147,35 @@ impl<'a> Sender<'a> {
             if only_adds_mail {
                 overlook(&self.surroundings, &mut answer);
             }
-            self.count(answer, &places, &unscoped)?;
+            if self.count(answer, &places, &unscoped)? {
+                self.first_named = 0;
+            }
         }
-        if self.has_named_a_record { Ok(()) } else { self.progress.advance(last_number, snapshot, chain) }
+        if last_number < self.first_named {
+            self.progress.advance(last_number, snapshot, chain)
+        } else {
+            Ok(())
+        }
     }
 
+    /// Returns whether it has named a record.
     fn count(
         &mut self,
         answer: LoadResponse,
         places: &BTreeMap<DocId, BadRecord>,
         unscoped: &BTreeSet<DocId>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let totals = &mut *self.totals;
         totals.snapshot = totals.snapshot.max(Some(answer.snapshot));
         totals.inserted += answer.inserted.len() as u64;
         totals.overwritten += answer.replaced.len() as u64;
         totals.unchanged += answer.unchanged.len() as u64;
-        totals.removed += (answer.deleted.len() + answer.purged.len()) as u64;
-        self.has_named_a_record |=
-            !(answer.different.is_empty() && answer.overruled.is_empty() && answer.unembedded.is_empty());
+        let copies =
+            answer.purged_copies.iter().filter_map(|it| Some((&it.id, complaint(it, self.has_custodian)?)));
+        let copies = Vec::from_iter(copies);
+        totals.removed += (answer.deleted.len() + answer.purged.len() - copies.len()) as u64;
+        let names_any =
+            copies.len() + answer.different.len() + answer.overruled.len() + answer.unembedded.len() > 0;
         let named = |id: &DocId, reason| {
             let place =
                 places.get(id).with_context(|| format!("the node names {id}, which it was not sent"))?;
@@ -180,13 +196,19 @@ impl<'a> Sender<'a> {
         }
         let written: BTreeSet<_> = answer.inserted.iter().chain(&answer.replaced).collect();
         for it in answer.overruled {
-            let reason = format!("{} keeps a patch's value for {}", it.id, it.fields.join(", "));
+            let reason = format!("{} keeps {} for {}", it.id, whose_value(&it.fields), it.fields.join(", "));
             totals.add_overruled(&named(&it.id, reason)?, written.contains(&it.id))?;
         }
         for it in answer.unembedded {
-            totals.reject_unembedded(&named(&it.id, format!("{} gets no vector: {}", it.id, it.reason))?)?;
+            totals.reject_late(
+                &named(&it.id, format!("{} gets no vector: {}", it.id, it.reason))?,
+                "for want of a vector",
+            )?;
         }
-        Ok(())
+        for (id, reason) in copies {
+            totals.reject_late(&named(id, reason)?, "because of a purge")?;
+        }
+        Ok(names_any)
     }
 }
 
@@ -197,7 +219,15 @@ impl Batch {
             self.records.len() < batch_size
                 && self.bytes + record.document.total_bytes() <= BATCH_BYTES
                 && first.columns == record.columns
+                && first.mail_origin.is_some() == record.mail_origin.is_some()
         })
+    }
+}
+
+fn whose_value(fields: &[String]) -> &'static str {
+    match fields.iter().any(|it| it == "text") {
+        true => "a later version's value, which only --override text writes over,",
+        false => "a patch's value",
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use tideline_api::{After, Attribute, DocumentBody, HitBody, LoadRequest, Removal, SearchRequest, Vector};
+use tideline_files::Fields;
 use tideline_model::{DocId, Document};
 
 use super::records::Record;
@@ -34,8 +35,9 @@ pub async fn standings(
         let (documents, bring_back) = (chunk.iter().map(body).collect(), bring_back.to_vec());
         let request = LoadRequest { documents, bring_back, dry_run: true, ..Default::default() };
         let answer = remote.load(&request).await?;
-        standings.extend(answer.inserted.into_iter().map(|id| (id, Standing::New)));
         standings.extend(answer.deleted.into_iter().chain(answer.purged).map(|id| (id, Standing::Removed)));
+        let new = answer.inserted.into_iter().chain(answer.purged_copies.into_iter().map(|it| it.id));
+        standings.extend(new.map(|id| (id, Standing::New)));
     }
     Ok(standings)
 }
@@ -49,34 +51,41 @@ pub fn outline(remote: &Remote, record: &Record) -> DocumentBody {
     DocumentBody { text: None, ..DocumentBody::new(document, Vector::Packed) }
 }
 
-/// All documents that pass a filter, with these attributes. Without a scope, it searches all that the key may.
-pub async fn documents_passing(
-    remote: &Remote,
-    filter: serde_json::Value,
-    scope: Option<Attribute>,
-    attributes: Vec<String>,
-) -> Result<Vec<HitBody>> {
-    pages_passing(remote, filter, scope, attributes, usize::MAX).await
+/// The scope that `--set` gives to all records, if it gives one.
+pub fn given_scope(remote: &Remote, fields: &Fields, any: &Record) -> Option<Attribute> {
+    scope_of(remote, any)
+        .filter(|_| remote.schema.cluster_by.iter().all(|it| fields.constants.contains_key(it)))
 }
 
-/// Likewise, but only the first `pages` of each scope.
-pub async fn pages_passing(
+fn scope_of(remote: &Remote, record: &Record) -> Option<Attribute> {
+    record.document.attributes.get(remote.schema.cluster_by.as_ref()?).cloned().map(Attribute::from)
+}
+
+/// All documents that pass a filter, with these attributes. Without a scope, it searches all that the key may. A
+/// person's key describes only one of their groups, so the scopes of the `records` are searched too.
+pub async fn documents_passing<'a>(
     remote: &Remote,
     filter: serde_json::Value,
-    scope: Option<Attribute>,
+    (scope, records): (Option<Attribute>, impl IntoIterator<Item = &'a Record>),
     attributes: Vec<String>,
-    pages: usize,
 ) -> Result<Vec<HitBody>> {
     let (filter, attributes) = (Some(serde_json::from_value(filter)?), Some(attributes));
     let mut request = SearchRequest { k: Some(HITS_A_PAGE), filter, attributes, ..Default::default() };
-    let of_key = match (&scope, &remote.schema.cluster_by) {
+    let mut of_key = match (&scope, &remote.schema.cluster_by) {
         (None, Some(_)) => remote.key().await?.scopes,
         _ => None,
     };
+    if let Some(scopes) = &mut of_key {
+        for scope in records.into_iter().filter_map(|it| scope_of(remote, it)) {
+            if !scopes.contains(&scope) {
+                scopes.push(scope);
+            }
+        }
+    }
     let mut hits = Vec::new();
     for scope in of_key.map_or(vec![scope], |scopes| scopes.into_iter().map(Some).collect()) {
         request.scope = scope;
-        for _ in 0..pages {
+        loop {
             let page = remote.search(&request).await?.hits;
             let last = page.last().filter(|_| page.len() == HITS_A_PAGE as usize);
             request.after = last.map(|it| After {

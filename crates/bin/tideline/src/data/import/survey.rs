@@ -18,6 +18,9 @@ use super::totals::Totals;
 use crate::data::Remote;
 
 pub const CHANGED: &str = "the files have changed while they were imported; run the command again";
+const MOVE_BY_ID: &str = "--move can't move mail, whose ids depend on --set, so it would make copies without tags. \
+                          Write the documents' ids into a file, as lines such as {\"id\": \"M-...\"}, and import that \
+                          with --replace --move and the new scope in --set";
 
 pub struct Survey {
     /// A hash of all valid records, in order.
@@ -28,8 +31,8 @@ pub struct Survey {
     of_other_scopes: HashSet<u64>,
     /// The ids that messages have in the collection, by their own.
     held_ids: HashMap<DocId, Held>,
-    /// The ids of mail that lacks some of its words, as its document did. Another tool may have supplied those since.
-    kept_texts: HashSet<DocId>,
+    /// The number of the first valid record that was set aside. Another flag or key may let it in.
+    pub first_set_aside: u64,
     edits: Edits,
 }
 
@@ -57,7 +60,7 @@ impl Survey {
             last: HashMap::new(),
             of_other_scopes: HashSet::new(),
             held_ids: HashMap::new(),
-            kept_texts: HashSet::new(),
+            first_set_aside: u64::MAX,
             edits: Edits::new(arguments.check, arguments.replace),
         };
         while let Some(record) = records.next()? {
@@ -79,6 +82,9 @@ impl Survey {
                      texts; name that in --ignore to keep them, or leave out --no-text",
                     record.place.file
                 );
+            }
+            if arguments.moves && record.mail_origin.is_some() {
+                bail!(MOVE_BY_ID);
             }
             let scoped_by = records.schema.scoped_by().filter(|_| !arguments.moves);
             let scope = scoped_by.and_then(|(name, _)| record.document.attributes.get(name));
@@ -135,7 +141,6 @@ impl Survey {
 
     fn hold_back(&mut self, findings: Findings, totals: &mut Totals) -> Result<()> {
         self.held_ids.extend(findings.held_ids);
-        self.kept_texts.extend(findings.kept_texts);
         for (id, record, verdict) in findings.verdicts {
             let last = self.last.get_mut(&short_hash(&id)).expect("it has been added");
             if last.number != record.number {
@@ -145,7 +150,10 @@ impl Survey {
             match verdict {
                 Omission::IsThere => totals.unchanged += 1,
                 Omission::WasRemoved => totals.removed += 1,
-                Omission::Doubtful(reason) => totals.reject(&record.named(reason))?,
+                Omission::Doubtful(reason) => {
+                    totals.reject(&record.named(reason))?;
+                    self.first_set_aside = self.first_set_aside.min(record.number);
+                }
             }
         }
         Ok(())
@@ -170,8 +178,6 @@ impl Survey {
         if let Some(held) = held.filter(|held| !self.last.contains_key(&short_hash(&held.id))) {
             record.move_to_family(held);
         }
-        record.has_text_field &=
-            record.mail_origin.is_none() || !self.kept_texts.contains(&record.document.id);
     }
 
     pub fn count_to_be_sent(&self) -> u64 {

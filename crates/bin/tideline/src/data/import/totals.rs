@@ -1,5 +1,7 @@
 //! Accounts for every record that is read.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, anyhow, ensure};
 use serde_json::{Value, json};
 use tideline_files::BadRecord;
@@ -29,6 +31,8 @@ pub struct Totals {
     pub rejected: u64,
     /// How many of the rejected were found only while writing, and have no file of rejects to go to.
     left_out: u64,
+    /// Why, as the ends of a sentence.
+    left_out_for: BTreeSet<&'static str>,
     /// How many records, written or not, have a field that lost to a patch.
     lost_to_patches: u64,
     pub without_text: u64,
@@ -53,9 +57,10 @@ impl Totals {
         Ok(())
     }
 
-    /// Sets aside a record that the model has no vector for. Others have been written by then, so the import
+    /// Sets aside a record that only the node's load has found to be bad. Others have been written by then, so the import
     /// goes on even without a file of rejects, and fails at its end.
-    pub fn reject_unembedded(&mut self, record: &BadRecord) -> Result<()> {
+    pub fn reject_late(&mut self, record: &BadRecord, cause: &'static str) -> Result<()> {
+        self.left_out_for.insert(cause);
         self.rejected += 1;
         self.left_out += u64::from(self.rejects.is_none());
         self.name(record)
@@ -92,7 +97,8 @@ impl Totals {
         ensure!(
             self.of_other_scopes == 0,
             "{}, named {}, left out for having an id of a scope that the record doesn't name. All scopes of a collection share \
-             its ids, so give another scope's records ids of their own, or a collection of their own",
+             its ids, so give another scope's records ids of their own, or a collection of their own. If the other \
+             scope has been purged, docs/guides/import-and-export.md says how to take its ids over",
             counted(self.of_other_scopes, "record"),
             self.place()
         );
@@ -107,8 +113,9 @@ impl Totals {
         );
         ensure!(
             self.left_out == 0,
-            "{}, named above, left out for want of a vector. Mend them, or give --rejects FILE to set them aside there",
-            counted(self.left_out, "record")
+            "{}, named above, left out {}. Mend them, or give --rejects FILE to set them aside there",
+            counted(self.left_out, "record"),
+            Vec::from_iter(self.left_out_for.iter().copied()).join(" or ")
         );
         Ok(())
     }
@@ -139,7 +146,7 @@ impl Totals {
             (self.unchanged, "skipped as already there".to_owned()),
             (self.removed, "skipped as deleted or purged (see --bring-back)".to_owned()),
             (self.different, "skipped as different from what is there".to_owned()),
-            (self.overruled, "skipped in favour of patches".to_owned()),
+            (self.overruled, "skipped in favour of patches or later versions".to_owned()),
             (self.repeated, "replaced by a later record with the same id".to_owned()),
             (self.rejected, format!("set aside {}", self.place())),
         ];
@@ -160,7 +167,7 @@ impl Totals {
         let remarks = match self.lost_to_patches {
             0 => blank,
             count => format!(
-                "{blank} Patches overruled values of {}, named {}; `tideline patch` can restore those.",
+                "{blank} Patches or later versions overruled values of {}, named {}; `tideline patch` can restore an attribute.",
                 counted(count, "record"),
                 self.place()
             ),

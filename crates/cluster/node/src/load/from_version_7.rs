@@ -1,0 +1,44 @@
+//! Keeps purged mail out while nodes of release 0.9.0 are in the cluster. Those can only list all purged ids, and
+//! describe each one's last version.
+
+use tideline_model::{Clue, ErasedScope, LastVersion, MailId, PurgedMail, Remainder, Result, Snapshot};
+use tideline_state::{ClusterState, Collection};
+
+use super::LoadOutcome;
+use crate::Node;
+
+const IDS_A_LOOK_UP: usize = 1000;
+
+/// All of the collection's purged mail. An id that has had several versions counts in every scope.
+pub(super) async fn purged_mail(
+    node: &Node,
+    cluster_state: &ClusterState,
+    collection: &Collection,
+) -> Result<Vec<PurgedMail>> {
+    let all = node.replication.history.purged_after(collection, Snapshot(0)).await?;
+    let all = Vec::from_iter(all.into_iter().filter(|id| MailId::parse(id.as_str()).is_some()));
+    let mut found = Vec::new();
+    for ids in all.chunks(IDS_A_LOOK_UP) {
+        let (_, versions) = node.searcher.versions(&collection.name, ids).await?;
+        let mut pages = node.searcher.last_versions(cluster_state, &collection.name, ids)?;
+        while let Some(page) = pages.next().await? {
+            for (place, last) in page {
+                let scope = match last {
+                    LastVersion::Missing => continue,
+                    LastVersion::Purged(scope) if versions[place].len() <= 1 => scope,
+                    _ => ErasedScope::Unknown,
+                };
+                let id = &ids[place];
+                let remainder = Remainder::of(MailId::parse(id.as_str()).expect("it is mail"), false);
+                let listed = |clue| PurgedMail { id: id.clone(), scope: scope.clone(), clue };
+                found.extend([Clue::Beginning, Clue::Sample(remainder)].map(listed));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// An outcome as any node can read it from the log.
+pub(super) fn keepable(outcome: LoadOutcome) -> LoadOutcome {
+    if matches!(outcome, LoadOutcome::PurgedMail(..)) { LoadOutcome::Purged } else { outcome }
+}

@@ -1,0 +1,82 @@
+//! Finds the purged versions that new mail may be a copy of. It counts every purge of an id, whatever was written under
+//! that afterwards, and every scope that the id had before.
+
+use std::collections::BTreeSet;
+
+use tideline_model::{
+    Clue, ErasedScope, MailId, MailMessage, MailSummary, Pacer, PurgedMail, PurgedMailQuery, Remainder,
+    Result, Snapshot, Value,
+};
+
+use crate::View;
+use crate::hidden::LOOK_UP_EFFORT;
+use crate::purge::{self, ChangeRef, Purge};
+use crate::segment::Kind;
+
+impl View {
+    /// Purges beyond the view's snapshot count too. The work follows the query, once a segment's purges are in memory.
+    pub async fn purged_mail(&self, query: &PurgedMailQuery, pace: &mut Pacer) -> Result<Vec<PurgedMail>> {
+        let (segments, sought) = (self.all_segments(), Vec::from_iter(query.message_ids.iter().copied()));
+        let namesake = |kin, id, scope| PurgedMail { id, scope, clue: Clue::MessageId(kin) };
+        let erased = self.erased_with_kin(&sought, pace).await?;
+        let mut found = Vec::from_iter(erased.into_iter().map(|it| namesake(it.kin, it.id, it.scope)));
+        for segment in segments.iter().filter(|segment| segment.rows.purges.is_some()) {
+            let purges = purge::purges_in(segments, segment)?;
+            for purge in query.beginnings.iter().flat_map(|it| beginning_with(&purges, it)) {
+                for (_, place, ordinal) in self.versions_before(purge)? {
+                    pace.spend(LOOK_UP_EFFORT).await;
+                    let scope = self.scope_of_version(place, ordinal)?;
+                    found.push(PurgedMail { id: purge.0.clone(), scope, clue: Clue::Beginning });
+                }
+            }
+            let summary = segment.mail_summary(|| self.sum_up_mail(&purges))?;
+            found.extend(summary.samples.iter().cloned());
+            for (&kin, versions) in sought.iter().filter_map(|kin| summary.unerased.get_key_value(kin)) {
+                found.extend(versions.iter().cloned().map(|(id, scope)| namesake(kin, id, scope)));
+            }
+        }
+        found.retain(|it| query.counts(&it.scope));
+        found.dedup();
+        Ok(found)
+    }
+
+    fn sum_up_mail(&self, purges: &[Purge]) -> Result<MailSummary> {
+        let (mut summary, mut seen) = (MailSummary::default(), BTreeSet::new());
+        for purge @ (id, _) in beginning_with(purges, MailId::PREFIX) {
+            let Some(mail_id) = MailId::parse(id.as_str()) else { continue };
+            for (_, place, ordinal) in self.versions_before(purge)? {
+                let (segment, scope) =
+                    (&self.all_segments()[place as usize], self.scope_of_version(place, ordinal)?);
+                let tombstone = segment.row_reader().tombstone(ordinal)?;
+                if tombstone.is_none()
+                    && let Some(Value::Keyword(own)) =
+                        segment.read_attributes(ordinal)?.attributes.get(MailMessage::MESSAGE_ID)
+                {
+                    summary
+                        .unerased
+                        .entry(MailMessage::kin_of(own))
+                        .or_default()
+                        .push((id.clone(), scope.clone()));
+                }
+                let remainder = Remainder::of(mail_id, tombstone.is_none_or(|it| it.kin().is_some()));
+                if seen.insert((remainder, scope == ErasedScope::Unknown, scope.clone().into_value())) {
+                    summary.samples.push(PurgedMail { id: id.clone(), scope, clue: Clue::Sample(remainder) });
+                }
+            }
+        }
+        Ok(summary)
+    }
+
+    fn versions_before(&self, (id, number): &Purge) -> Result<Vec<ChangeRef>> {
+        let kinds = [Kind::Upsert, Kind::Erased];
+        let mut versions = purge::changes_to(self.all_segments(), id.as_str(), &kinds, Snapshot(0))?;
+        versions.retain(|version| version.0 < *number);
+        Ok(versions)
+    }
+}
+
+/// `purges` are in the order of their ids.
+fn beginning_with<'a>(purges: &'a [Purge], beginning: &'a str) -> impl Iterator<Item = &'a Purge> {
+    let first = purges.partition_point(|purge| purge.0.as_str() < beginning);
+    purges[first..].iter().take_while(move |purge| purge.0.as_str().starts_with(beginning))
+}
